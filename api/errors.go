@@ -1,0 +1,48 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Errorf makes an error that says "not applied".
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, args...), "?")}
+}
+
+func (e *Error) Error() string {
+	outcome := "not applied"
+	if e.OutcomeUnknown {
+		outcome = "outcome unknown"
+	}
+	return fmt.Sprintf("%s (%s, %s)", e.Message, e.Code.Name(), outcome)
+}
+
+// Name is the code as people see it, such as "lease_lost".
+func (c Code) Name() string {
+	return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_"))
+}
+
+// Retryable tells whether the very same request may succeed if it is sent again.
+func (c Code) Retryable() bool {
+	return c == Code_CODE_OVERLOADED || c == Code_CODE_UNAVAILABLE || c == Code_CODE_MOVED
+}
+
+// Encoded is the encoded Reply that carries the error.
+func (e *Error) Encoded() []byte {
+	return Encode(&Reply{Error: e})
+}
+
+// Encode marshals a message, which cannot fail for generated code.
+func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := m.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// Ended tells whether a run with this status will never change again.
+func (s RunStatus) Ended() bool {
+	return s >= RunStatus_RUN_STATUS_COMPLETED
+}

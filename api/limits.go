@@ -1,0 +1,69 @@
+package api
+
+import "time"
+
+// Every limit that a user can meet. Going over a size or a count is TOO_LARGE, and changes nothing.
+// docs/limits.md lists them.
+const (
+	MaxNamespaceBytes = 64
+	// MaxNameBytes bounds keys, streams, queues, groups, run ids, routes and every other name.
+	MaxNameBytes = 512
+	// MaxValueBytes bounds a value, record, payload, input or result.
+	MaxValueBytes = 1 << 20
+	// MaxTextBytes bounds an error message or a reason that is stored.
+	MaxTextBytes = 4 << 10
+	// MaxCommandBytes bounds one encoded command.
+	MaxCommandBytes = 4 << 20
+	// MaxOperations bounds the conditions and effects of one command, together.
+	MaxOperations = 256
+	// MaxAppendRecords bounds the records of one append.
+	MaxAppendRecords = 4096
+
+	// MaxPage bounds the items of one answer: a page, a pop or a claim. A larger limit is lowered to it.
+	MaxPage = 1000
+	// DefaultPage is the limit of a page that names none.
+	DefaultPage = 100
+	// MaxPageBytes ends an answer early. It always has room for one item.
+	MaxPageBytes = 2 << 20
+
+	// MaxDuration bounds a TTL, delay, lease, timer or retention, so that no deadline overflows.
+	MaxDuration = 100 * 365 * 24 * time.Hour
+	// MaxWait is the longest that one request waits. A longer wait is lowered to it, and SDKs ask again.
+	MaxWait = 30 * time.Second
+	// RetryWindow is how long after its first send a command can still be retried.
+	RetryWindow = 10 * time.Minute
+
+	MaxPriority = 255
+	// DefaultAttempts is how often a job is leased before it becomes a dead letter.
+	DefaultAttempts = 10
+	DefaultJobLease = 30 * time.Second
+
+	MaxGroupStreams = 4096
+	MaxGroupMembers = 256
+
+	// MaxHistorySteps and MaxHistoryBytes bound one run. A longer one must continue as new.
+	MaxHistorySteps = 10_000
+	MaxHistoryBytes = 8 << 20
+	// MaxBranches bounds the parallel branches that one run has open.
+	MaxBranches = 256
+	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.
+	MaxUnreadSignals     = 1000
+	MaxUnreadSignalBytes = 2 << 20
+)
+
+// DefaultSettings are those of a new cluster.
+func DefaultSettings() *Settings {
+	return &Settings{
+		WatchWindowMs:          (10 * time.Minute).Milliseconds(),
+		IdempotencyRetentionMs: (24 * time.Hour).Milliseconds(),
+		RunRetentionMs:         (24 * time.Hour).Milliseconds(),
+	}
+}
+
+// PageLimit is how many items to answer with when the request asked for limit.
+func PageLimit(limit uint32) int {
+	if limit == 0 {
+		return DefaultPage
+	}
+	return int(min(limit, MaxPage))
+}

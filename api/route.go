@@ -1,0 +1,114 @@
+// Package api is Keelson's protocol: the messages, and the rules that clients and nodes share about
+// names, routes, limits and errors.
+package api
+
+import (
+	"hash/crc32"
+	"sort"
+	"strconv"
+	"strings"
+	"unsafe"
+)
+
+const (
+	// Slots is the number of hash slots that partitions share out.
+	Slots = 16384
+	// DirectorySlot lies above them all. Clients cannot reach it.
+	DirectorySlot = Slots
+
+	DefaultNamespace = "default"
+	// DirectoryNamespace is the only one in DirectorySlot.
+	DirectoryNamespace = "keelson.directory"
+
+	// CallsPath is where a client upgrades an HTTP request to the batched connection.
+	CallsPath = "/keelson.v1/calls"
+)
+
+// Route is the part of a name that decides where it lives: what is inside its first braces, or
+// else all of it.
+func Route(name string) string {
+	if _, rest, ok := strings.Cut(name, "{"); ok {
+		if inside, _, ok := strings.Cut(rest, "}"); ok && inside != "" {
+			return inside
+		}
+	}
+	return name
+}
+
+// SingleRoute tells whether all of a namespace's names live together, so that any of them combine
+// in one command. Braces in the namespace's own name, as in "{billing}", ask for that.
+func SingleRoute(namespace string) bool {
+	return Route(namespace) != namespace
+}
+
+// RouteSlot is the CRC-32 (IEEE) of the namespace followed by the route, modulo Slots.
+func RouteSlot(namespace, route string) uint32 {
+	if namespace == DirectoryNamespace {
+		return DirectorySlot
+	}
+	sum := checksum(0, namespace)
+	if !SingleRoute(namespace) {
+		sum = checksum(sum, route)
+	}
+	return sum % Slots
+}
+
+func checksum(sum uint32, s string) uint32 {
+	return crc32.Update(sum, crc32.IEEETable, unsafe.Slice(unsafe.StringData(s), len(s)))
+}
+
+// NameSlot is where a key, stream, group, run or schedule lives.
+func NameSlot(namespace, name string) uint32 {
+	return RouteSlot(namespace, Route(name))
+}
+
+// JobID names a job, and carries its route so that the job can be found again.
+func JobID(number uint64, route string) string {
+	return strconv.FormatUint(number, 10) + "@" + route
+}
+
+// ParseJobID undoes JobID.
+func ParseJobID(id string) (number uint64, route string, ok bool) {
+	digits, route, _ := strings.Cut(id, "@")
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, route, err == nil && route != ""
+}
+
+// Lease names one hold on a job.
+func Lease(token uint64, jobID string) string {
+	return strconv.FormatUint(token, 10) + ":" + jobID
+}
+
+// ParseLease undoes Lease and JobID.
+func ParseLease(lease string) (token, job uint64, route string, ok bool) {
+	digits, id, _ := strings.Cut(lease, ":")
+	token, err := strconv.ParseUint(digits, 10, 64)
+	job, route, ok = ParseJobID(id)
+	return token, job, route, ok && err == nil
+}
+
+// Owner is the partition that owns a slot, or nil.
+func (l *Layout) Owner(slot uint32) *Partition {
+	all := l.GetPartitions()
+	i := sort.Search(len(all), func(i int) bool { return all[i].SlotEnd > slot })
+	if i == len(all) {
+		return nil
+	}
+	return all[i]
+}
+
+// DataPartitions are all but the directory.
+func (l *Layout) DataPartitions() []*Partition {
+	all := l.GetPartitions()
+	return all[:max(len(all)-1, 0)]
+}
+
+// Addr is a node's address, or "".
+func (l *Layout) Addr(node uint32) string {
+	for _, n := range l.GetNodes() {
+		if n.Id == node {
+			return n.Addr
+		}
+	}
+	return ""
+}
