@@ -1,0 +1,275 @@
+// Package raftlog keeps one replica's Raft log and hard state on disk.
+//
+// A folder holds numbered segment files and one manifest. Each Write appends
+// checksummed records to the newest segment with one write and one fdatasync.
+// Segments are filled ahead of time, or recycled, so that this sync has no file
+// metadata to commit. The manifest says where every older entry lies, so
+// recovery replays two segments at most, however long the log is.
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrDamaged means that something which was once synced is wrong or gone.
+// Opening the log again will not help: the replica must be rebuilt.
+var ErrDamaged = errors.New("raft log is damaged")
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultCacheBytes   = 8 << 20
+	// maxReadBytes ends the disk reads of one call of Entries, which holds up the loop.
+	maxReadBytes = 2 << 20
+	// entryOverhead is what an entry is taken to cost in memory, besides its data.
+	entryOverhead = 128
+)
+
+// Options tunes a Log. The zero value is good.
+type Options struct {
+	// SegmentBytes is the size that segment files grow to as the log gets longer.
+	SegmentBytes int64
+	// CacheBytes bounds the newest entries that stay in memory once they are written.
+	CacheBytes int
+}
+
+// Log is a Raft log. All its methods belong to one goroutine, the replica's
+// loop; only Write.Run may be called elsewhere.
+//
+// Stage, Reset and Truncate change at once what the Log reports. Take gathers
+// those changes into a Write, which reaches the disk whole or not at all.
+//
+// tail holds the entries (last-len(tail), last], and always includes those not
+// yet on disk. So whatever lies between base and tail is on disk, and no Write
+// that is running can change it.
+type Log struct {
+	disk *disk
+
+	state state
+	last  uint64
+
+	tail       []*raftpb.Entry
+	tailBytes  int
+	cacheBytes int
+
+	staged  bool   // there is something for Take
+	untaken uint64 // the first index that no Write has taken
+	running *Write
+	writes  uint64
+}
+
+// Write is a set of changes on its way to the disk.
+type Write struct {
+	disk    *disk
+	state   state
+	first   uint64 // entries replace everything from this index on
+	entries []*raftpb.Entry
+	synced  bool
+}
+
+// Open recovers the log in dir, or starts an empty one. A last write that a
+// crash tore is dropped, and all that Open returns is durable. Anything else
+// that is amiss in the manifest, the files' sizes or the newest 64 MiB is
+// ErrDamaged; older entries are checked when they are read.
+func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
+	d, err := openDisk(folder{fs, dir}, cmp.Or(opts.SegmentBytes, defaultSegmentBytes))
+	if err != nil {
+		return nil, fmt.Errorf("open raft log %s: %w", dir, err)
+	}
+	return &Log{
+		disk:       d,
+		state:      d.layout.State,
+		last:       d.layout.Last,
+		cacheBytes: cmp.Or(opts.CacheBytes, defaultCacheBytes),
+		untaken:    d.layout.Last + 1,
+		writes:     d.layout.Writes,
+	}, nil
+}
+
+// Close drops what is staged and releases the files. No Write may be running.
+func (l *Log) Close() error { return l.disk.close() }
+
+// Writes counts the Writes that have been synced in the whole life of this
+// folder, up to the last Done. Damage to the very last one looks like a torn
+// write, and only a copy of this count that was kept elsewhere can reveal it.
+func (l *Log) Writes() uint64 { return l.writes }
+
+// HardState returns the newest hard state. After a restart its Commit may be
+// older than the one last staged.
+func (l *Log) HardState() *raftpb.HardState {
+	s := l.state
+	return &raftpb.HardState{Term: &s.Term, Vote: &s.Vote, Commit: &s.Commit}
+}
+
+// FirstIndex is as in raft.Storage. It never fails.
+func (l *Log) FirstIndex() (uint64, error) { return l.state.Base + 1, nil }
+
+// LastIndex is as in raft.Storage. It never fails.
+func (l *Log) LastIndex() (uint64, error) { return l.last, nil }
+
+// Term is as in raft.Storage. It never reads the disk.
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.state.Base:
+		return 0, raft.ErrCompacted
+	case index > l.last:
+		return 0, raft.ErrUnavailable
+	case index == l.state.Base:
+		return l.state.BaseTerm, nil
+	case index >= l.tailStart():
+		return l.tail[index-l.tailStart()].GetTerm(), nil
+	}
+	s, _ := l.disk.locate(index)
+	return s.Term, nil
+}
+
+// Entries is as in raft.Storage, but may stop short of maxSize when it has to
+// read the disk. Such a read can fail, with ErrDamaged or an I/O error. Raft
+// panics on those, so the caller must catch them first.
+func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.state.Base {
+		return nil, raft.ErrCompacted
+	}
+	if hi > l.last+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var size uint64
+	for read := int64(0); lo < hi && read < maxReadBytes; {
+		run, first := l.tail, l.tailStart()
+		if lo < first {
+			s, last := l.disk.locate(lo)
+			stored, err := l.disk.read(s, last)
+			if err != nil {
+				return nil, fmt.Errorf("read entry %d of raft log %s: %w", lo, l.disk.dir, err)
+			}
+			run, first = stored[:min(last+1, first)-s.First], s.First
+			read += s.size()
+		}
+		for _, e := range run[lo-first : min(hi-first, uint64(len(run)))] {
+			if size += uint64(weight(e)); size > maxSize && len(entries) > 0 {
+				return entries, nil
+			}
+			entries = append(entries, e)
+			lo++
+		}
+	}
+	return entries, nil
+}
+
+// BytesAfter returns roughly how much disk the written entries after index
+// take. For small Writes that is far more than their data.
+func (l *Log) BytesAfter(index uint64) int64 { return l.disk.bytesAfter(index) }
+
+// Stage sets the hard state, unless it is nil or empty, and appends entries in
+// place of any at the same or later indexes. The entries must never change
+// again. A Commit that moves alone causes no Write, and goes with the next one.
+func (l *Log) Stage(hard *raftpb.HardState, entries []*raftpb.Entry) {
+	if hard != nil && !raft.IsEmptyHardState(hard) {
+		l.staged = l.staged || hard.GetTerm() != l.state.Term || hard.GetVote() != l.state.Vote
+		l.state.Term, l.state.Vote, l.state.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+	}
+	for _, e := range entries {
+		index := e.GetIndex()
+		if index <= l.state.Base {
+			continue
+		}
+		if index > l.last+1 {
+			panic(fmt.Sprintf("raftlog: entry %d leaves a gap after %d", index, l.last))
+		}
+		l.cut(index)
+		l.tail, l.last = append(l.tail, e), index
+		l.tailBytes += weight(e)
+	}
+}
+
+// Reset drops all entries. The log continues after a snapshot at index.
+func (l *Log) Reset(index, term uint64) {
+	l.state.Base, l.state.BaseTerm = index, term
+	l.tail, l.tailBytes = nil, 0
+	l.last, l.untaken, l.staged = index, index+1, true
+}
+
+// Truncate drops the entries up to and including index, or all if there are fewer.
+func (l *Log) Truncate(index uint64) {
+	index = min(index, l.last)
+	if index <= l.state.Base {
+		return
+	}
+	term, _ := l.Term(index) // in range
+	l.state.Base, l.state.BaseTerm = index, term
+	l.untaken, l.staged = max(l.untaken, index+1), true
+	for l.tailStart() <= index {
+		l.evict()
+	}
+}
+
+// Take returns all that is staged, or nil if nothing needs a sync or the
+// previous Write is not Done.
+func (l *Log) Take() *Write {
+	if !l.staged || l.running != nil {
+		return nil
+	}
+	entries := slices.Clone(l.tail[l.untaken-l.tailStart():])
+	l.running = &Write{disk: l.disk, state: l.state, first: l.untaken, entries: entries}
+	l.untaken, l.staged = l.last+1, false
+	return l.running
+}
+
+// Run makes the Write durable. Once one has failed, every later one fails too,
+// without touching the disk: close the Log and open it again.
+func (w *Write) Run() error {
+	if err := w.disk.append(w); err != nil {
+		return fmt.Errorf("write raft log %s: %w", w.disk.dir, err)
+	}
+	w.synced = true
+	return nil
+}
+
+// Done ends a Write whose Run has returned.
+func (l *Log) Done(w *Write) {
+	if w != l.running {
+		panic("raftlog: Done of a Write that is not running")
+	}
+	l.running = nil
+	if !w.synced {
+		l.untaken, l.staged = max(min(l.untaken, w.first), l.state.Base+1), true
+		return
+	}
+	l.writes++
+	for l.tailBytes > l.cacheBytes && l.tailStart() < l.untaken {
+		l.evict()
+	}
+}
+
+func (l *Log) tailStart() uint64 { return l.last + 1 - uint64(len(l.tail)) }
+
+// cut drops the entries from index on.
+func (l *Log) cut(index uint64) {
+	keep := max(index, l.tailStart()) - l.tailStart()
+	for _, e := range l.tail[keep:] {
+		l.tailBytes -= weight(e)
+	}
+	clear(l.tail[keep:])
+	l.tail, l.last = l.tail[:keep], index-1
+	l.untaken, l.staged = min(l.untaken, index), true
+}
+
+// evict drops the oldest entry from memory.
+func (l *Log) evict() {
+	l.tailBytes -= weight(l.tail[0])
+	l.tail[0] = nil
+	l.tail = l.tail[1:]
+}
+
+func weight(e *raftpb.Entry) int { return len(e.GetData()) + entryOverhead }
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}

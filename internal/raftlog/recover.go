@@ -1,0 +1,170 @@
+package raftlog
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+)
+
+// maxVerifyBytes bounds the entries that Open reads only to check them.
+const maxVerifyBytes = 64 << 20
+
+func openDisk(f folder, segmentBytes int64) (*disk, error) {
+	if err := f.fs.MkdirAll(f.dir, 0o750); err != nil {
+		return nil, err
+	}
+	segments, err := f.segments()
+	if err != nil {
+		return nil, err
+	}
+	d := &disk{folder: f, segmentBytes: segmentBytes}
+	// The manifest is older than any segment, so only a new log has neither.
+	if _, err := f.fs.Stat(f.path(manifestName)); errors.Is(err, fs.ErrNotExist) && len(segments) == 0 {
+		return d, d.create()
+	}
+	if err := d.recover(segments); err != nil {
+		return nil, errors.Join(err, d.closeHead())
+	}
+	return d, nil
+}
+
+func (d *disk) create() error {
+	d.layout.Salt = rand.Uint32()
+	if err := d.syncDir(d.fs.PathDir(d.dir)); err != nil {
+		return err
+	}
+	return d.saveManifest(d.layout)
+}
+
+// recover changes nothing on disk until it has found no damage.
+//
+// After a killed process or a failed sync, what it reads may exist only in the
+// page cache, perhaps in pages that are marked clean. That can be true only of
+// the last Write and of the manifest's rename, so it repeats both their syncs,
+// and writes the former again first.
+func (d *disk) recover(segments []segment) error {
+	manifest, err := d.readFile(manifestName, 0, toEnd)
+	if err != nil {
+		return err
+	}
+	if d.layout, err = decodeLayout(manifest); err != nil {
+		return err
+	}
+	if err := checkSizes(d.layout.needs(), segments); err != nil {
+		return err
+	}
+	d.oldestKept = d.layout.oldestFile()
+	lastWrite, err := d.replay()
+	if err != nil {
+		return err
+	}
+	if err := d.verify(); err != nil {
+		return err
+	}
+	if d.layout.Head.File != 0 {
+		if err := d.openHead(); err != nil {
+			return err
+		}
+	}
+	if size := int64(len(lastWrite)); size > 0 {
+		buf := append(alignedBuffer(size)[:0], lastWrite...)
+		if _, err := d.head.WriteAt(buf, d.layout.End-size); err != nil {
+			return err
+		}
+		if err := d.head.SyncData(); err != nil {
+			return err
+		}
+	}
+	return d.syncDir(d.dir)
+}
+
+func checkSizes(needs map[uint64]int64, segments []segment) error {
+	for _, s := range segments {
+		if s.Size < needs[s.File] {
+			return damaged("%s has been cut to %d bytes from at least %d", segmentName(s.File), s.Size, needs[s.File])
+		}
+		delete(needs, s.File)
+	}
+	for file := range needs {
+		return damaged("%s is missing", segmentName(file))
+	}
+	return nil
+}
+
+// replay applies the Writes that came after the manifest, and returns the bytes
+// of the last one.
+//
+// A Write begins only when the one before it is synced. So where the chain of
+// records ends, the next Write may be torn, but a trace of any later one proves
+// that something synced is lost. What a recycled file held before has lower numbers.
+func (d *disk) replay() (lastWrite []byte, err error) {
+	l := &d.layout
+	var head, spare []byte
+	if l.Head.File != 0 {
+		if head, err = d.readFile(segmentName(l.Head.File), l.End, toEnd); err != nil {
+			return nil, err
+		}
+	}
+	if l.Spare.File != 0 {
+		if spare, err = d.readFile(segmentName(l.Spare.File), 0, toEnd); err != nil {
+			return nil, err
+		}
+	}
+	for rest := &head; ; {
+		headers, size := l.nextWrite(*rest)
+		if headers == nil && rest == &head {
+			rest = &spare
+			if headers, size = l.nextWrite(spare); headers != nil {
+				l.roll()
+			}
+		}
+		if headers == nil {
+			break
+		}
+		for _, h := range headers {
+			l.apply(h)
+		}
+		lastWrite, *rest = (*rest)[:size], (*rest)[size:]
+	}
+	if newest := max(newestWrite(head, l.Salt), newestWrite(spare, l.Salt)); newest > l.Writes+1 {
+		return nil, damaged("write %d is unreadable, yet write %d followed it", l.Writes+1, newest)
+	}
+	return lastWrite, nil
+}
+
+// nextWrite returns the headers and size of the Write that continues l, if buf
+// starts with all of it.
+func (l *layout) nextWrite(buf []byte) (headers []header, size int64) {
+	for previous := l.LastSum; ; {
+		h, _, ok := decodeRecord(buf[size:], l.Salt)
+		if !ok || h.Write != l.Writes+1 || h.Previous != previous {
+			return nil, 0
+		}
+		headers, size, previous = append(headers, h), size+h.size(), h.Sum
+		if h.Final {
+			return headers, size
+		}
+	}
+}
+
+// newestWrite returns the highest number in any intact header in buf.
+func newestWrite(buf []byte, salt uint32) (newest uint64) {
+	for offset := 0; offset < len(buf); offset += blockSize {
+		if h, ok := decodeHeader(buf[offset:], salt); ok {
+			newest = max(newest, h.Write)
+		}
+	}
+	return newest
+}
+
+// verify reads the newest entries, which the replica is likely to need.
+func (d *disk) verify() error {
+	l := &d.layout
+	for i, read := len(l.spans)-1, int64(0); i >= 0 && read < maxVerifyBytes; i-- {
+		if _, err := d.read(l.spans[i], l.lastOf(i)); err != nil {
+			return err
+		}
+		read += l.spans[i].size()
+	}
+	return nil
+}
