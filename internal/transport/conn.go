@@ -1,0 +1,113 @@
+// Package transport carries messages between processes, many to a system call.
+//
+// A connection starts as an HTTP/1.1 upgrade, so it shares a port with the rest
+// of the API. After that each side sends messages, each behind its length as a
+// varint. A message of length zero is a ping, and is not delivered.
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxMessageBytes bounds one message. Past it, sending fails with
+	// ErrTooLarge and receiving ends the connection.
+	MaxMessageBytes = 16 << 20
+	// MaxQueuedBytes bounds what waits to be written. A send is accepted whole
+	// while less than this waits, and otherwise fails with ErrFull.
+	MaxQueuedBytes = 32 << 20
+
+	// beat is how often an idle side pings, and a waiting side counts silence.
+	beat = 250 * time.Millisecond
+	// maxSilentBeats is how long a peer may send nothing before it counts as gone.
+	maxSilentBeats = 5
+	// linger is how long Close waits for queued messages to be written.
+	linger = 100 * time.Millisecond
+)
+
+var (
+	// ErrFull means that the peer is not keeping up. The connection is still good.
+	ErrFull = errors.New("connection has too many bytes waiting to be sent")
+	// ErrTooLarge means that a message is over MaxMessageBytes.
+	ErrTooLarge = errors.New("message is too large")
+	// ErrSilent means that the peer is paused, cut off or gone.
+	ErrSilent = errors.New("peer has stopped answering")
+	// ErrClosed means that Close was called on this side.
+	ErrClosed = errors.New("connection is closed")
+)
+
+// Conn is an ordered, two-way stream of messages. Its owner must call Close.
+//
+// Senders encode into one shared buffer. The first to find nobody writing sees
+// to it that the buffer is written, along with all that others add meanwhile.
+// So batches grow with load, no timer ever holds a message back, and an idle
+// Conn has no goroutine of its own.
+type Conn struct {
+	socket   net.Conn
+	tryWrite func([]byte) int // writes what the socket takes without waiting
+	in       reader           // belongs to the goroutine that calls Receive
+
+	mu       sync.Mutex
+	out      []byte        // encoded, and not yet taken by the writer
+	spare    []byte        // the buffer that was written last, to be the next out
+	queued   int           // bytes of messages in out or being written
+	writing  bool          // some goroutine has the duty to empty out
+	sent     bool          // a message was queued since the last beat
+	progress chan struct{} // if not nil, closed when queued falls or err is set
+	pinger   *time.Timer   // nil in a Pipe
+	err      error         // why nothing more can be sent
+}
+
+// Pipe returns the two ends of a connection within this process. They need no pings.
+func Pipe() (*Conn, *Conn) {
+	a, b := net.Pipe()
+	return newConn(a, nil), newConn(b, nil)
+}
+
+// newConn wraps a socket from which the bytes in early were already read.
+func newConn(socket net.Conn, early []byte) *Conn {
+	return &Conn{socket: socket, tryWrite: eagerWriter(socket), in: newReader(early)}
+}
+
+// watch starts the pings, and the count of the peer's silence.
+func (c *Conn) watch() *Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pinger = time.AfterFunc(beat, c.ping)
+	_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
+	return c
+}
+
+// RemoteAddr returns the peer's address.
+func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
+
+// Close gives queued messages a moment to leave, then ends the connection and
+// every call that waits on it. It may be called again, from any goroutine.
+func (c *Conn) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), linger)
+	defer cancel()
+	c.mu.Lock()
+	_ = c.awaitBelow(ctx, 1) // what has not left by now is lost, as in any other break
+	c.fail(ErrClosed)
+	c.mu.Unlock()
+	if err := c.socket.Close(); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// fail ends sending, and keeps the first reason. The caller holds mu.
+func (c *Conn) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+	if c.pinger != nil {
+		c.pinger.Stop()
+	}
+	c.out, c.spare = nil, nil
+	c.wake()
+}

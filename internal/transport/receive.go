@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"time"
+)
+
+const (
+	// minReadBytes is the read buffer of an idle connection.
+	minReadBytes = 1 << 10
+	// maxReadBytes is the read buffer of a busy one, unless one message needs more.
+	maxReadBytes = 256 << 10
+)
+
+var errBadLength = errors.New("peer sent a malformed message length")
+
+// Receive waits for messages and returns all that have arrived whole. Their
+// bytes are never reused. It must not be called by two goroutines at once.
+//
+// Not calling it for a while is how a receiver slows the sender down, and is
+// not mistaken for a failure on either side. Any error is final; io.EOF means
+// that the peer closed the connection between two messages.
+func (c *Conn) Receive() ([][]byte, error) {
+	for {
+		msgs, err := c.in.split()
+		if len(msgs) > 0 {
+			return msgs, nil
+		}
+		if err == nil {
+			err = c.in.err
+		}
+		if err != nil {
+			return nil, c.abort(err)
+		}
+		c.in.err = c.read()
+	}
+}
+
+// read waits for any bytes at all.
+//
+// Silence is counted in read deadlines that pass, not measured on a clock. A
+// time in which this process was paused, starved or busy elsewhere then counts
+// as one beat, however long it was, and the next beat starts with a look at the
+// socket. It also spares busy connections from setting a deadline for each read.
+func (c *Conn) read() error {
+	space := c.in.space()
+	// The first deadline was set earlier, so it ends only part of a beat.
+	for silent := 0; ; silent++ {
+		n, err := c.socket.Read(space)
+		c.in.buf = c.in.buf[:len(c.in.buf)+n]
+		c.in.crowded = n == len(space)
+		switch {
+		case errors.Is(err, io.EOF) && len(c.in.buf) > n:
+			return io.ErrUnexpectedEOF
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return err
+		case n > 0:
+			return nil
+		case silent == maxSilentBeats:
+			return ErrSilent
+		}
+		_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
+	}
+}
+
+// abort ends the connection after a failed read, and returns the reason.
+func (c *Conn) abort(err error) error {
+	c.mu.Lock()
+	if errors.Is(c.err, ErrClosed) {
+		err = ErrClosed
+	}
+	c.fail(err)
+	c.mu.Unlock()
+	_ = c.socket.Close() // frees a blocked writer
+	c.in = reader{err: err}
+	return err
+}
+
+// reader cuts a stream of bytes into messages.
+//
+// It reads into one buffer again and again, and copies each batch out at its
+// exact size, so a caller who keeps a few bytes does not pin a large buffer.
+// The buffer doubles only when it has been filled: a peer must send bytes, not
+// just announce them, to make us spend memory.
+type reader struct {
+	buf     []byte // read, and not yet delivered
+	awaited int    // the size, with its prefix, of the message that buf starts with, if known
+	crowded bool   // the last read filled buf
+	err     error  // what ended the stream
+}
+
+func newReader(early []byte) reader { return reader{buf: bytes.Clone(early)} }
+
+// space returns where the next read goes.
+func (r *reader) space() []byte {
+	size := max(cap(r.buf), minReadBytes)
+	if r.crowded || len(r.buf) == size {
+		size = max(size, min(2*size, max(maxReadBytes, r.awaited)))
+	}
+	if size > cap(r.buf) {
+		r.buf = append(make([]byte, 0, size), r.buf...)
+	}
+	return r.buf[len(r.buf):size]
+}
+
+// split removes the whole messages from buf, and returns those that are not pings.
+func (r *reader) split() ([][]byte, error) {
+	count, end, err := r.measure()
+	if end == 0 {
+		return nil, err
+	}
+	batch, rest := r.buf[:end], r.buf[end:]
+	if cap(r.buf) > maxReadBytes || count == 0 && cap(r.buf) > minReadBytes {
+		// A buffer that grew for one message goes with it, and an idle peer needs no large one.
+		r.buf = append([]byte(nil), rest...)
+	} else {
+		batch = bytes.Clone(batch)
+		r.buf = r.buf[:copy(r.buf, rest)]
+	}
+	msgs := make([][]byte, 0, count)
+	for len(msgs) < count {
+		size, n := binary.Uvarint(batch)
+		if batch = batch[n:]; size > 0 {
+			msgs, batch = append(msgs, batch[:size:size]), batch[size:]
+		}
+	}
+	return msgs, err
+}
+
+// measure counts the whole messages in buf, and finds where they end.
+func (r *reader) measure() (count, end int, err error) {
+	for {
+		size, n := binary.Uvarint(r.buf[end:])
+		r.awaited = 0
+		switch {
+		case n == 0:
+			return count, end, nil
+		case n < 0:
+			return count, end, errBadLength
+		case size > MaxMessageBytes:
+			return count, end, tooLarge(size)
+		}
+		if r.awaited = n + int(size); end+r.awaited > len(r.buf) {
+			return count, end, nil
+		}
+		if end += r.awaited; size > 0 {
+			count++
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	// protocol names this framing, and its version, in the Upgrade header.
+	protocol = "keelson/1"
+	// dialTimeout bounds Dial. A paused process still accepts connections.
+	dialTimeout = 3 * time.Second
+	// maxResponseBytes bounds the answer to an upgrade, headers and body together.
+	maxResponseBytes = 16 << 10
+)
+
+// Refusal is a server's answer when it does not accept a connection.
+type Refusal struct {
+	Status  int    // the HTTP status
+	Message string // the body
+}
+
+func (r *Refusal) Error() string {
+	return fmt.Sprintf("refused with %d %s: %s", r.Status, http.StatusText(r.Status), r.Message)
+}
+
+// Dial connects to the handler that calls Accept for path at addr (host:port).
+// ctx limits only the dialing. Use errors.As to find a *Refusal.
+func Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	early, err := upgrade(socket, "http://"+addr+path, header)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+	}
+	return newConn(socket, early).watch(), nil
+}
+
+// upgrade is the client's half of the handshake. It returns what it read past the end.
+func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err error) {
+	request, err := http.NewRequest(http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, header)
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", protocol)
+	if err := request.Write(socket); err != nil {
+		return nil, err
+	}
+	in := bufio.NewReader(io.LimitReader(socket, maxResponseBytes))
+	response, err := http.ReadResponse(in, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != protocol {
+		body, _ := io.ReadAll(response.Body) // part of the reason is better than none
+		return nil, &Refusal{Status: response.StatusCode, Message: strings.TrimSpace(string(body))}
+	}
+	return in.Peek(in.Buffered())
+}
+
+// Accept takes over the connection of a request from Dial, and the Conn may
+// outlive the handler. If it fails, it has answered the request. To refuse a
+// connection, call http.Error instead.
+func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
+	if asked := r.Header.Get("Upgrade"); asked != protocol {
+		reason := fmt.Sprintf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, protocol, asked)
+		w.Header().Set("Upgrade", protocol)
+		http.Error(w, reason, http.StatusUpgradeRequired)
+		return nil, errors.New(reason)
+	}
+	socket, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
+	}
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
+	const answer = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+	if _, err := io.WriteString(socket, answer); err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
+	}
+	return newConn(socket, early).watch(), nil
+}
