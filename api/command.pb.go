@@ -1790,7 +1790,10 @@ type Answer struct {
 	// The log index that the reply reflects: the least min_index for later stale reads of the partition.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// With tag 0: first on each connection, and whenever it changes.
-	Layout        *Layout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout *Layout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The node sent the call more than once, and an earlier copy went unanswered. So, just as after
+	// an unanswered attempt of the client's own, only a stored reply can say "not applied".
+	Resent        bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1851,6 +1854,13 @@ func (x *Answer) GetLayout() *Layout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *Answer) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
 }
 
 var File_api_command_proto protoreflect.FileDescriptor
@@ -1981,12 +1991,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"r\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x8a\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12*\n" +
-	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout*X\n" +
+	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
+	"\x06resent\x18\x05 \x01(\bR\x06resent*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +

@@ -1,0 +1,189 @@
+package api
+
+import (
+	"strings"
+	"unicode/utf8"
+)
+
+// SessionBytes is the length of a session's id.
+const SessionBytes = 16
+
+// Check says why a command may not be logged, if it may not. Views rely on all that it checks.
+func (c *Command) Check() *Error {
+	var k checker
+	k.namespace(c.Namespace)
+	k.require(len(c.GetId().GetSession()) == SessionBytes && int64(c.Id.Number) > 0 && c.Id.DoneBelow <= c.Id.Number,
+		"the request id needs a session of 16 bytes, and a number from 1 to 2^63-1 that is not below done_below")
+	k.optionalName("idempotency key", c.IdempotencyKey)
+	k.atMost("conditions and effects", len(c.Conditions)+len(c.Effects)+len(c.GetStep().GetSent()), MaxOperations)
+	for _, condition := range c.Conditions {
+		k.condition(condition)
+	}
+	alone := len(c.Effects) == 1 && len(c.Conditions) == 0 && c.Step == nil
+	for _, effect := range c.Effects {
+		k.effect(c.Namespace, effect, alone)
+	}
+	k.require(c.WaitMs == 0 || alone && (c.Effects[0].GetPop() != nil || c.Effects[0].GetClaim() != nil),
+		"only a pop or a claim that is alone in its command can wait")
+	if c.Step != nil {
+		k.step(c)
+	} else {
+		k.require(len(c.Conditions)+len(c.Effects) > 0, "the command has no conditions and no effects")
+	}
+	if k.err != nil {
+		return k.err
+	}
+	return c.checkSlot()
+}
+
+func (c *Command) checkSlot() *Error {
+	route, err := c.Site()
+	if err != nil {
+		return err
+	}
+	if c.Step != nil {
+		route = Route(c.Step.Hold.RunId)
+	}
+	var k checker
+	if route == "" {
+		k.require(c.IdempotencyKey == "", "an idempotency key needs a route, so that its repeats meet in one partition")
+		k.require(c.Slot < Slots, "the slot is out of range")
+	} else {
+		k.require(c.Slot == RouteSlot(c.Namespace, route), "the command's slot is not that of its route")
+	}
+	return k.err
+}
+
+// Check says why a query cannot be answered, if it cannot.
+func (q *Query) Check() *Error {
+	var k checker
+	k.namespace(q.Namespace)
+	k.require(q.Kind != nil, "the query is empty, or of a kind that this node does not know")
+	if name, ok := q.Name(); ok {
+		k.name("name", name)
+		k.require(q.Slot == NameSlot(q.Namespace, name) && q.SlotEnd == q.Slot+1, "the query's slots are not that of its name")
+	} else {
+		k.require(q.Slot < q.SlotEnd && q.SlotEnd <= Slots, "the query needs a range of slots")
+	}
+	switch kind := q.Kind.(type) {
+	case *Query_Scan:
+		k.optionalName("prefix", kind.Scan.Prefix)
+		k.optionalName("after", kind.Scan.After)
+	case *Query_Changes:
+		k.optionalName("prefix", kind.Changes.Key)
+	case *Query_DescribeQueue:
+		k.name("queue", kind.DescribeQueue.Queue)
+	case *Query_ListDead:
+		k.name("queue", kind.ListDead.Queue)
+		k.optionalJobID(kind.ListDead.After)
+	case *Query_AwaitStep:
+		k.place(kind.AwaitStep.Place)
+	case *Query_ListRuns:
+		k.optionalName("workflow", kind.ListRuns.Workflow)
+		k.atMost("bytes of the page token", len(kind.ListRuns.Page), 2*MaxNameBytes)
+		k.time("created_after", kind.ListRuns.CreatedAfterMs)
+		k.time("created_before", kind.ListRuns.CreatedBeforeMs)
+	case *Query_ListSchedules:
+		k.optionalName("after", kind.ListSchedules.After)
+	}
+	return k.err
+}
+
+// Check says why settings are not usable, if they are not.
+func (s *Settings) Check() *Error {
+	var k checker
+	k.duration("watch window", s.WatchWindowMs)
+	k.duration("idempotency retention", s.IdempotencyRetentionMs)
+	k.duration("run retention", s.RunRetentionMs)
+	k.duration("stream retention", s.StreamRetentionMs)
+	k.require(min(s.WatchWindowMs, s.IdempotencyRetentionMs, s.RunRetentionMs) >= 1000,
+		"the watch window and the retentions of idempotency keys and runs must be at least 1s")
+	return k.err
+}
+
+// checker keeps the first fault that it finds.
+type checker struct{ err *Error }
+
+func (k *checker) fail(code Code, format string, args ...any) {
+	if k.err == nil {
+		k.err = Errorf(code, format, args...)
+	}
+}
+
+func (k *checker) require(ok bool, message string) {
+	if !ok {
+		k.fail(Code_CODE_INVALID, "%s", message)
+	}
+}
+
+func (k *checker) atMost(what string, n, limit int) {
+	if n > limit {
+		k.fail(Code_CODE_TOO_LARGE, "too many %s: %d, and the limit is %d", what, n, limit)
+	}
+}
+
+func (k *checker) size(what string, n, limit int) {
+	if n > limit {
+		k.fail(Code_CODE_TOO_LARGE, "the %s has %d bytes, and the limit is %d", what, n, limit)
+	}
+}
+
+func (k *checker) value(what string, value []byte) {
+	k.size(what, len(value), MaxValueBytes)
+}
+
+func (k *checker) text(what, text string) {
+	k.size(what, len(text), MaxTextBytes)
+	if !utf8.ValidString(text) {
+		k.fail(Code_CODE_INVALID, "the %s is not UTF-8", what)
+	}
+}
+
+func (k *checker) namespace(namespace string) {
+	k.size("namespace", len(namespace), MaxNamespaceBytes)
+	k.name("namespace", namespace)
+}
+
+func (k *checker) name(what, name string) {
+	if name == "" {
+		k.fail(Code_CODE_INVALID, "the %s is empty", what)
+	}
+	k.optionalName(what, name)
+}
+
+// optionalName keeps out control characters, since stored keys end each name with a zero byte.
+func (k *checker) optionalName(what, name string) {
+	k.size(what, len(name), MaxNameBytes)
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return r < ' ' || r == 0x7f }) {
+		k.fail(Code_CODE_INVALID, "the %s %.80q must be UTF-8 without control characters", what, name)
+	}
+}
+
+func (k *checker) duration(what string, ms int64) {
+	if ms < 0 || ms > MaxDuration.Milliseconds() {
+		k.fail(Code_CODE_INVALID, "the %s is %d ms, and must be between 0 and 100 years", what, ms)
+	}
+}
+
+func (k *checker) time(what string, ms int64) {
+	const year10000 = 253_402_300_800_000
+	if ms < 0 || ms >= year10000 {
+		k.fail(Code_CODE_INVALID, "%s is %d ms since 1970, and must lie in the years 1970 to 9999", what, ms)
+	}
+}
+
+func (k *checker) lease(lease string) {
+	_, _, route, ok := ParseLease(lease)
+	if !ok {
+		k.fail(Code_CODE_INVALID, "%.80q is not a lease: pass on the one that pop gave", lease)
+	}
+	k.optionalName("lease's route", route)
+}
+
+func (k *checker) optionalJobID(id string) {
+	_, route, ok := ParseJobID(id)
+	if !ok && id != "" {
+		k.fail(Code_CODE_INVALID, "%.80q is not a job id", id)
+	}
+	k.optionalName("job's route", route)
+}

@@ -1,0 +1,220 @@
+package api
+
+func (k *checker) condition(c *Condition) {
+	switch kind := c.GetKind().(type) {
+	case *Condition_Key:
+		k.name("key", kind.Key.Key)
+		k.value("expected value", kind.Key.Value)
+	case *Condition_Stream:
+		k.name("stream", kind.Stream.Stream)
+	case *Condition_Lease:
+		k.lease(kind.Lease.Lease)
+	default:
+		k.require(false, "a condition is empty, or of a kind that this node does not know")
+	}
+}
+
+func (k *checker) effect(namespace string, e *Effect, alone bool) {
+	switch kind := e.GetKind().(type) {
+	case *Effect_Put:
+		k.name("key", kind.Put.Key)
+		k.value("value", kind.Put.Value)
+		k.value("expected value", kind.Put.IfValue)
+		k.duration("TTL", kind.Put.TtlMs)
+	case *Effect_Delete:
+		k.name("key", kind.Delete.Key)
+	case *Effect_Add:
+		k.name("key", kind.Add.Key)
+	case *Effect_Append:
+		k.name("stream", kind.Append.Stream)
+		k.require(len(kind.Append.Records) > 0, "the append has no records")
+		k.atMost("records in one append", len(kind.Append.Records), MaxAppendRecords)
+		for _, record := range kind.Append.Records {
+			k.value("record", record)
+		}
+	case *Effect_Push:
+		k.push(namespace, kind.Push)
+	case *Effect_Pop:
+		k.name("queue", kind.Pop.Queue)
+		k.optionalName("route", kind.Pop.Route)
+		k.duration("lease", kind.Pop.LeaseMs)
+		k.require(alone || kind.Pop.Route != "" || SingleRoute(namespace), "a pop in a transaction or a step needs a route")
+	case *Effect_Ack:
+		k.lease(kind.Ack.Lease)
+	case *Effect_Extend:
+		k.lease(kind.Extend.Lease)
+		k.duration("lease", kind.Extend.LeaseMs)
+	case *Effect_Release:
+		k.lease(kind.Release.Lease)
+		k.duration("delay", kind.Release.GetDelayMs())
+		k.text("error", kind.Release.Error)
+	case *Effect_Start:
+		k.name("run id", kind.Start.RunId)
+		k.name("workflow", kind.Start.Workflow)
+		k.value("input", kind.Start.Input)
+		k.duration("delay", kind.Start.DelayMs)
+		k.optionalName("fairness key", kind.Start.FairnessKey)
+	case *Effect_Signal:
+		k.name("run id", kind.Signal.RunId)
+		k.name("signal's name", kind.Signal.Name)
+		k.value("signal's payload", kind.Signal.Payload)
+		k.optionalName("signal's key", kind.Signal.Key)
+	default:
+		k.loneEffect(namespace, e)
+		if name, _ := e.Describe(); !alone {
+			k.fail(Code_CODE_INVALID, "%s cannot be part of a transaction or a step", name)
+		}
+	}
+}
+
+func (k *checker) loneEffect(namespace string, e *Effect) {
+	switch kind := e.GetKind().(type) {
+	case *Effect_Claim:
+		k.atMost("workflows and queues of one worker", len(kind.Claim.Sources), MaxOperations)
+		for _, source := range kind.Claim.Sources {
+			k.name("workflow", source.Workflow)
+			k.optionalName("queue", source.Queue)
+		}
+	case *Effect_Renew:
+		k.duration("lease", kind.Renew.LeaseMs)
+		k.optionalName("worker", kind.Renew.Worker)
+		k.atMost("workflows of one worker", len(kind.Renew.Workflows), MaxOperations)
+		for _, workflow := range kind.Renew.Workflows {
+			k.name("workflow", workflow)
+		}
+	case *Effect_Yield:
+		k.name("run id", kind.Yield.Hold.GetRunId())
+		k.require(kind.Yield.Reason != nil, "the yield gives no reason")
+		k.failure(kind.Yield.GetPanic())
+		k.failure(kind.Yield.GetPause())
+	case *Effect_Finish:
+		k.name("run id", kind.Finish.Hold.GetRunId())
+		k.require(kind.Finish.Outcome != nil, "the finish gives no outcome")
+		k.value("result", kind.Finish.GetResult())
+		k.value("input", kind.Finish.GetContinueAsNew())
+		k.failure(kind.Finish.GetFailure())
+	case *Effect_Retain:
+		k.name("stream", kind.Retain.Stream)
+		k.duration("age", kind.Retain.MaxAgeMs)
+	case *Effect_SyncGroup:
+		k.syncGroup(kind.SyncGroup)
+	case *Effect_Redrive:
+		k.name("queue", kind.Redrive.Queue)
+		k.optionalJobID(kind.Redrive.JobId)
+	case *Effect_Control:
+		k.name("run id", kind.Control.RunId)
+		k.text("reason", kind.Control.Reason)
+		k.require(kind.Control.Action >= Control_ACTION_CANCEL && kind.Control.Action <= Control_ACTION_RESUME,
+			"the action must be cancel, terminate, pause or resume")
+	case *Effect_Fork:
+		k.name("run id", kind.Fork.RunId)
+		k.name("new run id", kind.Fork.NewRunId)
+		k.sameRoute(namespace, "the new run id", kind.Fork.NewRunId, Route(kind.Fork.RunId))
+	case *Effect_Schedule:
+		k.name("schedule", kind.Schedule.Name)
+		k.optionalName("cron expression", kind.Schedule.Cron)
+		k.optionalName("workflow", kind.Schedule.Workflow)
+		k.require(kind.Schedule.Cron == "" || kind.Schedule.Workflow != "", "the schedule names no workflow")
+		k.value("input", kind.Schedule.Input)
+	default:
+		k.require(false, "an effect is empty, or of a kind that this node does not know")
+	}
+}
+
+func (k *checker) push(namespace string, p *Push) {
+	k.name("queue", p.Queue)
+	k.value("payload", p.Payload)
+	k.name("job's route", p.JobRoute())
+	k.duration("delay", p.DelayMs)
+	k.optionalName("order key", p.OrderKey)
+	k.optionalName("fairness key", p.FairnessKey)
+	k.optionalName("run id", p.RunId)
+	k.sameRoute(namespace, "the order key", p.OrderKey, p.JobRoute())
+	k.sameRoute(namespace, "the run id", p.RunId, p.JobRoute())
+	if p.Priority > MaxPriority {
+		k.fail(Code_CODE_INVALID, "the priority is %d, and the highest is %d", p.Priority, MaxPriority)
+	}
+}
+
+func (k *checker) sameRoute(namespace, what, name, route string) {
+	if name != "" && Route(name) != route && !SingleRoute(namespace) {
+		k.fail(Code_CODE_CROSS_ROUTE, "%s %q must have the route %q: put {%[3]s} in it", what, name, route)
+	}
+}
+
+func (k *checker) syncGroup(s *SyncGroup) {
+	k.name("group", s.Group)
+	k.name("member", s.Member)
+	k.duration("lease", s.LeaseMs)
+	k.atMost("streams in one group", max(len(s.AddStreams), len(s.Holding)+len(s.Releasing)), MaxGroupStreams)
+	for _, stream := range s.AddStreams {
+		k.name("stream", stream)
+	}
+	for _, positions := range [][]*Position{s.Holding, s.Releasing} {
+		for _, position := range positions {
+			k.name("stream", position.Stream)
+		}
+	}
+}
+
+func (k *checker) step(c *Command) {
+	s := c.Step
+	k.name("run id", s.Hold.GetRunId())
+	k.place(s.Place)
+	k.name("step's name", s.Name)
+	k.value("step's result", s.Result)
+	k.failure(s.Failure)
+	k.require(c.IdempotencyKey == "", "a step needs no idempotency key: its place in the run is one")
+	k.require(s.Kind >= StepKind_STEP_KIND_COMMIT && s.Kind <= StepKind_STEP_KIND_JOIN, "the step's kind is unknown")
+	k.require((s.Wait != nil) == (s.Kind == StepKind_STEP_KIND_WAIT), "a wait step, and no other, says what it waits for")
+	if s.Wait != nil {
+		k.optionalName("signal's name", s.Wait.Signal)
+		k.optionalName("child's run id", s.Wait.ChildRunId)
+		k.time("the deadline", s.Wait.GetUntilMs())
+		k.duration("time-out", s.Wait.GetForMs())
+	}
+	if s.Retry != nil {
+		k.require(s.Wait == nil, "a wait cannot be retried")
+		k.text("error", s.Retry.Error)
+		k.duration("back-off", s.Retry.AfterMs)
+	}
+	k.require(s.Kind == StepKind_STEP_KIND_COMMIT || len(c.Conditions)+len(c.Effects) == 0,
+		"only a commit step has conditions or effects")
+	k.require(s.Failure == nil && s.Retry == nil || len(c.Effects)+len(s.Sent) == 0, "a failed step has no effects")
+	k.require(s.Retry == nil || len(c.Conditions) == 0, "a failed attempt has no conditions")
+	if s.Kind == StepKind_STEP_KIND_CHILD && s.Failure == nil {
+		k.require(len(s.Sent) == 1 && s.Sent[0].GetStart() != nil, "a child step sends exactly one start")
+	} else {
+		k.require(s.Kind == StepKind_STEP_KIND_COMMIT || len(s.Sent) == 0, "only a commit step sends effects")
+	}
+	for _, effect := range s.Sent {
+		k.effect(c.Namespace, effect, false)
+		k.require(cannotFail(effect), "a sent effect arrives later, so it cannot have a condition, a bound, a lease or an answer")
+	}
+}
+
+func cannotFail(e *Effect) bool {
+	switch kind := e.GetKind().(type) {
+	case *Effect_Put:
+		return kind.Put.IfVersion == nil && kind.Put.IfValue == nil
+	case *Effect_Delete:
+		return kind.Delete.IfVersion == nil
+	case *Effect_Add:
+		return kind.Add.Min == nil && kind.Add.Max == nil
+	case *Effect_Append:
+		return kind.Append.IfEnd == nil
+	case *Effect_Push, *Effect_Start, *Effect_Signal:
+		return true
+	}
+	return false
+}
+
+func (k *checker) place(p *Place) {
+	k.require(p != nil, "the step has no place")
+	k.optionalName("branch", p.GetBranch())
+}
+
+func (k *checker) failure(f *Failure) {
+	k.text("failure's message", f.GetMessage())
+	k.value("failure's details", f.GetDetails())
+}

@@ -1,0 +1,194 @@
+// Package view turns a partition's log into keys, streams, queues and workflows. It is a
+// deterministic function of the log: nothing here or below does I/O, reads a clock, starts a
+// goroutine or lets map order reach a result.
+package view
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view/relay"
+	"keelson.dev/keelson/internal/view/session"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Version is the newest Entry.Version that this code can apply.
+const Version = 1
+
+// An entry handles this many due rows on each agenda, and more for each command in it, so that
+// clean-up keeps pace with any load.
+const (
+	dueRowsPerEntry   = 256
+	dueRowsPerCommand = 8
+)
+
+// Machine is all the views of one partition. Commands and queries must have passed their Check.
+type Machine struct {
+	tx      *state.Tx
+	applied Applied
+}
+
+// Applied is what an entry gave. It is valid until the next Apply.
+type Applied struct {
+	// An encoded Reply for each of the entry's relayed batches, commands and polls. That of a poll
+	// is nil if it found no work.
+	Relayed, Commands, Polls [][]byte
+	Woken                    []state.Topic
+}
+
+// New continues from the state in s.
+func New(s *store.Store) *Machine {
+	return &Machine{tx: state.Open(s)}
+}
+
+// Config is the newest that the log has carried. It must not be changed.
+func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
+
+// NextDue gives the times before which no deadline and no chore needs an entry.
+func (m *Machine) NextDue() (deadline, chore int64) {
+	return m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.Chores)
+}
+
+// Apply applies one entry. An error means that this code cannot, and that nothing has changed.
+func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
+	var entry viewpb.Entry
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		return nil, fmt.Errorf("decode entry: %w", err)
+	}
+	if entry.Version > Version {
+		return nil, fmt.Errorf("the entry has version %d, and this node knows only %d: upgrade it", entry.Version, Version)
+	}
+	tx, out := m.tx, &m.applied
+	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0]}
+
+	tx.Begin(at, term)
+	if entry.Config != nil {
+		tx.Configure(entry.Config)
+	}
+	for _, batch := range entry.Relayed {
+		out.Relayed = append(out.Relayed, m.receive(batch))
+	}
+	for _, number := range entry.Delivered {
+		tx.Enter("")
+		relay.Delivered(tx, number)
+	}
+	for _, command := range entry.Commands {
+		out.Commands = append(out.Commands, m.command(command, false))
+	}
+	budget := dueRowsPerEntry + dueRowsPerCommand*len(entry.Commands)
+	tx.RunDue(state.Deadlines, budget, handleDue)
+	tx.RunDue(state.Chores, budget, handleDue)
+	for _, poll := range entry.Polls {
+		out.Polls = append(out.Polls, m.command(poll, true))
+	}
+	out.Woken = tx.End()
+	return out, nil
+}
+
+func (m *Machine) command(data []byte, poll bool) []byte {
+	tx, cmd := m.tx, new(api.Command)
+	if err := cmd.UnmarshalVTUnsafe(data); err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
+	}
+	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
+		return err.Encoded()
+	}
+	tx.Enter(cmd.Namespace)
+	return session.Once(tx, cmd, func() []byte {
+		var reply *api.Reply
+		if err := guarded(tx, func() (err *api.Error) {
+			reply, err = perform(tx, cmd)
+			return err
+		}); err != nil {
+			return err.Encoded()
+		}
+		if poll && foundNoWork(reply) {
+			return nil
+		}
+		return api.Encode(reply)
+	})
+}
+
+func foundNoWork(reply *api.Reply) bool {
+	result := reply.Results[0]
+	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0
+}
+
+func (m *Machine) receive(data []byte) []byte {
+	tx, batch := m.tx, new(viewpb.RelayBatch)
+	if err := batch.UnmarshalVTUnsafe(data); err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
+	}
+	err := relay.Receive(tx, batch, func(message *viewpb.RelayMessage) {
+		tx.Enter(message.Namespace)
+		deliver(tx, message)
+	})
+	return api.Encode(&api.Reply{Error: err})
+}
+
+// guarded makes fn all or nothing. A bug that panics would do so on every replica, and again at
+// every restart, so it costs only the one request.
+func guarded(tx *state.Tx, fn func() *api.Error) *api.Error {
+	return tx.Atomically(func() (err *api.Error) {
+		defer recoverBug(&err)
+		return fn()
+	})
+}
+
+// OnBug hears of each panic in a view. It is set once, before any Machine runs.
+var OnBug = func(cause any, stack []byte) { panic(fmt.Sprintf("%v\n%s", cause, stack)) }
+
+func recoverBug(err **api.Error) {
+	switch cause := recover().(type) {
+	case nil:
+	case store.Failure:
+		panic(cause)
+	default:
+		OnBug(cause, debug.Stack())
+		// The reply is stored, so it must not hold anything that could differ between replicas.
+		*err = api.Errorf(api.Code_CODE_INTERNAL, "the request met a bug in Keelson: see the node's log")
+	}
+}
+
+func (m *Machine) owns(slot, end uint32) *api.Error {
+	if m.tx.Owns(slot) && m.tx.Owns(end-1) {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d", m.Config().Partition, slot, end-1)
+}
+
+// Query answers from the state as of the last entry. If the answer is only "nothing yet", it also
+// gives the topic to wait on, and may have changed the query so that the next try goes on from here.
+func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
+	err := m.owns(q.Slot, q.SlotEnd)
+	if err == nil {
+		m.tx.Enter(q.Namespace)
+		err = guarded(m.tx, func() (err *api.Error) {
+			reply, wait, err = answer(m.tx, q)
+			return err
+		})
+	}
+	if err != nil {
+		return &api.Reply{Error: err}, 0
+	}
+	return reply, wait
+}
+
+// Work estimates how many jobs or runs a poll would find. It is above 0 for one that would be
+// answered for another reason, such as a retry.
+func (m *Machine) Work(poll *api.Command) int {
+	m.tx.Enter(poll.Namespace)
+	if !m.tx.Owns(poll.Slot) || session.Judged(m.tx, poll) {
+		return 1
+	}
+	return work(m.tx, poll)
+}
+
+// Unsent yields the outbox above a number, in order.
+func (m *Machine) Unsent(after uint64, yield func(*viewpb.RelayMessage) bool) {
+	m.tx.Enter("")
+	relay.Unsent(m.tx, after)(yield)
+}

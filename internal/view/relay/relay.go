@@ -1,0 +1,76 @@
+// Package relay carries messages from one partition's log to another's, exactly once and in order.
+//
+// A message is written to the outbox by the entry that decides it, and stays there until its
+// destination is known to have applied it. Numbers rise across all of a partition's messages, so a
+// receiver needs only the highest that it has applied from each sender, and neither side needs to
+// know who owns which slots. The leader does the carrying.
+package relay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Sent is woken when the outbox has grown.
+var Sent = state.TopicOf(state.Outbox, "", "")
+
+// Send puts a message for a slot of the present namespace in the outbox.
+func Send(tx *state.Tx, slot uint32, body []byte) {
+	number := tx.Next()
+	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{Number: number, Namespace: tx.Namespace, Slot: slot, Body: body})
+	tx.Wake(Sent)
+}
+
+// Unsent yields the outbox above a number, in order.
+func Unsent(tx *state.Tx, after uint64) iter.Seq[*viewpb.RelayMessage] {
+	return func(yield func(*viewpb.RelayMessage) bool) {
+		for _, value := range tx.Scan(outboxKey(tx, after+1), tx.BareKey(state.Outbox).End()) {
+			message := new(viewpb.RelayMessage)
+			state.Decode(bytes.Clone(value), message)
+			if !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// Delivered takes a message out of the outbox.
+func Delivered(tx *state.Tx, number uint64) {
+	tx.Delete(outboxKey(tx, number))
+}
+
+// Receive hands deliver each message of the batch that has not been applied yet.
+func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayMessage)) *api.Error {
+	if !tx.Owns(batch.Slot) || !tx.Owns(batch.SlotEnd-1) {
+		return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d",
+			tx.Config().Partition, batch.Slot, batch.SlotEnd-1)
+	}
+	var applied uint64
+	if value, ok := tx.Get(inboxKey(tx, batch.From)); ok {
+		applied = binary.BigEndian.Uint64(value)
+	}
+	if batch.After > applied {
+		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.From)
+	}
+	for _, message := range batch.Messages {
+		if message.Number > applied {
+			applied = message.Number
+			deliver(message)
+		}
+	}
+	tx.Put(inboxKey(tx, batch.From), binary.BigEndian.AppendUint64(nil, applied))
+	return nil
+}
+
+func outboxKey(tx *state.Tx, number uint64) state.Key {
+	return tx.BareKey(state.Outbox).Uint(number).In(state.WholePartition)
+}
+
+func inboxKey(tx *state.Tx, from uint32) state.Key {
+	return tx.BareKey(state.Inbox).Uint(uint64(from)).In(state.WholePartition)
+}

@@ -1,0 +1,42 @@
+package session
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// oncePerKey is Once for the caller's own idempotency key.
+func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+	if cmd.IdempotencyKey == "" {
+		return run()
+	}
+	key := idempotencyKey(tx, cmd)
+	fingerprint := xxhash.Sum64(api.Encode(&api.Command{Conditions: cmd.Conditions, Effects: cmd.Effects}))
+	var record viewpb.IdempotencyRecord
+	if tx.Load(key, &record) {
+		if record.Fingerprint != fingerprint {
+			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
+				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
+		}
+		return record.Reply
+	}
+	reply := run()
+	if reply != nil {
+		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply})
+		tx.Reschedule(state.Chores, key, 0, tx.After(tx.Settings().IdempotencyRetentionMs))
+	}
+	return reply
+}
+
+// ExpireKey forgets an idempotency key.
+func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
+	tx.Delete(key)
+	return 1
+}
+
+func idempotencyKey(tx *state.Tx, cmd *api.Command) state.Key {
+	return tx.Key(state.IdempotencyKeys).Name(cmd.IdempotencyKey).In(cmd.Slot)
+}

@@ -1,0 +1,142 @@
+// Package session makes a command apply once, however often it is sent.
+//
+// A client numbers its commands, and the reply to each is stored in the same entry as its effects.
+// A retry finds that reply. Three rules keep the records few without ever running a command twice:
+//
+//   - Each command says below which number the client needs no more replies. Those are deleted, and
+//     a straggler with such a number is refused.
+//   - A command without a record is refused if it was first sent more than api.RetryWindow ago.
+//   - So a session can be forgotten once that long has passed since any of its commands was first sent.
+//
+// A caller's own idempotency key is a second record, which outlives the session.
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+const (
+	windowMs = int64(api.RetryWindow / time.Millisecond)
+	// aheadMs is how far a client's clock may run ahead. It bounds how long a session is kept.
+	aheadMs = int64(2 * time.Hour / time.Millisecond)
+	// freeAtOnce bounds the replies that one command deletes. Later commands delete the rest.
+	freeAtOnce = 8 * state.StepRows
+)
+
+// Once returns the command's first reply. If it has none yet, run makes it. If run returns nil, the
+// command has done nothing and leaves no record.
+func Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+	id, key := cmd.Id, sessionKey(tx, cmd.Id)
+	var session viewpb.Session
+	tx.Load(key, &session)
+	if reply := judged(tx, cmd, &session); reply != nil {
+		return reply
+	}
+	tx.Origin = binary.BigEndian.AppendUint64(append(tx.BareKey(0)[:0], id.Session...), id.Number)
+	reply := oncePerKey(tx, cmd, run)
+	if reply == nil {
+		return nil
+	}
+	tx.Insert(replyKey(tx, id.Session, id.Number).In(cmd.Slot), reply)
+
+	if id.DoneBelow > session.DoneBelow {
+		session.DoneBelow = free(tx, id.Session, session.DoneBelow, id.DoneBelow)
+	}
+	session.Highest = max(session.Highest, id.Number)
+	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
+	if session.ScheduledMs == 0 {
+		session.ScheduledMs = session.KeepUntilMs
+		tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
+	}
+	tx.Save(key, &session)
+	return reply
+}
+
+// Judged tells whether Once would answer without running the command.
+func Judged(tx *state.Tx, cmd *api.Command) bool {
+	var session viewpb.Session
+	tx.Load(sessionKey(tx, cmd.Id), &session)
+	if judged(tx, cmd, &session) != nil {
+		return true
+	}
+	if cmd.IdempotencyKey == "" {
+		return false
+	}
+	_, used := tx.Get(idempotencyKey(tx, cmd))
+	return used
+}
+
+// judged returns the stored reply or a refusal, or nil for a command that is surely new.
+func judged(tx *state.Tx, cmd *api.Command, session *viewpb.Session) []byte {
+	id := cmd.Id
+	if id.Number < session.DoneBelow {
+		return tooOld(tx, "the client has already finished with this request")
+	}
+	if id.Number <= session.Highest {
+		if reply, ok := tx.Get(replyKey(tx, id.Session, id.Number).In(cmd.Slot)); ok {
+			return reply
+		}
+	}
+	if id.FirstSentMs < tx.Now-windowMs || id.FirstSentMs > tx.Now+aheadMs {
+		return tooOld(tx, "the request was first sent too long ago to be judged, or the client's clock is wrong")
+	}
+	return nil
+}
+
+// tooOld cannot speak for earlier attempts. Only the client knows whether there were any.
+func tooOld(tx *state.Tx, message string) []byte {
+	return (&api.Error{Code: api.Code_CODE_TOO_OLD, Message: message, OutcomeUnknown: true, TimeMs: tx.Now}).Encoded()
+}
+
+// free deletes replies from one number up to another, and returns how far it came.
+func free(tx *state.Tx, session []byte, from, to uint64) uint64 {
+	var keys []state.Key
+	for key := range tx.Scan(replyKey(tx, session, from), replyKey(tx, session, to)) {
+		if len(keys) == freeAtOnce {
+			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])
+			break
+		}
+		keys = append(keys, tx.BareKey(state.Replies).Bytes(key[1:]...))
+	}
+	for _, key := range keys {
+		tx.Delete(key)
+	}
+	return to
+}
+
+// Expire forgets a session that nothing can retry any more.
+func Expire(tx *state.Tx, key state.Key, at int64) int {
+	var session viewpb.Session
+	if !tx.Load(key, &session) || session.ScheduledMs != at {
+		return 1
+	}
+	rows := 1
+	if session.KeepUntilMs <= tx.Now {
+		id := bytes.Clone(key.Parts())
+		if session.DoneBelow = free(tx, id, session.DoneBelow, maxNumber); session.DoneBelow == maxNumber {
+			tx.Delete(key)
+			return rows
+		}
+		rows = freeAtOnce
+	}
+	session.ScheduledMs = max(session.KeepUntilMs, tx.Now+1)
+	tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
+	tx.Save(key, &session)
+	return rows
+}
+
+const maxNumber = 1<<64 - 1
+
+func sessionKey(tx *state.Tx, id *api.RequestId) state.Key {
+	return tx.Key(state.Sessions).Bytes(id.Session...).In(state.WholePartition)
+}
+
+func replyKey(tx *state.Tx, session []byte, number uint64) state.Key {
+	return tx.Key(state.Replies).Bytes(session...).Uint(number)
+}

@@ -1,0 +1,89 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// An agenda is an index of rows by the time at which they need attention. A deadline gets no log
+// entry of its own: every entry handles a capped share of whatever is due, so a great many at once
+// are a backlog between live commands and not a flood.
+//
+// There are two. Deadlines holds what somebody waits for: timers, delays and leases. Chores holds
+// clean-up, which may be late, and must never stand in front of a timer.
+
+// Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
+// Handling another row may have moved or removed it since, so the handler compares at with the
+// time that the row itself remembers. It touches at most about StepRows rows, schedules itself
+// again if there is more to do, and returns how many it touched.
+type Due func(tx *Tx, row Key, at int64) (rows int)
+
+// StepRows bounds the work of one call of a Due.
+const StepRows = 128
+
+// Reschedule moves a row on an agenda. A time of 0 means that it is not on it.
+func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
+	if from == to {
+		return
+	}
+	if from != 0 {
+		tx.Delete(tx.agendaKey(agenda, from).Bytes(row...))
+	}
+	if to != 0 {
+		tx.Insert(tx.agendaKey(agenda, to).Bytes(row...), nil)
+		floor := tx.floor(agenda)
+		*floor = min(*floor, to)
+	}
+}
+
+func (tx *Tx) agendaKey(agenda Table, at int64) Key {
+	return tx.BareKey(agenda).Uint(uint64(at))
+}
+
+// floor is where an agenda's scan begins, so that it never walks over the rows it has deleted.
+func (tx *Tx) floor(agenda Table) *int64 {
+	if agenda == Deadlines {
+		return &tx.head.DeadlinesFromMs
+	}
+	return &tx.head.ChoresFromMs
+}
+
+// NextDue is a time before which nothing on the agenda is due.
+func (tx *Tx) NextDue(agenda Table) int64 { return *tx.floor(agenda) }
+
+// RunDue handles due rows, oldest first, until they have touched budget rows.
+func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
+	floor := tx.floor(agenda)
+	if *floor > tx.Now {
+		return
+	}
+	due, next := tx.collectDue(agenda, budget)
+	*floor = next
+	for _, key := range due {
+		at, row := dueTime(key), key[9:]
+		if budget <= 0 {
+			*floor = min(*floor, at)
+			return
+		}
+		tx.Enter(row.Namespace())
+		tx.Delete(key)
+		budget -= max(handle(tx, row, at), 1)
+	}
+}
+
+// lookAheadMs bounds the search for the next due row, which would otherwise walk over all the
+// deleted rows of the future, such as the timers that lost to a signal.
+const lookAheadMs = 10_000
+
+func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
+	horizon := tx.Now + lookAheadMs
+	for key := range tx.Scan(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
+		if at := dueTime(key); at > tx.Now || len(due) == limit {
+			return due, at
+		}
+		due = append(due, bytes.Clone(key))
+	}
+	return due, horizon
+}
+
+func dueTime(key Key) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }

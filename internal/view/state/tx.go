@@ -1,0 +1,194 @@
+// Package state is what every view is written against: rows, log time, an agenda of what is due,
+// and topics to wake waiting requests. Views keep nothing else, so all that they know is in the
+// store, and none of them has a clock, a socket or a goroutine.
+package state
+
+import (
+	"iter"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Time is an entry's stamp, in milliseconds.
+type Time struct {
+	// Now is log time: Unix time that never goes back, but may jump ahead.
+	Now int64
+	// Steady never advances faster than real time. Leases are counted on it, since their holders
+	// count on clocks of their own.
+	Steady int64
+}
+
+// After is the first log time by which a delay has surely passed. The stamp was rounded down.
+func (t Time) After(ms int64) int64 { return t.Now + ms + 1 }
+
+// LeaseEnd is the first steady time by which a lease that begins now has surely run out.
+func (t Time) LeaseEnd(ms int64) int64 { return t.Steady + ms + 1 }
+
+// FromSteady is the log time at which a steady time will come, unless log time jumps. So whoever
+// puts a lease on the agenda must look at the steady clock again when it is called.
+func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady }
+
+// Tx is a partition's state while one command, query or due item is handled.
+type Tx struct {
+	Time
+	Namespace string
+	// Origin names the request being applied, and is the same in a cluster restored from a backup.
+	// It is valid until the next Enter.
+	Origin []byte
+
+	store  *store.Store
+	config viewpb.Config
+	head   viewpb.Head
+	woken  []Topic
+	arena  []byte
+}
+
+var (
+	headKey   = Key{byte(Meta)}.Name("head").In(WholePartition)
+	configKey = Key{byte(Meta)}.Name("config").In(WholePartition)
+)
+
+// Open reads what a Tx keeps at hand.
+func Open(s *store.Store) *Tx {
+	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
+	tx.Load(headKey, &tx.head)
+	tx.Load(configKey, &tx.config)
+	return tx
+}
+
+// Begin starts an entry.
+func (tx *Tx) Begin(at Time, term uint64) {
+	tx.Time, tx.woken = at, tx.woken[:0]
+	if tx.head.Term != term {
+		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
+	}
+}
+
+// End finishes an entry, and returns the topics that it woke.
+func (tx *Tx) End() []Topic {
+	tx.Save(headKey, &tx.head)
+	tx.store.Forget()
+	return tx.woken
+}
+
+// Enter turns to the next command, query or due item. Earlier keys are no longer valid.
+func (tx *Tx) Enter(namespace string) {
+	tx.Namespace, tx.Origin, tx.arena = namespace, nil, tx.arena[:0]
+	tx.store.Forget()
+}
+
+// Configure takes a newer Config.
+func (tx *Tx) Configure(config *viewpb.Config) {
+	if config.LayoutVersion > tx.config.LayoutVersion {
+		tx.Save(configKey, config)
+		tx.config.Reset()
+		tx.Load(configKey, &tx.config)
+	}
+}
+
+// Config must not be changed.
+func (tx *Tx) Config() *viewpb.Config { return &tx.config }
+
+// Settings must not be changed.
+func (tx *Tx) Settings() *api.Settings { return tx.config.Settings }
+
+// Owns tells whether a slot is this partition's.
+func (tx *Tx) Owns(slot uint32) bool { return tx.config.Slot <= slot && slot < tx.config.SlotEnd }
+
+// TermBegan is the steady time of the present leader's first entry.
+func (tx *Tx) TermBegan() int64 { return tx.head.TermBeganMs }
+
+// Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
+func (tx *Tx) Next() uint64 {
+	tx.head.Counter++
+	return tx.head.Counter
+}
+
+// Last is the highest number that Next has given.
+func (tx *Tx) Last() uint64 { return tx.head.Counter }
+
+// Atomically keeps fn's writes only if it succeeds.
+func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
+	savepoint := tx.store.Savepoint()
+	err := fn()
+	if err != nil {
+		tx.store.RollBack(savepoint)
+	}
+	return err
+}
+
+const (
+	arenaBytes = 16 << 10
+	// keyRoom fits most keys. A longer one moves to the heap by itself.
+	keyRoom = 128
+)
+
+// Key begins a key in the present namespace. It is valid until the next Enter.
+func (tx *Tx) Key(table Table) Key {
+	return tx.BareKey(table).Name(tx.Namespace)
+}
+
+// BareKey begins a key of no namespace, which can be neither scheduled nor taken apart.
+func (tx *Tx) BareKey(table Table) Key {
+	n := len(tx.arena)
+	if n+keyRoom > cap(tx.arena) {
+		tx.arena, n = make([]byte, 0, arenaBytes), 0
+	}
+	tx.arena = tx.arena[:n+keyRoom]
+	return append(Key(tx.arena[n:n:n+keyRoom]), byte(table))
+}
+
+// Get reads a row. The value never changes, and may be kept.
+func (tx *Tx) Get(key Key) ([]byte, bool) { return tx.store.Get(key) }
+
+// Put writes a row, and keeps value.
+func (tx *Tx) Put(key Key, value []byte) { tx.store.Put(key, value) }
+
+// Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
+func (tx *Tx) Insert(key Key, value []byte) { tx.store.Insert(key, value) }
+
+// Delete removes a row.
+func (tx *Tx) Delete(key Key) { tx.store.Delete(key) }
+
+// Scan yields the rows of [from, to) in order. They are valid only during their step, in which
+// the caller may Get, but neither write nor Scan.
+func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		for key, value := range tx.store.Scan(from, to) {
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// Row is a generated message.
+type Row interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// Load reads a row into an empty message, whose strings and bytes then share the row's memory.
+// Replace them, and never change them in place or append to them.
+func (tx *Tx) Load(key Key, row Row) bool {
+	value, ok := tx.store.Get(key)
+	if ok {
+		Decode(value, row)
+	}
+	return ok
+}
+
+// Save writes a row.
+func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, api.Encode(row)) }
+
+// Create is Save for a row that is known not to exist.
+func (tx *Tx) Create(key Key, row Row) { tx.store.Insert(key, api.Encode(row)) }
+
+// Decode is Load for a value at hand. A value from Scan must be cloned if the row outlives its step.
+func Decode(value []byte, row Row) {
+	if err := row.UnmarshalVTUnsafe(value); err != nil {
+		panic(store.Failure{Err: err})
+	}
+}
