@@ -20,6 +20,8 @@ const (
 	// DirectoryNamespace is the only one in DirectorySlot.
 	DirectoryNamespace = "keelson.directory"
 
+	// DefaultAddr is where a node listens, and a client connects, unless told otherwise.
+	DefaultAddr = "localhost:7420"
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.
 	CallsPath = "/keelson.v1/calls"
 )

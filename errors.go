@@ -1,0 +1,87 @@
+package keelson
+
+import (
+	"errors"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// Each failed request matches one of these with [errors.Is]. docs/errors.md says what to do about each.
+var (
+	ErrInvalid             = codeError(api.Code_CODE_INVALID, "the request is malformed")
+	ErrTooLarge            = codeError(api.Code_CODE_TOO_LARGE, "the request is over a limit")
+	ErrCrossRoute          = codeError(api.Code_CODE_CROSS_ROUTE, "one transaction or step touches two routes")
+	ErrNotFound            = codeError(api.Code_CODE_NOT_FOUND, "not found")
+	ErrConflict            = codeError(api.Code_CODE_CONFLICT, "a condition does not hold")
+	ErrOutOfBounds         = codeError(api.Code_CODE_OUT_OF_BOUNDS, "the number would leave its bounds")
+	ErrLeaseLost           = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
+	ErrTruncated           = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")
+	ErrIdempotencyMismatch = codeError(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was used for another request")
+	ErrWrongStatus         = codeError(api.Code_CODE_WRONG_STATUS, "the run's status does not allow this")
+	ErrTooOld              = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")
+	ErrOverloaded          = codeError(api.Code_CODE_OVERLOADED, "the cluster is overloaded")
+	ErrUnavailable         = codeError(api.Code_CODE_UNAVAILABLE, "the cluster did not answer in time")
+	ErrInternal            = codeError(api.Code_CODE_INTERNAL, "the request met a bug in Keelson")
+)
+
+// Each failed request also matches exactly one of these two.
+var (
+	// ErrNotApplied means that the request changed nothing, and never will.
+	ErrNotApplied = errors.New("not applied")
+	// ErrOutcomeUnknown means that the request may have applied, or may yet. Repeat it only if it is
+	// harmless twice, or has an idempotency key.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// Error is why a request failed. If its context ended, it matches the context's error as well.
+type Error struct {
+	// Code is stable, such as "conflict".
+	Code    string
+	Message string
+	// OutcomeUnknown is false if the request was surely not applied.
+	OutcomeUnknown bool
+	// Offset is a stream's end after a conflict, or its first offset kept after ErrTruncated.
+	Offset uint64
+
+	cause error
+}
+
+func codeError(code api.Code, message string) error {
+	return &Error{Code: code.Name(), Message: message}
+}
+
+// publicError turns an error of the driver, or an *api.Error, into an *Error. It leaves others alone.
+func publicError(err error) error {
+	if err == nil {
+		return nil
+	}
+	refusal := driver.Refusal(err)
+	if refusal == nil {
+		return err
+	}
+	code := refusal.Code
+	if code == api.Code_CODE_MOVED { // where slots live is no concern of the caller's
+		code = api.Code_CODE_UNAVAILABLE
+	}
+	return &Error{Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown, Offset: refusal.Offset, cause: err}
+}
+
+func (e *Error) Error() string {
+	return e.Message + " (" + e.Code + ", " + e.outcome().Error() + ")"
+}
+
+// Is matches an Error with the same code, and ErrNotApplied or ErrOutcomeUnknown.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code || target == e.outcome()
+}
+
+func (e *Error) Unwrap() error { return e.cause }
+
+func (e *Error) outcome() error {
+	if e.OutcomeUnknown {
+		return ErrOutcomeUnknown
+	}
+	return ErrNotApplied
+}

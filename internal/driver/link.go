@@ -1,0 +1,232 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/transport"
+)
+
+const (
+	// sweepEvery is how often attempts are checked for their time-outs.
+	sweepEvery = 250 * time.Millisecond
+	// dialStagger is how long a node that does not answer delays the try of the next.
+	dialStagger = 200 * time.Millisecond
+	// The Driver moves on from a node through which nothing has worked for nodePatience, or one
+	// partition has not for partitionPatience. The fault may lie elsewhere, and a move sends every
+	// outstanding request again, so the second is long.
+	nodePatience      = time.Second
+	partitionPatience = 10 * time.Second
+)
+
+// link is one connection to one node.
+type link struct {
+	addr     string
+	conn     *transport.Conn
+	layout   *api.Layout   // the node's greeting
+	early    [][]byte      // what came along with the greeting
+	broken   chan struct{} // closed when nothing more will be received
+	replaced chan struct{} // closed when the Driver has another link, or is closed
+}
+
+// tend keeps the Driver connected until it is closed.
+func (d *Driver) tend(current *link) {
+	defer close(d.tended)
+	for current != nil {
+		d.watch(current)
+		next, _ := d.dial(d.life, d.candidates(current.addr)) // fails only at Close
+		if next != nil {
+			d.use(next)
+		}
+		// Close comes first: whatever was sent on this link is then in a lane, to be found.
+		_ = current.conn.Close()
+		<-current.broken
+		close(current.replaced)
+		for _, lane := range d.routes.Load().lanes {
+			lane.abort(func(c *call) bool { return c.link == current })
+			lane.trouble.end()
+		}
+		d.trouble.end()
+		current = next
+	}
+}
+
+func (d *Driver) use(l *link) {
+	d.learn(l.layout)
+	d.link.Store(l)
+	go d.receive(l)
+}
+
+// watch times attempts out, and returns when the link should be replaced.
+func (d *Driver) watch(l *link) {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-d.life.Done():
+			return
+		case <-l.broken:
+			return
+		case <-ticker.C:
+		}
+		routes := d.routes.Load()
+		stuck := d.trouble.lasted() > nodePatience
+		for _, lane := range routes.lanes {
+			lane.sweep()
+			stuck = lane.trouble.lasted() > partitionPatience || stuck
+		}
+		if stuck && len(routes.layout.Nodes) > 1 {
+			return
+		}
+	}
+}
+
+func (d *Driver) receive(l *link) {
+	defer close(l.broken)
+	var a api.Answer
+	var err error
+	for messages := l.early; err == nil; messages, err = l.conn.Receive() {
+		for _, message := range messages {
+			a = api.Answer{}
+			if a.UnmarshalVTUnsafe(message) != nil {
+				return
+			}
+			if a.Layout != nil {
+				d.learn(a.Layout)
+			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {
+				lane.deliver(a.Tag, answer{heard: true, reply: a.Reply, index: a.Index, resent: a.Resent})
+			}
+		}
+	}
+}
+
+// candidates lists every known address in random order, so that a dead node's clients spread
+// out, but with the one that has just failed last.
+func (d *Driver) candidates(failed string) []string {
+	addrs := slices.Clone(d.opts.Addrs)
+	for _, node := range d.Layout().Nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	slices.Sort(addrs)
+	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == failed })
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return append(addrs, failed)
+}
+
+// dial goes through addrs again and again, until one answers or ctx ends.
+func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
+	var pause Backoff
+	reason := ctx.Err()
+	for ctx.Err() == nil {
+		l, err := d.race(ctx, addrs)
+		if err == nil {
+			return l, nil
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		_ = pause.Wait(ctx) // the loop looks at ctx
+	}
+	return nil, reason
+}
+
+// race tries each address once, and does not wait for a slow one to fail before it tries the next.
+func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		link *link
+		err  error
+	}
+	results := make(chan result)
+	for running := 0; running > 0 || len(addrs) > 0 && ctx.Err() == nil; {
+		var next <-chan time.Time
+		if len(addrs) > 0 && ctx.Err() == nil {
+			go func(addr string) {
+				l, err := d.open(ctx, addr)
+				results <- result{l, err}
+			}(addrs[0])
+			running, addrs, next = running+1, addrs[1:], time.After(dialStagger)
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			running--
+			switch {
+			case r.err != nil:
+				err = r.err
+			case winner == nil:
+				winner = r.link
+				cancel()
+			default:
+				_ = r.link.conn.Close()
+			}
+		}
+	}
+	if winner != nil {
+		return winner, nil
+	}
+	return nil, errors.Join(err, ctx.Err())
+}
+
+// open connects to one node, and reads its greeting.
+func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
+	conn, err := d.opts.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	messages, err := conn.Receive()
+	if !stop() {
+		err = ctx.Err()
+	}
+	var greeting api.Answer
+	if err == nil {
+		err = greeting.UnmarshalVT(messages[0])
+	}
+	if err == nil {
+		err = d.accept(greeting.Layout)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+	}
+	return &link{addr: addr, conn: conn, layout: greeting.Layout, early: messages[1:],
+		broken: make(chan struct{}), replaced: make(chan struct{})}, nil
+}
+
+func (d *Driver) accept(layout *api.Layout) error {
+	if layout.Owner(api.Slots-1) == nil {
+		return errors.New("the node belongs to no cluster yet")
+	}
+	if ours := d.Layout(); ours != nil && ours.ClusterId != layout.ClusterId {
+		return fmt.Errorf("the node belongs to cluster %s, not %s", layout.ClusterId, ours.ClusterId)
+	}
+	return nil
+}
+
+// streak measures, in sweeps, for how long requests have done nothing but fail.
+type streak struct{ sweeps atomic.Int64 }
+
+func (s *streak) begin() { s.sweeps.CompareAndSwap(0, 1) }
+
+func (s *streak) end() {
+	if s.sweeps.Load() != 0 { // every success comes here, and should not write to shared memory
+		s.sweeps.Store(0)
+	}
+}
+
+// lasted is called once in each sweep.
+func (s *streak) lasted() time.Duration {
+	n := s.sweeps.Load()
+	if n == 0 || !s.sweeps.CompareAndSwap(n, n+1) {
+		return 0
+	}
+	return time.Duration(n) * sweepEvery
+}

@@ -1,0 +1,167 @@
+package driver
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"keelson.dev/keelson/api"
+)
+
+// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
+const releaseTimeout = 5 * time.Second
+
+// noSession stands in for the session while a command is checked.
+var noSession = make([]byte, api.SessionBytes)
+
+// Do applies a command at most once, retrying until ctx ends. It fills in the command's id, routes
+// and slot, but a command without a route, such as a lone pop, goes to the slot that it has.
+//
+// Every error holds an *api.Error whose OutcomeUnknown can be trusted: it is false only if no
+// attempt went unanswered, or if the refusal is the one that the partition recorded.
+func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
+	size, refusal := prepare(cmd)
+	if refusal != nil {
+		return nil, refusal
+	}
+	lane := d.lane(cmd.Slot)
+	if lane == nil {
+		return nil, errNoSlot(cmd.Slot)
+	}
+	room, weight := lane.roomFor(cmd.WaitMs), int64(size+requestBytes)
+	if err := room.Acquire(ctx, weight); err != nil {
+		return nil, giveUp(err, nil, false)
+	}
+	defer room.Release(weight)
+
+	var pause Backoff
+	for {
+		reply, doubt, err := d.submit(ctx, lane, cmd)
+		if err == nil {
+			return reply, nil
+		}
+		refusal := Refusal(err)
+		if refusal.Code != api.Code_CODE_TOO_OLD {
+			return nil, err
+		}
+		d.clockMs.Store(refusal.TimeMs - time.Now().UnixMilli())
+		if doubt {
+			return nil, err
+		}
+		// Every copy was refused, so it is safe to begin again under a new id and a better clock.
+		_ = pause.Wait(ctx) // the next attempt looks at ctx
+	}
+}
+
+// prepare addresses and checks a command, and returns a bound on its encoded size.
+func prepare(cmd *api.Command) (size int, err *api.Error) {
+	if cmd.Namespace == "" {
+		cmd.Namespace = api.DefaultNamespace
+	}
+	err = cmd.Address(func() string {
+		if cmd.IdempotencyKey != "" {
+			return api.Route(cmd.IdempotencyKey) // so that a repeat meets the record of the first
+		}
+		return strconv.FormatUint(uint64(rand.Uint32()), 36)
+	})
+	if err != nil {
+		return 0, err
+	}
+	const widest = 1<<63 - 1
+	cmd.Id = &api.RequestId{Session: noSession, Number: widest, DoneBelow: widest, FirstSentMs: widest}
+	if err := cmd.Check(); err != nil {
+		return 0, err
+	}
+	if size = cmd.SizeVT(); size > api.MaxCommandBytes {
+		return 0, api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d: send it in parts", size, api.MaxCommandBytes)
+	}
+	return size, nil
+}
+
+// submit gives the command a new id, and settles it under that id.
+func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command) (reply *api.Reply, doubt bool, err error) {
+	defer lane.retire(cmd, lane.identify(cmd))
+	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockMs.Load()
+	c := d.newCall(cmd.Slot, cmd.WaitMs)
+	defer d.recycle(c)
+	c.wire.Command = c.encode(cmd)
+	if len(cmd.Effects) == 1 && cmd.Effects[0].GetPop() != nil && cmd.IdempotencyKey == "" {
+		namespace := cmd.Namespace
+		c.orphan = func(reply *api.Reply) { d.giveBack(namespace, poppedJobs(reply)) }
+	}
+	reply, err = d.settle(ctx, lane, c)
+	return reply, c.doubt, err
+}
+
+func poppedJobs(reply *api.Reply) []*api.Job {
+	if len(reply.GetResults()) == 0 {
+		return nil
+	}
+	return reply.Results[0].GetPop().GetJobs()
+}
+
+// giveBack makes jobs that were leased for nobody ready again.
+func (d *Driver) giveBack(namespace string, jobs []*api.Job) {
+	ctx, cancel := context.WithTimeout(d.life, releaseTimeout)
+	defer cancel()
+	for _, job := range jobs {
+		release := &api.Release{Lease: job.Lease, DelayMs: new(int64), Error: job.LastError}
+		_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_Release{Release: release}}}})
+	}
+}
+
+// Ask answers a query, retrying until ctx ends. It fills in the slots of a query about one name.
+// For any other the caller sets them, and gets MOVED if they do not lie in one partition.
+//
+// A stale read reflects every answer that this Driver has had before, from whichever node.
+func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
+	if q.Namespace == "" {
+		q.Namespace = api.DefaultNamespace
+	}
+	q.Address()
+	if err := q.Check(); err != nil {
+		return nil, err
+	}
+	var pause Backoff
+	for least := q.MinIndex; ; {
+		reply, err := d.ask(ctx, q, least)
+		if err == nil || Refusal(err).Code != api.Code_CODE_MOVED || !d.whole(Range{q.Slot, q.SlotEnd}) {
+			return reply, err
+		}
+		_ = pause.Wait(ctx) // the next attempt looks at ctx
+	}
+}
+
+func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api.Reply, error) {
+	lane := d.lane(q.Slot)
+	if lane == nil {
+		return nil, errNoSlot(q.Slot)
+	}
+	room := lane.roomFor(q.WaitMs)
+	if err := room.Acquire(ctx, requestBytes); err != nil {
+		return nil, giveUp(err, nil, false)
+	}
+	defer room.Release(requestBytes)
+
+	c := d.newCall(q.Slot, q.WaitMs)
+	defer d.recycle(c)
+	if c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE; c.wire.Stale {
+		q.MinIndex = max(leastIndex, lane.index.Load())
+	}
+	c.wire.Query = c.encode(q)
+	return d.settle(ctx, lane, c)
+}
+
+func (l *lane) roomFor(waitMs uint32) *semaphore.Weighted {
+	if waitMs > 0 {
+		return l.waitingRoom
+	}
+	return l.room
+}
+
+func errNoSlot(slot uint32) error {
+	return api.Errorf(api.Code_CODE_INVALID, "no partition owns slot %d", slot)
+}
