@@ -619,9 +619,12 @@ func (x *Scan) GetLimit() uint32 {
 }
 
 type ScanResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []*KeyValue            `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []*KeyValue            `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// With more: where to go on from. It may lie beyond the last key, and there may be no keys at
+	// all, since one answer passes over only so many that have expired or are in other slots.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +671,13 @@ func (x *ScanResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ScanResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
 }
 
 // Changes lists one slot range's writes to a key or prefix, oldest first. It can wait for the first.
@@ -903,11 +913,12 @@ const file_api_keys_proto_rawDesc = "" +
 	"\x04Scan\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"J\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"`\n" +
 	"\n" +
 	"ScanResult\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.keelson.v1.KeyValueR\x04keys\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"n\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"n\n" +
 	"\aChanges\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x19\n" +

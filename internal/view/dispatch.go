@@ -2,6 +2,7 @@ package view
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/kv"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -14,7 +15,7 @@ func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
 	return &api.Reply{Results: results}, err
 }
 
-// execute judges every condition, then applies the effects in order. The caller undoes a failure.
+// execute judges every condition, then applies all the effects in order, or none.
 func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) ([]*api.Result, *api.Error) {
 	for _, condition := range conditions {
 		if err := judge(tx, condition); err != nil {
@@ -22,24 +23,62 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 		}
 	}
 	results := make([]*api.Result, len(effects))
-	for i, effect := range effects {
-		results[i] = new(api.Result)
-		if err := apply(tx, effect, results[i]); err != nil {
-			return nil, err
+	err := tx.Atomically(func() *api.Error {
+		for i, effect := range effects {
+			results[i] = new(api.Result)
+			if err := apply(tx, effect, results[i]); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err == nil {
+		return results, nil
 	}
-	return results, nil
+	if err.Current != nil && len(effects) > 1 {
+		// The failed effect may have seen a write that has just been undone.
+		err.Current = kv.Get(tx, err.Current.Key)
+	}
+	return nil, err
 }
 
 func judge(tx *state.Tx, condition *api.Condition) *api.Error {
+	switch kind := condition.Kind.(type) {
+	case *api.Condition_Key:
+		return kv.Judge(tx, kind.Key)
+	}
 	return errUnknown
 }
 
 func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
+	switch kind := effect.Kind.(type) {
+	case *api.Effect_Put:
+		put, err := kv.Put(tx, kind.Put)
+		result.Kind = &api.Result_Put{Put: put}
+		return err
+	case *api.Effect_Delete:
+		deleted, err := kv.Delete(tx, kind.Delete)
+		result.Kind = &api.Result_Delete{Delete: deleted}
+		return err
+	case *api.Effect_Add:
+		sum, err := kv.Add(tx, kind.Add)
+		result.Kind = &api.Result_Add{Add: sum}
+		return err
+	}
 	return errUnknown
 }
 
 func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
+	slots := state.Slots{From: q.Slot, End: q.SlotEnd}
+	switch kind := q.Kind.(type) {
+	case *api.Query_Get:
+		return &api.Reply{Kind: &api.Reply_Key{Key: kv.Get(tx, kind.Get.Key)}}, 0, nil
+	case *api.Query_Scan:
+		return &api.Reply{Kind: &api.Reply_Scan{Scan: kv.Scan(tx, slots, kind.Scan)}}, 0, nil
+	case *api.Query_Changes:
+		changes, wait, err := kv.Changes(tx, slots, kind.Changes)
+		return &api.Reply{Kind: &api.Reply_Changes{Changes: changes}}, wait, err
+	}
 	return nil, 0, errUnknown
 }
 
@@ -52,6 +91,10 @@ func handleDue(tx *state.Tx, row state.Key, at int64) int {
 		return session.Expire(tx, row, at)
 	case state.IdempotencyKeys:
 		return session.ExpireKey(tx, row, at)
+	case kv.Values:
+		return kv.Expire(tx, row, at)
+	case kv.ChangeLogs:
+		return kv.Trim(tx, row, at)
 	}
 	return 1
 }

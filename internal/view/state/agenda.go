@@ -54,20 +54,20 @@ func (tx *Tx) NextDue(agenda Table) int64 { return *tx.floor(agenda) }
 // RunDue handles due rows, oldest first, until they have touched budget rows.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	floor := tx.floor(agenda)
-	if *floor > tx.Now {
-		return
-	}
-	due, next := tx.collectDue(agenda, budget)
-	*floor = next
-	for _, key := range due {
-		at, row := dueTime(key), key[9:]
-		if budget <= 0 {
-			*floor = min(*floor, at)
-			return
+	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
+	for budget > 0 && *floor <= tx.Now {
+		due, next := tx.collectDue(agenda, budget)
+		*floor = next
+		for _, key := range due {
+			at, row := dueTime(key), key[9:]
+			if budget <= 0 {
+				*floor = min(*floor, at)
+				return
+			}
+			tx.Enter(row.Namespace())
+			tx.Delete(key)
+			budget -= max(handle(tx, row, at), 1)
 		}
-		tx.Enter(row.Namespace())
-		tx.Delete(key)
-		budget -= max(handle(tx, row, at), 1)
 	}
 }
 

@@ -55,12 +55,14 @@ func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
+	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs}
 	return tx
 }
 
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken = at, tx.woken[:0]
+	tx.head.NowMs, tx.head.SteadyMs = at.Now, at.Steady
 	if tx.head.Term != term {
 		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
 	}
@@ -139,6 +141,9 @@ func (tx *Tx) BareKey(table Table) Key {
 	tx.arena = tx.arena[:n+keyRoom]
 	return append(Key(tx.arena[n:n:n+keyRoom]), byte(table))
 }
+
+// Copy keeps a key from Scan until the next Enter.
+func (tx *Tx) Copy(key Key) Key { return tx.BareKey(key.Table()).Bytes(key[1:]...) }
 
 // Get reads a row. The value never changes, and may be kept.
 func (tx *Tx) Get(key Key) ([]byte, bool) { return tx.store.Get(key) }

@@ -201,7 +201,10 @@ type Head struct {
 	ChoresFromMs    int64  `protobuf:"varint,3,opt,name=chores_from_ms,json=choresFromMs,proto3" json:"chores_from_ms,omitempty"`
 	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// When the term's first entry was stamped, on the steady clock.
-	TermBeganMs   int64 `protobuf:"varint,5,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
+	TermBeganMs int64 `protobuf:"varint,5,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
+	// The last entry's stamp, by which queries judge what has expired, also just after a restart.
+	NowMs         int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	SteadyMs      int64 `protobuf:"varint,7,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,20 @@ func (x *Head) GetTerm() uint64 {
 func (x *Head) GetTermBeganMs() int64 {
 	if x != nil {
 		return x.TermBeganMs
+	}
+	return 0
+}
+
+func (x *Head) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *Head) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
 	}
 	return 0
 }
@@ -556,13 +573,15 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x04 \x01(\rR\aslotEnd\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"\xaa\x01\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"\xde\x01\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
 	"\x0echores_from_ms\x18\x03 \x01(\x03R\fchoresFromMs\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
-	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\"\x89\x01\n" +
+	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
+	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +
+	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\"\x89\x01\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"done_below\x18\x01 \x01(\x04R\tdoneBelow\x12\x18\n" +

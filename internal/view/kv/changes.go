@@ -1,0 +1,128 @@
+package kv
+
+import (
+	"bytes"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Each namespace has one change log, in the order of versions, so that it is written and trimmed
+// sequentially whatever the keys are. A watch is only a position in it, which the client holds.
+//
+// Every write wakes every waiting watch of its namespace, and each then moves its position past
+// what is not for it. That is what keeps a watch on a quiet key inside the window.
+
+// trimEveryMs gathers changes into batches, at the price of keeping them this much longer.
+const trimEveryMs = 100
+
+func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
+	tx.Insert(changeKey(tx, version).Name(e.name).In(e.key.Slot()), write)
+	tx.Wake(changed(tx))
+
+	var log viewpb.ChangeLog
+	key := logKey(tx)
+	tx.Load(key, &log)
+	// A trim that is scheduled later than this was scheduled under a longer window.
+	if due := tx.After(tx.Settings().WatchWindowMs + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
+		tx.Reschedule(state.Chores, key, log.ScheduledMs, due)
+		log.ScheduledMs = due
+		tx.Save(key, &log)
+	}
+}
+
+// Trim drops changes that are older than the watch window.
+func Trim(tx *state.Tx, key state.Key, at int64) int {
+	var log viewpb.ChangeLog
+	if tx.Load(key, &log); log.ScheduledMs != at {
+		return 1
+	}
+	log.ScheduledMs = 0
+	var old []state.Key
+	for change, value := range tx.Scan(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1)) {
+		var write viewpb.KeyWrite
+		state.Decode(value, &write)
+		if leaves := write.TimeMs + tx.Settings().WatchWindowMs + 1; leaves > tx.Now {
+			log.ScheduledMs = leaves + trimEveryMs
+			break
+		}
+		if len(old) == state.StepRows {
+			log.ScheduledMs = tx.Now
+			break
+		}
+		old, log.Trimmed = append(old, tx.Copy(change)), write.Version
+	}
+	for _, change := range old {
+		tx.Delete(change)
+	}
+	tx.Reschedule(state.Chores, key, 0, log.ScheduledMs)
+	tx.Save(key, &log)
+	return len(old)
+}
+
+// Changes lists the writes to some slots' keys after a position. If there are none yet, it moves
+// the query's position up to the present, and gives the topic to wait on.
+func Changes(tx *state.Tx, slots state.Slots, q *api.Changes) (*api.ChangesResult, state.Topic, *api.Error) {
+	if q.After == nil {
+		return &api.ChangesResult{Position: tx.Last()}, 0, nil
+	}
+	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
+	if !unchanged(tx, q) {
+		var log viewpb.ChangeLog
+		if tx.Load(logKey(tx), &log); *q.After < log.Trimmed {
+			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
+				"which begins at position %d: read the keys again, and watch from there", *q.After, tx.Settings().WatchWindowMs, log.Trimmed)
+			err.Offset = log.Trimmed
+			return nil, 0, err
+		}
+		collect(tx, slots, q, result)
+	}
+	if len(result.Changes) > 0 || result.Position < tx.Last() {
+		return result, 0, nil
+	}
+	*q.After = result.Position
+	return result, changed(tx), nil
+}
+
+// unchanged tells whether it is clear without the log that the watch has missed nothing.
+func unchanged(tx *state.Tx, q *api.Changes) bool {
+	if *q.After >= tx.Last() {
+		return true
+	}
+	if q.Prefix {
+		return false
+	}
+	var e entry
+	e.load(tx, q.Key)
+	return e.row.Version != 0 && e.row.Version <= *q.After
+}
+
+// collect fills a page, and lowers the result's position if that was not the end of the log.
+func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.ChangesResult) {
+	match := state.Key(q.Key)
+	if !q.Prefix {
+		match = append(match, 0)
+	}
+	page := state.NewPage(api.PageLimit(q.Limit))
+	for key, value := range tx.Scan(changeKey(tx, *q.After+1), changeKey(tx, tx.Last()+1)) {
+		parts := key.Parts()
+		version := parts.Uint()
+		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)
+		if !page.Visit(wanted, len(parts)+len(value)) {
+			result.Position = version - 1
+			return
+		}
+		if wanted {
+			var write viewpb.KeyWrite
+			state.Decode(bytes.Clone(value), &write)
+			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})
+		}
+	}
+}
+
+func changed(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.Namespace, "") }
+
+func changeKey(tx *state.Tx, version uint64) state.Key { return tx.Key(changes).Uint(version) }
+
+func logKey(tx *state.Tx) state.Key { return tx.Key(ChangeLogs).In(state.WholePartition) }

@@ -1,0 +1,218 @@
+// Package ready is the one index of work that waits for a taker: queues' jobs and workflows' runs.
+package ready
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Tables is how many consecutive tables a kind of line needs.
+const Tables = 3
+
+const (
+	heads state.Table = iota
+	items
+	shares
+)
+
+// Line is one order of ready work, in the present namespace. It needs no creating, and has no rows
+// while it is empty.
+//
+// Priority is strict. Within a priority, fairness keys take turns, and each key's items keep their
+// order. That takes only one ordered index: an item is given the turn after both the one being
+// served and its key's last, so a key with a long backlog reaches far ahead, and a newcomer steps
+// in near the front.
+//
+// The head row counts each priority's items and remembers the last one taken. So a scan starts
+// beyond the rows that were taken, and stops at the last one that exists.
+type Line struct {
+	// Base is the first of the line's Tables.
+	Base state.Table
+	// Name and Lane together name the line. Neither has a zero byte, and Lane may be empty.
+	Name, Lane string
+}
+
+// Item is what waits in a line.
+type Item struct {
+	// Subject is whatever lets the owner find its own row.
+	Subject []byte
+	Slot    uint32
+}
+
+// Ticket finds an item again, until it is taken or removed.
+type Ticket []byte
+
+// A ticket is the end of its item's key: priority, turn, arrival and slot.
+const ticketBytes = 1 + 8 + 8 + 2
+
+func (t Ticket) place() place {
+	return place{binary.BigEndian.Uint64(t[1:]), binary.BigEndian.Uint64(t[9:])}
+}
+
+// Add puts an item in the line. It copies the subject, and wakes nobody.
+func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) Ticket {
+	h := l.load(tx, make(head, 0, usualLevels))
+	existed, arrival := len(h) > 0, tx.Next()
+	i, ok := h.find(uint64(priority))
+	if !ok {
+		// No turn is above its arrival, so this is beyond the deleted rows of the level's earlier lives.
+		h = slices.Insert(h, i, level{priority: uint64(priority), served: place{turn: arrival - 1}})
+	}
+	level := &h[i]
+	share := l.share(tx, level, fairnessKey)
+	share.count, share.lastTurn = share.count+1, max(share.lastTurn, level.served.turn)+1
+	l.setShare(tx, level, fairnessKey, share, share.count > 1)
+	level.count++
+	write(tx, l.headKey(tx), h.encode(), existed)
+
+	ticket := append(make(state.Key, 0, ticketBytes), priority).Uint(share.lastTurn).Uint(arrival).In(item.Slot)
+	value := make(state.Key, 0, len(fairnessKey)+1+len(item.Subject)).Name(fairnessKey).Bytes(item.Subject...)
+	tx.Insert(l.key(tx, items).Bytes(ticket...), value)
+	return Ticket(ticket)
+}
+
+// Remove takes an item out of turn. It does nothing if the item has already left.
+func (l Line) Remove(tx *state.Tx, ticket Ticket) {
+	key := l.key(tx, items).Bytes(ticket...)
+	value, ok := tx.Get(key)
+	if !ok {
+		return
+	}
+	h := l.load(tx, make(head, 0, usualLevels))
+	i, _ := h.find(uint64(ticket[0]))
+	l.drop(tx, &h[i], key, value)
+	write(tx, l.headKey(tx), h.encode(), true)
+}
+
+// Take removes and returns the next items, up to limit.
+func (l Line) Take(tx *state.Tx, limit int) []Item {
+	return l.TakeWhile(tx, limit, func(Item) bool { return true })
+}
+
+// TakeWhile is Take, but stops before the first item that accept refuses. accept may Get, but must
+// neither write nor Scan, nor keep the item.
+func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item {
+	h := l.load(tx, make(head, 0, usualLevels))
+	var taken []Item
+	for i := range h {
+		level := &h[i]
+		front := l.front(tx, level, limit-len(taken), accept)
+		taken = slices.Grow(taken, len(front))
+		for _, row := range front {
+			level.served = Ticket(row.key[len(row.key)-ticketBytes:]).place()
+			l.drop(tx, level, row.key, row.value)
+			taken = append(taken, row.item())
+		}
+		if level.count > 0 {
+			break
+		}
+	}
+	if len(taken) > 0 {
+		write(tx, l.headKey(tx), h.encode(), true)
+	}
+	return taken
+}
+
+// Len is the number of items in the line.
+func (l Line) Len(tx *state.Tx) (n int) {
+	for _, level := range l.load(tx, make(head, 0, usualLevels)) {
+		n += int(level.count)
+	}
+	return n
+}
+
+// row is an item as it is stored. Its value is the fairness key, a zero byte and the subject.
+type row struct {
+	key   state.Key
+	value []byte
+}
+
+func (r row) item() Item {
+	return Item{Subject: r.value[bytes.IndexByte(r.value, 0)+1:], Slot: r.key.Slot()}
+}
+
+// front copies a level's first rows.
+func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) []row {
+	limit = min(limit, int(level.count))
+	if limit <= 0 {
+		return nil
+	}
+	rows := make([]row, 0, limit)
+	prefix := l.key(tx, items).Bytes(byte(level.priority))
+	end := prefix.End()
+	for key, value := range tx.Scan(prefix.Uint(level.served.turn).Uint(level.served.arrival+1), end) {
+		if !accept(row{key, value}.item()) {
+			break
+		}
+		if rows = append(rows, row{tx.Copy(key), bytes.Clone(value)}); len(rows) == limit {
+			break
+		}
+	}
+	return rows
+}
+
+func (l Line) drop(tx *state.Tx, level *level, key state.Key, value []byte) {
+	tx.Delete(key)
+	fairnessKey := string(value[:bytes.IndexByte(value, 0)])
+	share := l.share(tx, level, fairnessKey)
+	share.count--
+	l.setShare(tx, level, fairnessKey, share, true)
+	level.count--
+}
+
+func (l Line) share(tx *state.Tx, level *level, fairnessKey string) share {
+	if fairnessKey == "" {
+		return level.unkeyed
+	}
+	if level.count > level.unkeyed.count {
+		if value, ok := tx.Get(l.shareKey(tx, level, fairnessKey)); ok {
+			r := numbers(value)
+			return share{r.next(), r.next()}
+		}
+	}
+	return share{}
+}
+
+func (l Line) setShare(tx *state.Tx, level *level, fairnessKey string, s share, existed bool) {
+	if s.count == 0 {
+		s = share{}
+	}
+	switch {
+	case fairnessKey == "":
+		level.unkeyed = s
+	case s.count == 0:
+		tx.Delete(l.shareKey(tx, level, fairnessKey))
+	default:
+		write(tx, l.shareKey(tx, level, fairnessKey), pack(nil, s.count, s.lastTurn), existed)
+	}
+}
+
+func (l Line) load(tx *state.Tx, into head) head {
+	value, _ := tx.Get(l.headKey(tx))
+	return into.decode(value)
+}
+
+// write stores a row, or deletes it if it has become empty.
+func write(tx *state.Tx, key state.Key, value []byte, existed bool) {
+	switch {
+	case len(value) == 0:
+		tx.Delete(key)
+	case existed:
+		tx.Put(key, value)
+	default:
+		tx.Insert(key, value)
+	}
+}
+
+func (l Line) key(tx *state.Tx, table state.Table) state.Key {
+	return tx.Key(l.Base + table).Name(l.Name).Name(l.Lane)
+}
+
+func (l Line) headKey(tx *state.Tx) state.Key { return l.key(tx, heads).In(state.WholePartition) }
+
+func (l Line) shareKey(tx *state.Tx, level *level, fairnessKey string) state.Key {
+	return l.key(tx, shares).Bytes(byte(level.priority)).Name(fairnessKey).In(state.WholePartition)
+}
