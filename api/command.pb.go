@@ -1707,11 +1707,13 @@ type Call struct {
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The body's slot.
 	Slot uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Exactly one of these two.
+	// Exactly one of these two. Between nodes, a call with no body withdraws the one with its tag.
 	Command []byte `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	Query   []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// The query's consistency is STALE.
-	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Only between nodes: a third kind of body, one partition's messages for another.
+	Relay         []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1781,6 +1783,13 @@ func (x *Call) GetStale() bool {
 	return false
 }
 
+func (x *Call) GetRelay() []byte {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
 // Answer is what a node sends on the batched connection, in any order.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1793,7 +1802,9 @@ type Answer struct {
 	Layout *Layout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The node sent the call more than once, and an earlier copy went unanswered. So, just as after
 	// an unanswered attempt of the client's own, only a stored reply can say "not applied".
-	Resent        bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
+	// Only between nodes: there is no reply, since this follower lags. The leader should be asked.
+	Behind        bool `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,6 +1870,13 @@ func (x *Answer) GetLayout() *Layout {
 func (x *Answer) GetResent() bool {
 	if x != nil {
 		return x.Resent
+	}
+	return false
+}
+
+func (x *Answer) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -1985,19 +2003,21 @@ const file_api_command_proto_rawDesc = "" +
 	"\ahistory\x18\x11 \x01(\v2\x19.keelson.v1.HistoryResultH\x00R\ahistory\x129\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x1a.keelson.v1.ListRunsResultH\x00R\blistRuns\x12H\n" +
 	"\x0elist_schedules\x18\x13 \x01(\v2\x1f.keelson.v1.ListSchedulesResultH\x00R\rlistSchedulesB\x06\n" +
-	"\x04kind\"r\n" +
+	"\x04kind\"\x88\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x8a\x01\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
+	"\x05relay\x18\x06 \x01(\fR\x05relay\"\xa2\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12*\n" +
 	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
-	"\x06resent\x18\x05 \x01(\bR\x06resent*X\n" +
+	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behind*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +

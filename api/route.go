@@ -114,3 +114,13 @@ func (l *Layout) Addr(node uint32) string {
 	}
 	return ""
 }
+
+// Partition is the one with this id, or nil.
+func (l *Layout) Partition(id uint32) *Partition {
+	for _, p := range l.GetPartitions() {
+		if p.Id == id {
+			return p
+		}
+	}
+	return nil
+}

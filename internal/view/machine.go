@@ -177,13 +177,15 @@ func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	return reply, wait
 }
 
-// Work estimates how many jobs or runs a poll would find. It is above 0 for one that would be
-// answered for another reason, such as a retry.
+// Judged tells whether a poll would be answered without looking for work, as a retry is.
+func (m *Machine) Judged(poll *api.Command) bool {
+	m.tx.Enter(poll.Namespace)
+	return !m.tx.Owns(poll.Slot) || session.Judged(m.tx, poll)
+}
+
+// Work estimates how many jobs or runs a poll would find.
 func (m *Machine) Work(poll *api.Command) int {
 	m.tx.Enter(poll.Namespace)
-	if !m.tx.Owns(poll.Slot) || session.Judged(m.tx, poll) {
-		return 1
-	}
 	return work(m.tx, poll)
 }
 
