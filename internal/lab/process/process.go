@@ -1,0 +1,173 @@
+// Package process runs the lab's programs: it starts, kills, pauses and restarts them, and adds up
+// what they use. On Linux no process outlives the one that started it.
+package process
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// logTailBytes is how much of a log an error quotes.
+const logTailBytes = 4 << 10
+
+// Usage is what a process has used, over all of its lives.
+type Usage struct {
+	CPU          time.Duration
+	PeakRSSBytes int64
+	WrittenBytes int64 // sent to the disk
+}
+
+// Plus is the usage of two processes together. Its peak is the higher of the two.
+func (u Usage) Plus(v Usage) Usage {
+	return Usage{u.CPU + v.CPU, max(u.PeakRSSBytes, v.PeakRSSBytes), u.WrittenBytes + v.WrittenBytes}
+}
+
+// Process is one program through all of its restarts. It is safe for concurrent use.
+//
+// An order that finds nothing to act on, such as killing what is already dead, is an error:
+// a fault must not miss its target quietly.
+type Process struct {
+	Name string
+	Log  string // the file that all lives append their output to
+
+	mu     sync.Mutex
+	life   *life // nil while it is down
+	paused bool
+	past   Usage // of the lives that were killed
+	crash  error // the first exit that nobody ordered
+}
+
+type life struct {
+	*os.Process
+	exited chan struct{}
+}
+
+// Start begins a new life.
+func (p *Process) Start(program string, args ...string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil {
+		return fmt.Errorf("start %s: it is already running", p.Name)
+	}
+	log, err := os.OpenFile(p.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(program, args...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
+
+	l, started := &life{exited: make(chan struct{})}, make(chan error)
+	go func() {
+		// The child dies with the thread that started it, so that thread must stay.
+		runtime.LockOSThread()
+		err := cmd.Start()
+		if started <- err; err == nil {
+			_ = cmd.Wait()
+			close(l.exited)
+			p.noteExit(l, cmd.ProcessState)
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	l.Process, p.life, p.paused = cmd.Process, l, false
+	return nil
+}
+
+func (p *Process) noteExit(l *life, state *os.ProcessState) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != l {
+		return
+	}
+	p.life = nil
+	if p.crash == nil {
+		p.crash = fmt.Errorf("%s ended by itself (%s). The end of %s:\n%s", p.Name, state, p.Log, p.LogTail())
+	}
+}
+
+// Kill sends SIGKILL, and returns once the process is gone.
+func (p *Process) Kill() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.life
+	if l == nil {
+		return fmt.Errorf("kill %s: it is not running", p.Name)
+	}
+	p.past, p.life = p.past.Plus(readUsage(l.Pid)), nil
+	err := l.Kill()
+	<-l.exited
+	return err
+}
+
+// Pause freezes the process. Its sockets stay open.
+func (p *Process) Pause() error { return p.setPaused(true, syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (p *Process) Resume() error { return p.setPaused(false, syscall.SIGCONT) }
+
+func (p *Process) setPaused(paused bool, signal syscall.Signal) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil || p.paused == paused {
+		return fmt.Errorf("signal %q to %s: running is %t, and paused is %t", signal, p.Name, p.life != nil, p.paused)
+	}
+	p.paused = paused
+	return p.life.Signal(signal)
+}
+
+// Up tells whether the process is running and not paused.
+func (p *Process) Up() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.life != nil && !p.paused
+}
+
+// Crash describes the first exit that was not ordered, or is nil.
+func (p *Process) Crash() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.crash
+}
+
+// Usage adds up all lives so far.
+func (p *Process) Usage() Usage {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return p.past
+	}
+	return p.past.Plus(readUsage(p.life.Pid))
+}
+
+// LogTail is the end of the process's output.
+func (p *Process) LogTail() string {
+	log, err := os.Open(p.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	size, _ := log.Seek(0, io.SeekEnd)
+	tail := make([]byte, min(size, logTailBytes))
+	n, _ := log.ReadAt(tail, size-int64(len(tail)))
+	return string(tail[:n])
+}
+
+// Each does something to all of the items at once.
+func Each[T any](items []T, do func(T) error) error {
+	errs := make([]error, len(items))
+	var all sync.WaitGroup
+	for i, item := range items {
+		all.Go(func() { errs[i] = do(item) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package process
+
+import "syscall"
+
+// Only Linux ends a child with its parent, and tells what a running child has used.
+
+func dieWithParent() *syscall.SysProcAttr { return nil }
+
+func readUsage(int) Usage { return Usage{} }

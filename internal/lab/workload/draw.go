@@ -1,0 +1,75 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A purpose keeps one use of the seed independent of the others.
+type purpose uint64
+
+const (
+	forArrivals purpose = iota
+	forBooking
+	forCargo
+	forEvents
+	forStaleRead
+	forFault
+)
+
+// dice make the draws for one numbered thing. They cost no allocation.
+type dice struct{ rand.PCG }
+
+func (w *Workload) dice(p purpose, number int) dice {
+	var d dice
+	d.Seed(scramble(w.Seed^uint64(p)<<56), scramble(uint64(number)))
+	return d
+}
+
+// scramble is SplitMix64's finisher: neighbouring seeds must not give related draws.
+func scramble(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// unit is uniform in [0, 1).
+func (d *dice) unit() float64 { return float64(d.Uint64()>>11) / (1 << 53) }
+
+func (d *dice) chance(share float64) bool { return d.unit() < share }
+
+func (d *dice) seconds(r Range) time.Duration { return Seconds(r[0] + d.unit()*(r[1]-r[0])).Duration() }
+
+// whole includes both ends.
+func (d *dice) whole(r Range) int { return int(r[0]) + int(d.unit()*float64(int(r[1])-int(r[0])+1)) }
+
+func (d *dice) bytes(n int) []byte {
+	b := make([]byte, 0, n+7)
+	for len(b) < n {
+		b = binary.LittleEndian.AppendUint64(b, d.Uint64())
+	}
+	return b[:n]
+}
+
+// zipf holds the cumulative weight of each rank. The standard library's Zipf refuses exponents up to 1.
+type zipf []float64
+
+func newZipf(population int, exponent float64) zipf {
+	z, sum := make(zipf, population), 0.0
+	for rank := range z {
+		sum += math.Pow(float64(rank+1), -exponent)
+		z[rank] = sum
+	}
+	return z
+}
+
+func (z zipf) draw(d *dice, shift int) int {
+	rank, _ := slices.BinarySearch(z, d.unit()*z[len(z)-1])
+	return z.member(rank, shift)
+}
+
+func (z zipf) member(rank, shift int) int { return (rank + shift%len(z) + len(z)) % len(z) }

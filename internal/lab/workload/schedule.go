@@ -1,0 +1,174 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+)
+
+// EventHeaderBytes is the start of an event that is not random: its booking, and its place among
+// that booking's events.
+const EventHeaderBytes = 5
+
+// Schedule is all that a workload asks for. It is a pure function of the workload, so the
+// generator and the audit each work it out, and share nothing. Times count from the first phase.
+type Schedule struct {
+	*Workload
+	arrivals []time.Duration
+	phases   []phaseDraws
+}
+
+type phaseDraws struct {
+	end              int // the first booking of the next phase
+	trucks, shippers zipf
+}
+
+// Booking is everything that is drawn for one booking, but for its payloads.
+type Booking struct {
+	Arrival  time.Duration
+	Deadline time.Duration // a whole number of milliseconds
+	SignalAt time.Duration // if Signaled
+	Shipper  int
+	Pallets  int64
+	Events   int
+
+	Signaled     bool
+	RepeatPush   bool
+	RepeatSignal bool
+
+	legs   int
+	trucks [2]int
+}
+
+// Trucks has one truck for each leg. The two may be the same.
+func (b *Booking) Trucks() []int { return b.trucks[:b.legs] }
+
+// Schedule draws the arrivals.
+func (w *Workload) Schedule() *Schedule {
+	s := &Schedule{Workload: w}
+	made := map[[2]float64]zipf{}
+	table := func(population int, skew float64) zipf {
+		key := [2]float64{float64(population), skew}
+		if made[key] == nil {
+			made[key] = newZipf(population, skew)
+		}
+		return made[key]
+	}
+	for i, p := range w.Phases {
+		d, start := w.dice(forArrivals, i), w.PhaseStart(i)
+		gap := func() Seconds { return Seconds(-math.Log(1-d.unit()) / p.BookingsPerS) }
+		for at := gap(); p.BookingsPerS > 0 && at < p.Seconds; at += gap() {
+			s.arrivals = append(s.arrivals, start+at.Duration())
+		}
+		s.phases = append(s.phases, phaseDraws{len(s.arrivals), table(w.Trucks, p.TruckSkew), table(w.Shippers, p.ShipperSkew)})
+	}
+	return s
+}
+
+// Len is the number of bookings. They count from 0, in the order in which they arrive.
+func (s *Schedule) Len() int { return len(s.arrivals) }
+
+// Arrival is when a booking is due.
+func (s *Schedule) Arrival(booking int) time.Duration { return s.arrivals[booking] }
+
+// ArrivedBy is how many bookings are due before a time.
+func (s *Schedule) ArrivedBy(t time.Duration) int {
+	n, _ := slices.BinarySearch(s.arrivals, t)
+	return n
+}
+
+// PhaseOf is the phase in which a booking arrives.
+func (s *Schedule) PhaseOf(booking int) (phase int) {
+	for booking >= s.phases[phase].end {
+		phase++
+	}
+	return phase
+}
+
+// PhaseAt is the phase that holds a time, or the last one.
+func (w *Workload) PhaseAt(t time.Duration) (phase int) {
+	for ; phase < len(w.Phases)-1; phase++ {
+		if t -= w.Phases[phase].Seconds.Duration(); t < 0 {
+			break
+		}
+	}
+	return phase
+}
+
+// Booking draws one booking.
+func (s *Schedule) Booking(booking int) Booking {
+	d, phase := s.dice(forBooking, booking), s.PhaseOf(booking)
+	from, shift := s.phases[phase], s.Phases[phase].HotShift
+	b := Booking{Arrival: s.arrivals[booking], legs: 1}
+	b.trucks[0] = from.trucks.draw(&d, shift)
+	b.Shipper = from.shippers.draw(&d, shift)
+	b.Pallets = int64(d.whole(Range{1, 4}))
+	b.Signaled, b.SignalAt = d.chance(s.SignalShare), b.Arrival+d.seconds(s.SignalAfter)
+	b.Deadline = roundUp(roundUp(b.Arrival+d.seconds(s.Timeout), s.TimeoutAlign.Duration()), time.Millisecond)
+	b.RepeatPush, b.RepeatSignal = d.chance(s.DuplicateShare), d.chance(s.DuplicateShare)
+	if d.chance(s.SecondLegShare) {
+		b.legs, b.trucks[1] = 2, from.trucks.draw(&d, shift)
+	}
+	events := s.dice(forEvents, booking)
+	b.Events = events.whole(s.Events)
+	return b
+}
+
+func roundUp(t, unit time.Duration) time.Duration {
+	if unit == 0 {
+		return t
+	}
+	return (t + unit - 1) / unit * unit
+}
+
+// Cargo is the random part of a booking's job.
+func (w *Workload) Cargo(booking int) []byte {
+	d := w.dice(forCargo, booking)
+	return d.bytes(d.whole(w.JobBytes))
+}
+
+// EventsOf are the records that a booking appends to its shipper's stream.
+func (w *Workload) EventsOf(booking int) [][]byte {
+	d := w.dice(forEvents, booking)
+	events := make([][]byte, d.whole(w.Events))
+	for i := range events {
+		events[i] = d.bytes(d.whole(w.EventBytes))
+		binary.BigEndian.PutUint32(events[i], uint32(booking))
+		events[i][4] = byte(i)
+	}
+	return events
+}
+
+// ParseEvent tells whose event a record claims to be, and which of them.
+func ParseEvent(record []byte) (booking, place int, ok bool) {
+	if len(record) < EventHeaderBytes {
+		return 0, 0, false
+	}
+	return int(binary.BigEndian.Uint32(record)), int(record[4]), true
+}
+
+// StaleRead tells when a follower read is due, and for which truck. Busy trucks are read the most.
+func (s *Schedule) StaleRead(read int) (due time.Duration, truck int) {
+	due = Seconds(float64(read) / s.StaleReadsPerS).Duration()
+	d, phase := s.dice(forStaleRead, read), s.PhaseAt(due)
+	return due, s.phases[phase].trucks.draw(&d, s.Phases[phase].HotShift)
+}
+
+// Followed is the shipper whose stream a reader follows. Readers take the busiest streams of each
+// phase in turn.
+func (s *Schedule) Followed(reader int) (shipper int) {
+	var shifts []int
+	for _, p := range s.Phases {
+		if !slices.Contains(shifts, p.HotShift) {
+			shifts = append(shifts, p.HotShift)
+		}
+	}
+	return s.phases[0].shippers.member(reader/len(shifts), shifts[reader%len(shifts)])
+}
+
+// Victim picks one of several candidates for a fault.
+func (w *Workload) Victim(fault, candidates int) int {
+	d := w.dice(forFault, fault)
+	return d.whole(Range{0, float64(candidates - 1)})
+}
