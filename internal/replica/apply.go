@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+// An entry is: format, kind, time, steady, ceiling (8 bytes each), body.
+const (
+	format      = 1 // of entries and of the replica's row; raised when their meaning changes
+	headerBytes = 2 + 3*8
+)
+
+type kind byte
+
+const (
+	kindProposal kind = iota // the body is the Machine's
+	kindMembers              // the body is the new table
+	kindDigest               // replicas compare their state here
+)
+
+func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
+	b = append(b, format, byte(k))
+	b = binary.BigEndian.AppendUint64(b, uint64(at.time))
+	b = binary.BigEndian.AppendUint64(b, uint64(at.steady))
+	b = binary.BigEndian.AppendUint64(b, uint64(at.ceiling))
+	return append(b, body...)
+}
+
+func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
+	if b[0] > format {
+		return 0, at, nil, newerFormat(uint32(b[0]))
+	}
+	if len(b) < headerBytes || kind(b[1]) > kindDigest {
+		return 0, at, nil, fmt.Errorf("%w: malformed entry", errDamaged)
+	}
+	at.time = int64(binary.BigEndian.Uint64(b[2:]))
+	at.steady = int64(binary.BigEndian.Uint64(b[10:]))
+	at.ceiling = int64(binary.BigEndian.Uint64(b[18:]))
+	return kind(b[1]), at, b[headerBytes:], nil
+}
+
+func newerFormat(got uint32) error {
+	return fmt.Errorf("it has format %d, and this program knows only up to %d: upgrade this node", got, format)
+}
+
+// queueApply takes a batch of committed entries. Raft hands out no more than
+// maxApplyBytes until it is told that they are applied.
+func (r *Replica) queueApply(m *raftpb.Message) {
+	if r.unapplied == nil {
+		r.unapplied = m
+		return
+	}
+	// Raft's slices are full, so this copies.
+	r.unapplied.Entries = append(r.unapplied.Entries, m.Entries...)
+	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
+}
+
+func (r *Replica) apply() {
+	batch := r.unapplied
+	if batch == nil {
+		return
+	}
+	deadline := r.host.Mono() + maxApplyTime
+	for len(batch.Entries) > 0 && r.err == nil && !r.flushIsBehind() {
+		e := batch.Entries[0]
+		batch.Entries = batch.Entries[1:]
+		if err := r.applyEntry(e); err != nil {
+			r.Fail(fmt.Errorf("apply entry %d of group %d: %w", e.GetIndex(), r.cfg.Group, err))
+		}
+		// Raft counts what it is told is applied against its bound, so tell it as early as possible.
+		if len(batch.Responses) > 0 && lastIndex(batch.Responses[0]) == r.applied.index {
+			r.step(batch.Responses[0])
+			batch.Responses = batch.Responses[1:]
+		}
+		if len(batch.Entries) == 0 {
+			r.unapplied = nil
+		} else if r.host.Mono() > deadline {
+			return
+		}
+	}
+}
+
+func lastIndex(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].GetIndex() }
+
+func (r *Replica) applyEntry(e *raftpb.Entry) error {
+	data := e.Data
+	if e.GetType() == raftpb.EntryConfChange {
+		var change raftpb.ConfChange
+		if err := proto.Unmarshal(data, &change); err != nil {
+			return err
+		}
+		data = change.Context
+	}
+	here := position{e.GetTerm(), e.GetIndex()}
+	if len(data) == 0 { // Raft's own, at the start of a term
+		r.applied = here
+		return nil
+	}
+	k, at, body, err := parseEntry(data)
+	if err != nil {
+		return err
+	}
+	r.applied = here
+	r.clock.observe(at, r.host.Mono())
+	switch k {
+	case kindProposal:
+		r.digests.stale = true
+		r.machine.Apply(here.index, Stamp{at.time, at.steady, here.term}, body)
+	case kindMembers:
+		members := new(replicapb.Members)
+		if err := members.UnmarshalVT(body); err != nil {
+			return err
+		}
+		r.applyMembers(members)
+	case kindDigest:
+		r.shareDigest()
+	}
+	return nil
+}

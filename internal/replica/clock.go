@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+const (
+	clockTicks = second / 2 // between two rounds of reading the group's clocks
+	// maxSkew is how far apart two clocks may be and both count as right.
+	maxSkew = int64(250 * time.Millisecond / time.Microsecond)
+)
+
+// Stamp is the time of an entry. Neither of its clocks ever goes back.
+type Stamp struct {
+	Time   int64 // Unix microseconds; jumps only to a time that a majority's clocks have reached
+	Steady int64 // microseconds; never advances faster than real time, so leases count on it
+	Term   uint64
+}
+
+// stamp is a Stamp as it is logged, in microseconds.
+type stamp struct {
+	time, steady int64
+	ceiling      int64 // the true time was no later than this
+}
+
+// clock makes a leader's stamps. Any majority of readings holds one from a
+// right clock. So the majority-th latest is not ahead of the true time, and the
+// majority-th earliest is not behind it. journal/log-time.md has the argument.
+type clock struct {
+	last stamp // of the last applied entry
+	seen int64 // monotonic time at which it was applied, which is after it was made
+
+	// All of these are offsets from the leader's monotonic clock.
+	offset  stamp
+	reached int64 // what a majority's clocks have reached
+	heard   bool  // reached and offset.ceiling were measured in this term
+
+	round clockRound
+}
+
+// clockRound is one reading of the group's clocks. Readings of different rounds
+// are never mixed: two clocks that were wrong in turn would make a majority.
+type clockRound struct {
+	id       uint64
+	tick     int64
+	asked    int64 // monotonic
+	nodes    []NodeID
+	earliest []int64 // each node's offset if it read its clock as the answer arrived
+	latest   []int64 // and if it read it as the question left
+}
+
+func (c *clock) observe(at stamp, mono time.Duration) { c.last, c.seen = at, mono.Microseconds() }
+
+// takeOver continues from the last stamp. Of the time since, it counts what it
+// watched pass, or what the clocks prove to have passed if that is more.
+func (c *clock) takeOver(mono time.Duration) {
+	now := mono.Microseconds()
+	passed := now - c.seen
+	if c.last.ceiling != 0 {
+		passed = max(passed, now+c.reached-c.last.ceiling-maxSkew)
+	}
+	c.offset.steady = c.last.steady + passed - now
+	c.offset.time = max(c.last.time+passed-now, c.reached)
+}
+
+func (c *clock) stamp(host Host) stamp {
+	now := host.Mono().Microseconds()
+	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
+	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
+	return stamp{now + c.offset.time, now + c.offset.steady, ceiling}
+}
+
+// Now returns what a leader would stamp now. Any other replica returns its last applied stamp.
+func (r *Replica) Now() Stamp {
+	if !r.leader.leading {
+		return Stamp{r.clock.last.time, r.clock.last.steady, r.applied.term}
+	}
+	now := r.host.Mono().Microseconds()
+	return Stamp{now + r.clock.offset.time, now + r.clock.offset.steady, r.term}
+}
+
+func (r *Replica) tickClock() {
+	if age := r.ticks - r.clock.round.tick; age >= clockTicks {
+		r.askClocks()
+	} else if !r.clock.heard {
+		r.sendClockQuestion()
+	}
+}
+
+func (r *Replica) askClocks() {
+	r.clock.round = clockRound{id: r.rand.Uint64(), tick: r.ticks, asked: r.host.Mono().Microseconds()}
+	r.readClock(r.cfg.Node, r.host.Wall().UnixMicro())
+	r.sendClockQuestion()
+}
+
+func (r *Replica) sendClockQuestion() {
+	for _, p := range r.peers {
+		r.send(nodeOf(p.id), &replicapb.Message{Clock: &replicapb.Clock{Round: r.clock.round.id}})
+	}
+}
+
+func (r *Replica) receiveClock(from NodeID, m *replicapb.Clock) {
+	if m.Wall == nil {
+		r.send(from, &replicapb.Message{Clock: &replicapb.Clock{Round: m.Round, Wall: new(r.host.Wall().UnixMicro())}})
+	} else if m.Round == r.clock.round.id {
+		r.readClock(from, *m.Wall)
+	}
+}
+
+func (r *Replica) readClock(node NodeID, wall int64) {
+	c, round := &r.clock, &r.clock.round
+	if slices.Contains(round.nodes, node) {
+		return
+	}
+	round.nodes = append(round.nodes, node)
+	round.earliest = append(round.earliest, wall-r.host.Mono().Microseconds())
+	round.latest = append(round.latest, wall-round.asked)
+	majority := len(nodesOf(r.members))/2 + 1
+	if len(round.nodes) < majority {
+		return
+	}
+	slices.Sort(round.earliest)
+	slices.Sort(round.latest)
+	c.reached, c.offset.ceiling = round.earliest[len(round.nodes)-majority], round.latest[majority-1]
+	c.offset.time = max(c.offset.time, c.reached)
+	c.heard = true
+}

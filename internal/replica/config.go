@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// NodeID names a node. Member ids are separate, and never reused.
+type NodeID = uint32
+
+// Host is all that a replica knows of the world besides its file system.
+type Host interface {
+	Wall() time.Time
+	Mono() time.Duration
+	// Send goes to this group's replica on that node. It may lose, repeat or
+	// reorder messages, but never blocks. m is not changed afterwards.
+	Send(to NodeID, m *replicapb.Message)
+	// Go runs work off the loop, and later done on the loop. Works may overlap.
+	Go(work func(), done func())
+}
+
+// Machine is the state that the log drives. Its methods run on the loop, and
+// may call Propose and Barrier.
+type Machine interface {
+	// Load is called within Open, and whenever a snapshot has replaced the
+	// state. The store that it was given before must not be used again.
+	Load(s *store.Store)
+	// Apply gets each proposal once, in order. data is immutable. Indexes skip
+	// the replica's own entries.
+	Apply(index uint64, at Stamp, data []byte)
+	// Lead(true): this replica leads, and has applied its whole log.
+	// Lead(false): it has stopped; what it proposed may or may not apply.
+	Lead(leading bool)
+}
+
+// Witness remembers what the replica has acknowledged, in a place that outlives
+// the process and is not restored along with the disk. It may forget, but must
+// never return any Mark other than the last one stored, or the zero Mark.
+type Witness interface {
+	Load() witness.Mark
+	Store(witness.Mark)
+}
+
+// Config places a replica. From Witness on, zero values are good.
+type Config struct {
+	Group uint32
+	Node  NodeID
+	FS    vfs.FS
+	Dir   string
+	// Peers are the nodes that host the group; it may include this one.
+	Peers []NodeID
+
+	// Witness lets a restarted replica take part without hearing from all its peers.
+	Witness Witness
+	Logger  *slog.Logger
+	Store   store.Options
+	Log     raftlog.Options
+	// FlushBytes is about how much changed state waits in memory for a flush.
+	FlushBytes int
+	// KeepLogBytes is how much log is kept for followers that are away.
+	KeepLogBytes int64
+}
+
+// Propose and Barrier fail with these. A refused proposal was not logged.
+var (
+	ErrNotLeader = errors.New("this replica does not lead its group")
+	ErrBusy      = errors.New("the group has too much work in flight")
+)
+
+// TickInterval is how often Tick must be called. Time-outs count ticks, so a
+// process that was paused does not blame its peers or its disk.
+const TickInterval = 20 * time.Millisecond
+
+const second = int64(time.Second / TickInterval)
+
+// Time-outs, in ticks.
+const (
+	heartbeatTicks = second / 10
+	// Raft waits one to two times this, so a hiccup of 300 ms costs no election.
+	electionTicks = second * 6 / 10
+	// retryTicks spaces the replica's own questions, and the leader's look at its followers.
+	retryTicks = second / 10
+	// A member that has been silent this long holds on to no log, snapshot or learner's place.
+	silenceTicks = 10 * second
+	// With its disk stalled, a leader first hands over, and then falls silent.
+	handOverTicks = second * 5 / 2
+	giveUpTicks   = second * 7 / 2
+	// The state is flushed after one to two times this, which bounds the replay at a restart.
+	flushTicks = 10 * second
+)
+
+// Bounds on memory, disk and work.
+const (
+	defaultFlushBytes   = 32 << 20
+	defaultKeepLogBytes = 640 << 20 // a minute at 10 MB/s
+	// maxExtraLogBytes is kept on top of that for a follower that is catching up.
+	maxExtraLogBytes = 4 << 30
+
+	maxAppendBytes    = 1 << 20 // in one message, unless one entry is larger
+	maxInflightBytes  = 8 << 20 // to one follower
+	maxInflightMsgs   = 512
+	maxUnappliedBytes = 64 << 20 // past it, Propose returns ErrBusy
+	maxBarriers       = 1 << 16  // past it, Barrier returns ErrBusy
+
+	// One Advance applies entries up to this size, and stops early after this time.
+	maxApplyBytes = 1 << 20
+	maxApplyTime  = 5 * time.Millisecond
+
+	chunkBytes = 512 << 10
+	// fetchBytesPerTick throttles a snapshot to 100 MiB/s.
+	fetchBytesPerTick = 100 << 20 / second
+)

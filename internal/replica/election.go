@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+)
+
+// hurryTicks separates the turns of members that hurry an election, so that they do not split the vote.
+const hurryTicks = 3
+
+// election starts campaigns sooner than Raft's time-out would. That is always
+// harmless: followers that still hear their leader ignore a pre-vote.
+type election struct {
+	leaderSeen int64 // the last tick at which a leader was known
+	hurrying   bool
+	turn       int64 // the tick of the next hurried campaign
+}
+
+// Unreachable reports that the connection to a node broke. If that node led
+// the group, the others elect a new leader at once.
+func (r *Replica) Unreachable(node NodeID) {
+	if r.err != nil || r.muted() {
+		return
+	}
+	defer r.catch()
+	rank := 0 // among the other voters
+	for _, m := range r.members.List {
+		if nodeOf(m.Id) == node {
+			r.raft.ReportUnreachable(m.Id)
+		} else if !m.Learner && m.Id < r.home.member {
+			rank++
+		}
+	}
+	if lead := r.raft.BasicStatus().Lead; lead != raft.None && nodeOf(lead) == node && node != r.cfg.Node {
+		_ = r.raft.ForgetLeader() // never fails
+		r.soft.Lead = raft.None
+		r.hurry(rank)
+	}
+}
+
+func (r *Replica) hurry(rank int) {
+	r.election.hurrying, r.election.turn = true, r.ticks+int64(rank)*hurryTicks
+	r.tickElection()
+}
+
+func (r *Replica) tickElection() {
+	e := &r.election
+	if r.soft.Lead != raft.None {
+		e.leaderSeen, e.hurrying = r.ticks, false
+	}
+	if r.ticks-e.leaderSeen > 2*electionTicks {
+		e.hurrying = false // Raft's own time-out has taken over
+	}
+	if !e.hurrying || r.ticks < e.turn || !r.mayCampaign() {
+		return
+	}
+	e.turn = r.ticks + hurryTicks*int64(max(len(r.peers), 1))
+	// Once this replica has voted, it gives that election the time that its disk writes need.
+	if r.soft.RaftState != raft.StateCandidate && !r.writer.running {
+		_ = r.raft.Campaign() // never fails
+	}
+}
+
+func (r *Replica) mayCampaign() bool {
+	return r.stallTicks() < handOverTicks && r.mayElect(r.last())
+}
+
+// tickWatchdog takes leadership away from a stalled disk. Raft would not: its
+// heartbeats need no disk. If handing over fails, the replica is muted.
+func (r *Replica) tickWatchdog() {
+	if r.flushIsBehind() {
+		r.flusher.heldTicks++
+	}
+	if r.stallTicks() == handOverTicks {
+		r.logger.Warn("the disk has stalled")
+		r.HandOver()
+	}
+}
+
+// stallTicks is for how long the disk has held up the log or the state.
+func (r *Replica) stallTicks() int64 { return max(r.writeTicks(), r.flusher.heldTicks) }
+
+func (r *Replica) writeTicks() int64 {
+	if !r.writer.running {
+		return 0
+	}
+	return r.ticks - r.writer.started
+}
+
+// stalled is true when the disk makes this replica useless. A follower whose
+// flush is slow still helps to commit.
+func (r *Replica) stalled() bool {
+	return r.writeTicks() >= giveUpTicks || r.flusher.heldTicks >= giveUpTicks && r.soft.RaftState == raft.StateLeader
+}

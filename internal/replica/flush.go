@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"fmt"
+	"sort"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+// stateKey is the replica's one row: table 0, and the slot of the whole partition.
+var stateKey = []byte("\x00state\xff\xff")
+
+// flusher runs one flush of the store at a time. Both limits are drawn anew for
+// each flush: replicas see the same writes, and would all flush at once.
+type flusher struct {
+	running   bool
+	flushed   uint64 // the applied index that a restart would begin from
+	dueTick   int64
+	dueBytes  int
+	heldTicks int64 // for how long applying has waited for the running flush
+}
+
+func (r *Replica) scheduleFlush() {
+	r.flusher.dueTick = r.ticks + flushTicks + r.rand.Int64N(flushTicks)
+	r.flusher.dueBytes = r.cfg.FlushBytes*3/4 + r.rand.IntN(r.cfg.FlushBytes/2+1)
+}
+
+// flushIsBehind is the back-pressure that bounds the store's memory.
+func (r *Replica) flushIsBehind() bool { return r.store.Dirty() > 2*r.cfg.FlushBytes }
+
+func (r *Replica) startFlush() {
+	f := &r.flusher
+	if f.running || r.err != nil {
+		return
+	}
+	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
+	snapshots := r.unmadeSnapshots()
+	if !due && len(snapshots) == 0 {
+		return
+	}
+	r.scheduleFlush()
+	state := r.state()
+	putState(r.store, state)
+	flush := r.store.Freeze()
+	f.running = true
+	r.background(func() error {
+		err := flush.Write()
+		for i := 0; i < len(snapshots) && err == nil; i++ {
+			err = flush.Checkpoint(snapshots[i].dir)
+		}
+		return err
+	}, func() {
+		r.store.Finish(flush)
+		f.running, f.flushed, f.heldTicks = false, state.Applied.Index, 0
+		for _, s := range snapshots {
+			r.inspectSnapshot(s, state)
+		}
+		r.truncate()
+	})
+}
+
+// truncate drops the log that no restart needs and no follower is likely to.
+func (r *Replica) truncate() {
+	upTo := min(r.flusher.flushed, r.indexLeaving(r.cfg.KeepLogBytes))
+	for _, p := range r.progress() {
+		if !r.silent(p.peer) {
+			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+maxExtraLogBytes)))
+		}
+	}
+	r.log.Truncate(upTo)
+}
+
+// indexLeaving returns the highest index with at least that much log after it, if there is one.
+func (r *Replica) indexLeaving(bytes int64) uint64 {
+	first := r.first()
+	n := sort.Search(int(r.last().index+1-first), func(i int) bool { return r.log.BytesAfter(first+uint64(i)) < bytes })
+	return first - 1 + uint64(n)
+}
+
+func (r *Replica) state() *replicapb.State {
+	last := r.clock.last
+	return &replicapb.State{
+		Format: format, Applied: r.applied.proto(), Members: r.members,
+		Time: last.time, Steady: last.steady, Ceiling: last.ceiling,
+	}
+}
+
+func putState(s *store.Store, state *replicapb.State) {
+	value, _ := state.MarshalVT() // never fails
+	s.Put(stateKey, value)
+}
+
+func getState(s *store.Store) (*replicapb.State, error) {
+	value, _ := s.Get(stateKey)
+	state := new(replicapb.State)
+	err := state.UnmarshalVT(value)
+	if state.Format > format {
+		return nil, fmt.Errorf("read the state: %w", newerFormat(state.Format))
+	}
+	if err != nil || len(state.Members.GetList()) == 0 {
+		return nil, fmt.Errorf("%w: the state has no applied index", errDamaged)
+	}
+	return state, nil
+}

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+// leader is what the replica keeps while Raft has it as leader. The Machine is
+// told later: once the whole log is applied and a majority's clocks are heard.
+type leader struct {
+	term     uint64 // the last term that Raft elected this replica for
+	leading  bool   // the Machine was told so
+	proposed uint64 // the index of the last entry given to Raft
+	scratch  []byte // Raft copies each proposal, so one buffer does for all
+
+	unsent    []func(error) // barriers since the last Advance
+	reads     []read        // oldest first
+	readCount uint64
+	barriers  int    // in unsent and reads
+	caughtUp  uint64 // a learner that has this index may be promoted
+}
+
+// read is one round of heartbeats, shared by some barriers.
+type read struct {
+	id    uint64
+	index uint64 // 0 until a majority has confirmed the leader
+	done  []func(error)
+}
+
+// Propose logs data, which it copies. If Apply gets the returned index before
+// Lead(false), it is this proposal. An error means that nothing was logged.
+func (r *Replica) Propose(data []byte) (index uint64, err error) {
+	if !r.leader.leading || r.err != nil {
+		return 0, ErrNotLeader
+	}
+	err = ErrNotLeader // the result, if Raft fails to read the log
+	defer r.catch()
+	return r.propose(kindProposal, data)
+}
+
+func (r *Replica) propose(k kind, body []byte) (uint64, error) {
+	l := &r.leader
+	l.scratch = appendEntry(l.scratch[:0], k, r.clock.stamp(r.host), body)
+	var err error
+	if k == kindMembers {
+		// This type makes Raft allow one change at a time. What changes is in the body.
+		err = r.raft.ProposeConfChange(&raftpb.ConfChange{Context: l.scratch})
+	} else {
+		err = r.raft.Propose(l.scratch)
+	}
+	if err == nil {
+		l.proposed++
+		return l.proposed, nil
+	}
+	if s := r.raft.BasicStatus(); s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None {
+		return 0, ErrBusy
+	}
+	return 0, ErrNotLeader
+}
+
+// Barrier calls done once the state holds every write that was acknowledged
+// before this call. Calls between two Advances share one round of heartbeats.
+// A refusal calls done before Barrier returns.
+func (r *Replica) Barrier(done func(error)) {
+	switch l := &r.leader; {
+	case !l.leading:
+		done(ErrNotLeader)
+	case l.barriers >= maxBarriers:
+		done(ErrBusy)
+	default:
+		l.barriers++
+		l.unsent = append(l.unsent, done)
+	}
+}
+
+// serveBarriers ends the barriers that are confirmed and applied, and asks about the new ones.
+func (r *Replica) serveBarriers() {
+	l := &r.leader
+	if len(l.unsent) > 0 {
+		l.readCount++
+		l.reads = append(l.reads, read{id: l.readCount, done: l.unsent})
+		l.unsent = nil
+		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readCount))
+		r.drain() // a group of one is confirmed at once
+	}
+	for r.err == nil && len(l.reads) > 0 && l.reads[0].index != 0 && l.reads[0].index <= r.applied.index {
+		// One at a time, so that a disk failure inside done leaves the rest to stopLeading.
+		if first := &l.reads[0]; len(first.done) > 0 {
+			done := first.done[0]
+			first.done = first.done[1:]
+			l.barriers--
+			done(nil)
+		} else {
+			l.reads = slices.Delete(l.reads, 0, 1)
+		}
+	}
+}
+
+func (r *Replica) confirmBarriers(states []raft.ReadState) {
+	reads := r.leader.reads
+	for _, s := range states {
+		// Ids are consecutive. One from before the last Lead(false) wraps around.
+		if len(reads) > 0 {
+			if i := binary.BigEndian.Uint64(s.RequestCtx) - reads[0].id; i < uint64(len(reads)) {
+				reads[i].index = s.Index
+			}
+		}
+	}
+}
+
+// followLeadership tells the Machine when it may lead.
+func (r *Replica) followLeadership() {
+	l := &r.leader
+	if r.soft.RaftState != raft.StateLeader || r.muted() || r.err != nil {
+		r.stopLeading()
+		return
+	}
+	if l.term != r.term {
+		l.term = r.term
+		for _, p := range r.peers {
+			p.heard = r.ticks
+		}
+		r.clock.heard = false
+		r.askClocks()
+	}
+	if !l.leading && r.clock.heard && r.applied == r.last() {
+		l.leading, l.proposed, l.caughtUp = true, r.applied.index, r.applied.index
+		r.clock.takeOver(r.host.Mono())
+		r.logger.Info("leading", "term", r.term, "index", r.applied.index)
+		r.machine.Lead(true)
+	}
+}
+
+func (r *Replica) stopLeading() {
+	l := &r.leader
+	if !l.leading {
+		return
+	}
+	reads := append(l.reads, read{done: l.unsent})
+	l.leading, l.reads, l.unsent, l.barriers = false, nil, nil, 0
+	r.logger.Info("no longer leading", "term", l.term)
+	r.machine.Lead(false)
+	for _, read := range reads {
+		for _, done := range read.done {
+			done(ErrNotLeader)
+		}
+	}
+}
+
+func (r *Replica) tickLeader() {
+	if r.muted() {
+		return
+	}
+	r.sendEmptyAppends()
+	r.tickClock()
+	if !r.leader.leading || r.ticks%retryTicks != 0 {
+		return
+	}
+	progress := r.progress()
+	r.offerSnapshots(progress)
+	r.tendMembers(progress)
+	r.requestDigests()
+}
+
+// changeMembers proposes a new table. If another change is in flight, Raft logs
+// an empty entry instead, and the caller's next look at the group tries again.
+func (r *Replica) changeMembers(list []*replicapb.Member) {
+	body, _ := (&replicapb.Members{Version: r.members.Version + 1, List: list}).MarshalVT() // never fails
+	_, _ = r.propose(kindMembers, body)
+}
+
+// HandOver asks the follower with the longest log to take over from this
+// leader. Proposals are refused until it has, or for about 600 ms.
+func (r *Replica) HandOver() {
+	if r.err != nil {
+		return
+	}
+	defer r.catch()
+	var best progress
+	for _, p := range r.progress() {
+		if !p.learner && r.ticks-p.heard < electionTicks && p.match > best.match {
+			best = p
+		}
+	}
+	if best.peer != nil {
+		r.raft.TransferLeader(best.id)
+	}
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// outgoing is a snapshot for one peer: a checkpoint taken in the next flush,
+// checked for damage, and then offered. The peer pulls it (fetch.go), so the
+// sender keeps no position and need not even stay leader. The log after it is
+// kept because the peer is not silent (truncate).
+type outgoing struct {
+	id    uint64
+	dir   string
+	busy  bool // work off the loop is using dir
+	taken bool
+	gone  bool // withdrawn
+
+	state *replicapb.State // nil until it is ready
+	files []*replicapb.File
+	used  int64 // the tick at which it was last fetched from
+}
+
+func (r *Replica) wantSnapshot(p *peer) {
+	if p.snapshot == nil {
+		id := r.rand.Uint64()
+		p.snapshot = &outgoing{id: id, dir: r.folder().path(scratchName, fmt.Sprintf("out-%016x", id))}
+	}
+}
+
+// unmadeSnapshots returns the snapshots that the flush which starts now must take.
+func (r *Replica) unmadeSnapshots() (unmade []*outgoing) {
+	for _, p := range r.peers {
+		if s := p.snapshot; s != nil && !s.taken {
+			s.taken, s.busy = true, true
+			unmade = append(unmade, s)
+		}
+	}
+	return unmade
+}
+
+func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
+	var files []*replicapb.File
+	r.background(func() (err error) {
+		if err = readEveryRow(r.cfg.FS, s.dir); err == nil {
+			files, err = listFiles(r.cfg.FS, s.dir)
+		}
+		return err
+	}, func() {
+		s.state, s.files = state, files
+		r.releaseSnapshot(s)
+	})
+}
+
+// readEveryRow checks the checksums of a checkpoint, so that damage never
+// spreads. Its files are links to the live ones, so damage here is damage there.
+func readEveryRow(fs vfs.FS, dir string) (err error) {
+	s, err := store.Open(fs, dir, store.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	for range s.Scan([]byte{0}, []byte{0xff}) {
+	}
+	return nil
+}
+
+func listFiles(fs vfs.FS, dir string) (files []*replicapb.File, err error) {
+	names, err := fs.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		info, err := fs.Stat(fs.PathJoin(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, &replicapb.File{Name: name, Size: info.Size()})
+	}
+	return files, err
+}
+
+func (r *Replica) offerSnapshots(progress []progress) {
+	for _, p := range progress {
+		if p.next < r.first() && r.ticks-p.heard < electionTicks {
+			r.wantSnapshot(p.peer)
+		}
+		switch s := p.snapshot; {
+		case s == nil || s.state == nil:
+		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.first():
+			r.withdrawSnapshot(p.peer)
+		default:
+			offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
+			r.send(nodeOf(p.id), &replicapb.Message{Offer: offer})
+		}
+	}
+}
+
+func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
+	i := slices.IndexFunc(r.peers, func(p *peer) bool { return p.snapshot != nil && p.snapshot.id == fetch.Offer })
+	if i < 0 {
+		return
+	}
+	s := r.peers[i].snapshot
+	if s.busy || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
+		return
+	}
+	r.peers[i].heard, s.busy = r.ticks, true
+	to, file := nodeOf(r.peers[i].id), s.files[fetch.File]
+	chunk := &replicapb.Chunk{Fetch: fetch}
+	r.background(func() (err error) {
+		chunk.Data = make([]byte, min(chunkBytes, file.Size-fetch.Offset))
+		err = readAt(r.cfg.FS, r.cfg.FS.PathJoin(s.dir, file.Name), chunk.Data, fetch.Offset)
+		chunk.Crc32C = crc32.Checksum(chunk.Data, castagnoli)
+		return err
+	}, func() {
+		r.send(to, &replicapb.Message{Chunk: chunk})
+		r.releaseSnapshot(s)
+	})
+}
+
+func readAt(fs vfs.FS, path string, data []byte, offset int64) error {
+	if len(data) == 0 {
+		return nil
+	}
+	f, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	n, err := f.ReadAt(data, offset)
+	if n == len(data) {
+		err = nil // it may be io.EOF
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (r *Replica) tickOutgoing() {
+	for _, p := range r.peers {
+		if s := p.snapshot; s != nil && s.state != nil && r.ticks-s.used > silenceTicks {
+			r.withdrawSnapshot(p)
+		}
+	}
+}
+
+func (r *Replica) withdrawSnapshot(p *peer) {
+	if s := p.snapshot; s != nil {
+		p.snapshot, s.gone = nil, true
+		if !s.busy {
+			r.releaseSnapshot(s)
+		}
+	}
+}
+
+// releaseSnapshot ends a piece of work on s.
+func (r *Replica) releaseSnapshot(s *outgoing) {
+	s.busy, s.used = false, r.ticks
+	if s.gone {
+		r.remove(s.dir)
+	}
+}

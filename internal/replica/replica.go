@@ -1,0 +1,275 @@
+// Package replica is one member of one Raft group: its log, its state, and
+// their repair. It knows nothing of what the entries mean.
+//
+// A Replica has no goroutine, clock or socket. One loop calls its methods and
+// then Advance, so a simulator can drive it exactly as a node does.
+package replica
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+// Replica is used from one goroutine, the loop.
+//
+// An entry goes: Propose; sent to the followers while it is written here;
+// committed once a majority has synced it; applied; much later, flushed with
+// the state; later still, truncated. So these always hold:
+//
+//	log's first index - 1 <= flushed <= applied <= what is synced in the log
+//
+// No acknowledgment or vote leaves before the log write behind it is synced and
+// the witness knows of it. A replica that cannot show that its disk holds all
+// it ever acknowledged is in doubt, and stays out of Raft (rollcall.go).
+type Replica struct {
+	cfg     Config
+	host    Host
+	machine Machine
+	logger  *slog.Logger
+	rand    *rand.Rand
+	ticks   int64
+	err     error // what stopped it
+
+	home     home         // zero while the disk is empty
+	log      *raftlog.Log // nil while the disk is empty
+	store    *store.Store
+	stateDir string        // where store is
+	raft     *raft.RawNode // nil while the disk is empty or a snapshot is being installed
+
+	// As of Raft's last Ready.
+	soft raft.SoftState
+	term uint64
+
+	members *replicapb.Members // as of applied; replaced, never changed
+	peers   []*peer            // the other members, in the table's order
+
+	applied    position
+	unapplied  *raftpb.Message // a batch of committed entries, partly applied
+	servesFrom uint64          // the index to apply before answering stale reads
+
+	writer   writer
+	flusher  flusher
+	leader   leader
+	election election
+	clock    clock
+	digests  digests
+
+	ticket   uint64
+	doubt    *doubt    // nil once the disk is proven
+	incoming *incoming // the snapshot being fetched
+	leftover []string  // folders set aside, to delete once this replica is whole
+}
+
+// Open starts the replica whose data is in cfg.Dir. If that is empty or
+// damaged, the replica rejoins its group as a new member.
+func Open(cfg Config, host Host, m Machine) (*Replica, error) {
+	cfg.FlushBytes = cmp.Or(cfg.FlushBytes, defaultFlushBytes)
+	cfg.KeepLogBytes = cmp.Or(cfg.KeepLogBytes, defaultKeepLogBytes)
+	if cfg.Witness == nil {
+		cfg.Witness = noWitness{}
+	}
+	r := &Replica{
+		cfg: cfg, host: host, machine: m, rand: newRand(),
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("group", cfg.Group),
+	}
+	r.ticket = r.rand.Uint64()
+	if err := r.openDisk(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// newRand draws on the same source as Raft's jitter, so one seed fixes both.
+func newRand() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never fails
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+// Receive takes a message from the group's replica on another node. It keeps parts of m.
+func (r *Replica) Receive(from NodeID, m *replicapb.Message) {
+	if r.err != nil {
+		return
+	}
+	defer r.catch()
+	switch {
+	case m.Raft != nil:
+		r.receiveRaft(from, m.Raft)
+	case m.Clock != nil:
+		r.receiveClock(from, m.Clock)
+	case m.RollCall != nil:
+		r.answerRollCall(from, m.RollCall)
+	case m.Report != nil:
+		r.receiveReport(from, m.Report)
+	case m.Offer != nil:
+		r.receiveOffer(from, m.Offer)
+	case m.Fetch != nil:
+		r.answerFetch(m.Fetch)
+	case m.Chunk != nil:
+		r.receiveChunk(m.Chunk)
+	case m.Digest != nil:
+		r.recordDigest(from, m.Digest)
+	}
+}
+
+// Tick moves the replica's time-outs on by TickInterval.
+func (r *Replica) Tick() {
+	if r.err != nil {
+		return
+	}
+	defer r.catch()
+	r.ticks++
+	r.tickRollCall()
+	r.tickIncoming()
+	if r.raft == nil {
+		return
+	}
+	r.tickOutgoing()
+	r.tickWatchdog()
+	r.removeLeftovers()
+	if r.standsAside() {
+		return
+	}
+	r.raft.Tick()
+	r.tickElection()
+	if r.soft.RaftState == raft.StateLeader {
+		r.tickLeader()
+	}
+}
+
+// Advance does what the calls since the last Advance have made possible: it
+// sends, starts writes and applies a bounded amount. Call it after each run of
+// other calls or of Host.Go's done functions, and again while Pending is true.
+// An error means that the replica has stopped: Close it, and Open it again later.
+func (r *Replica) Advance() error {
+	if r.err == nil {
+		r.advance()
+	}
+	if r.err != nil {
+		r.stopLeading()
+	}
+	return r.err
+}
+
+func (r *Replica) advance() {
+	defer r.catch()
+	if r.raft != nil {
+		r.settleDoubt()
+		r.drain()
+		r.apply()
+		r.startFlush()
+		r.followLeadership()
+		r.serveBarriers()
+		r.drain()
+	}
+	r.startInstall()
+}
+
+// Pending reports whether another Advance has work to do at once.
+func (r *Replica) Pending() bool {
+	if r.err != nil || r.raft == nil {
+		return false
+	}
+	return r.unapplied != nil && !r.flushIsBehind() || len(r.leader.unsent) > 0 || r.raft.HasReady()
+}
+
+// drain carries out all that Raft asks for, except applying.
+func (r *Replica) drain() {
+	for r.err == nil && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if ready.SoftState != nil {
+			r.soft = *ready.SoftState
+		}
+		if ready.HardState != nil {
+			r.term = ready.GetTerm()
+		}
+		if r.soft.RaftState != raft.StateLeader || r.term != r.leader.term {
+			r.stopLeading()
+		}
+		r.confirmBarriers(ready.ReadStates)
+		for _, m := range ready.Messages {
+			switch m.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.stage(ready.HardState, m)
+			case raftpb.MsgStorageApply:
+				r.queueApply(m)
+			case raftpb.MsgVote:
+				// Votes must not be gathered for a term that a crash could make us forget.
+				r.writer.next = append(r.writer.next, m)
+			default:
+				r.sendRaft(m)
+			}
+		}
+		r.startWrite()
+	}
+	r.startWrite()
+}
+
+// Fail stops the replica: the next Advance returns err. It is for a
+// store.Failure that the Machine meets outside Advance. If err is damage, the
+// next Open rebuilds the replica from its peers.
+func (r *Replica) Fail(err error) {
+	if r.err == nil {
+		r.logger.Error("replica stopped", "error", err)
+		r.err = err
+	}
+}
+
+// catch is deferred wherever the disk may be read.
+func (r *Replica) catch() {
+	if err := diskFailure(recover()); err != nil {
+		r.Fail(err)
+	}
+}
+
+// diskFailure turns a recovered store.Failure into an error, and passes any other panic on.
+func diskFailure(recovered any) error {
+	if recovered == nil {
+		return nil
+	}
+	failure, ok := recovered.(store.Failure)
+	if !ok {
+		panic(recovered)
+	}
+	return failure.Err
+}
+
+// background runs work off the loop. If it fails the replica stops; if not, done runs on the loop.
+func (r *Replica) background(work func() error, done func()) {
+	var err error
+	r.host.Go(func() {
+		defer func() { err = cmp.Or(diskFailure(recover()), err) }()
+		err = work()
+	}, func() {
+		defer r.catch()
+		if err != nil {
+			r.Fail(err)
+		}
+		if r.err == nil {
+			done()
+		}
+	})
+}
+
+// Close releases the files without flushing. Every Host.Go work must have
+// finished; done functions that have not run yet do nothing afterwards.
+func (r *Replica) Close() error {
+	damaged := isDamage(r.err)
+	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
+	r.stopLeading()
+	err := r.closeFiles()
+	if damaged && r.log != nil && r.hasPeers() {
+		return r.setAside(r.home)
+	}
+	return err
+}

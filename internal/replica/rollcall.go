@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// patienceTicks is how long a replica in doubt waits for a silent peer before
+// it asks a working leader to rebuild it instead.
+const patienceTicks = 5 * second
+
+// doubt is the state of a replica that may have forgotten something that it
+// acknowledged. journal/old-disks.md proves the rule. There are two ways out.
+//
+// As the same member: it stands aside until every other node has reported.
+// Then it adopts the highest term, with its vote spent, and takes appends. Until
+// its own log has reached the best one reported, the floor, it helps to elect
+// no log below that, its own included.
+//
+// As a new member: if a leader is at work and the first way is shut, it joins
+// as a learner. The old disk stays in use, for reports, until a snapshot is here.
+type doubt struct {
+	why     string
+	since   int64 // tick
+	reports map[NodeID]*replicapb.Report
+
+	lost     bool     // it is certain that the disk is old or empty
+	promised position // if so, the last entry that it is known to have acknowledged
+	vouched  bool
+
+	resumed bool // it no longer stands aside
+	term    uint64
+	floor   position
+}
+
+// checkWitness decides, at a start, whether the disk is proven.
+func (r *Replica) checkWitness() {
+	seen, have := r.cfg.Witness.Load(), r.mark()
+	promised := position{seen.LogTerm, seen.Index}
+	keptVote := have.Term > seen.Term || have.Term == seen.Term && (seen.Vote == raft.None || seen.Vote == have.Vote)
+	switch {
+	case seen.Disk != have.Disk:
+		r.doubt = newDoubt("nothing shows that this disk is up to date", r.ticks)
+	case !keptVote || !r.holds(promised):
+		r.doubt = newDoubt("this disk has lost writes that it acknowledged", r.ticks)
+		r.doubt.lost, r.doubt.promised = true, promised
+		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
+	}
+}
+
+func newDoubt(why string, tick int64) *doubt {
+	return &doubt{why: why, since: tick, reports: map[NodeID]*replicapb.Report{}}
+}
+
+// startDoubt takes a running replica out of Raft.
+func (r *Replica) startDoubt(why string) {
+	r.logger.Warn(why)
+	r.cfg.Witness.Store(witness.Mark{})
+	r.doubt, r.ticket = newDoubt(why, r.ticks), r.rand.Uint64()
+	r.doubt.lost = true
+	r.callRoll()
+}
+
+func (r *Replica) standsAside() bool { return r.doubt != nil && !r.doubt.resumed }
+
+// mayElect reports whether this replica may help a log that ends at last to lead.
+func (r *Replica) mayElect(last position) bool {
+	return r.doubt == nil || r.doubt.resumed && !last.before(r.doubt.floor)
+}
+
+// Vouch is an operator's word that no node which has yet to report holds
+// anything that is needed, so the replica goes on with what it has heard. If
+// that is wrong, acknowledged writes may be lost. An empty disk still waits.
+func (r *Replica) Vouch() {
+	if d := r.doubt; d != nil {
+		r.logger.Warn("an operator vouched for this disk")
+		d.vouched = true
+		if d.resumed {
+			d.floor = position{}
+		}
+	}
+}
+
+// tickRollCall also runs for a proven replica that hears no leader, since that
+// is how one learns that it was removed.
+func (r *Replica) tickRollCall() {
+	if r.doubt != nil && r.ticks%retryTicks == 0 || r.ticks%second == 0 && r.ticks-r.election.leaderSeen > 2*second {
+		r.callRoll()
+	}
+}
+
+func (r *Replica) callRoll() {
+	call := &replicapb.RollCall{Ticket: r.ticket, Join: r.mustJoin()}
+	for _, node := range r.groupNodes() {
+		r.send(node, &replicapb.Message{RollCall: call})
+	}
+}
+
+// groupNodes are those of the newest table heard of, or failing that the directory's.
+func (r *Replica) groupNodes() []NodeID {
+	if newest := r.newestMembers(); newest != nil {
+		return nodesOf(newest)
+	}
+	return r.cfg.Peers
+}
+
+func (r *Replica) newestMembers() *replicapb.Members {
+	newest := r.members
+	if r.doubt != nil {
+		for _, report := range r.doubt.reports {
+			if report.Members.GetVersion() > newest.GetVersion() {
+				newest = report.Members
+			}
+		}
+	}
+	return newest
+}
+
+func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
+	report := &replicapb.Report{Ticket: call.Ticket, Members: r.members, Lost: r.doubt != nil && r.doubt.lost}
+	if r.log != nil {
+		hard := r.log.HardState()
+		report.Term, report.Commit, report.Last = hard.GetTerm(), hard.GetCommit(), r.last().proto()
+	}
+	for _, p := range r.progress() {
+		report.Leading = true
+		if term, err := r.log.Term(p.match); err == nil && !p.learner && nodeOf(p.id) == from {
+			report.Acknowledged = position{term, p.match}.proto()
+		}
+	}
+	r.send(from, &replicapb.Message{Report: report})
+	if call.Join && r.leader.leading {
+		r.admit(from, call.Ticket)
+	}
+}
+
+func (r *Replica) receiveReport(from NodeID, report *replicapb.Report) {
+	if report.Ticket != r.ticket {
+		return
+	}
+	removed := report.Members.GetVersion() > r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
+	switch d := r.doubt; {
+	case r.standsAside():
+		d.reports[from] = report
+	case removed:
+		r.startDoubt("the group has removed this member")
+	case d != nil && !report.Lost:
+		// The best log may have ended in entries that never committed and are now
+		// gone. Any full set of reports gives a sound floor, so the lowest will do.
+		d.reports[from] = report
+		if best := d.bestLog(); best.before(d.floor) {
+			d.floor = best
+		}
+	}
+}
+
+func (d *doubt) bestLog() (best position) {
+	for _, report := range d.reports {
+		if last := positionOf(report.Last); best.before(last) {
+			best = last
+		}
+	}
+	return best
+}
+
+// unheard lists the nodes whose report is missing.
+func (r *Replica) unheard() []NodeID {
+	return slices.DeleteFunc(slices.Clone(r.groupNodes()), func(node NodeID) bool {
+		return node == r.cfg.Node || r.doubt.reports[node] != nil
+	})
+}
+
+// disowned reports whether the group cannot take this member back as it is.
+// A Raft leader never resends what a follower has once acknowledged.
+func (r *Replica) disowned() bool {
+	if findMember(r.newestMembers(), r.home.member) == nil {
+		return true
+	}
+	for _, report := range r.doubt.reports {
+		if !r.holds(positionOf(report.Acknowledged)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) mustJoin() bool {
+	return r.standsAside() && (r.disowned() || r.ticks-r.doubt.since > patienceTicks)
+}
+
+// beyondRepair is true when an entry that this replica acknowledged is in no
+// log any more, and enough disks have lost writes for it to have been committed.
+func (r *Replica) beyondRepair() bool {
+	d := r.doubt
+	if !d.bestLog().before(d.promised) || !r.last().before(d.promised) {
+		return false
+	}
+	lost := 1
+	for _, report := range d.reports {
+		if report.Lost {
+			lost++
+		}
+	}
+	return lost > len(r.groupNodes())/2
+}
+
+// settleDoubt moves a replica along the first way out of doubt.
+func (r *Replica) settleDoubt() {
+	d := r.doubt
+	if d == nil {
+		return
+	}
+	if !d.resumed {
+		if r.writer.running || r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.beyondRepair()) {
+			return
+		}
+		r.resume()
+	}
+	synced := r.writer.synced
+	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
+	if voteSpent && !(position{synced.LogTerm, synced.Index}).before(d.floor) {
+		r.doubt = nil
+		r.testify(synced)
+		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
+	}
+}
+
+func (r *Replica) resume() {
+	d, hard := r.doubt, r.log.HardState()
+	d.resumed, d.term, d.floor = true, hard.GetTerm(), d.bestLog()
+	for _, report := range d.reports {
+		d.term, r.servesFrom = max(d.term, report.Term), max(r.servesFrom, report.Commit)
+	}
+	// From here on it acknowledges things that the witness does not hear of.
+	r.cfg.Witness.Store(witness.Mark{})
+	if d.term > hard.GetTerm() || hard.GetVote() == raft.None {
+		r.log.Stage(&raftpb.HardState{Term: new(d.term), Vote: new(r.home.member), Commit: hard.Commit}, nil)
+	}
+	r.startRaft()
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Role is a replica's part in its group.
+type Role string
+
+// The roles, from most to least useful.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLearner   Role = "learner"  // a new member that is catching up
+	RoleUnproven  Role = "unproven" // its disk may be old
+	RoleJoining   Role = "joining"  // it has asked to become a new member
+	RoleStopped   Role = "stopped"
+)
+
+// Status is a replica's view of itself and its group.
+type Status struct {
+	Role    Role
+	Member  uint64 // 0 while the disk is empty
+	Term    uint64
+	Leader  NodeID
+	Serving bool
+	Members []Member
+
+	FirstIndex, LastIndex    uint64 // of the log
+	Commit, Applied, Flushed uint64
+
+	Waiting  string // what keeps it from full service, if anything
+	Mismatch string // set while its state is known to differ from a peer's
+}
+
+// Member is one row of the group's table.
+type Member struct {
+	ID      uint64
+	Node    NodeID
+	Learner bool
+	Match   uint64 // on the leader: the last index that the member has synced
+}
+
+// Applied returns the index of the last applied entry. Within Machine.Apply, that is the entry itself.
+func (r *Replica) Applied() uint64 { return r.applied.index }
+
+// Serving is false while the replica may not answer even stale reads.
+func (r *Replica) Serving() bool {
+	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter()
+}
+
+// Leader returns the node that leads the group, or 0 if none is known.
+func (r *Replica) Leader() NodeID {
+	if r.err != nil || r.muted() {
+		return 0
+	}
+	return nodeOf(r.soft.Lead)
+}
+
+// Status is for people, and too slow to call for each request.
+func (r *Replica) Status() Status {
+	s := Status{
+		Role: r.role(), Member: r.home.member, Term: r.term, Leader: r.Leader(), Serving: r.Serving(),
+		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
+	}
+	if r.log != nil {
+		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.log.HardState().GetCommit()
+	}
+	match := map[uint64]uint64{r.home.member: r.writer.synced.Index}
+	for _, p := range r.progress() {
+		match[p.id] = p.match
+	}
+	for _, m := range r.members.GetList() {
+		s.Members = append(s.Members, Member{m.Id, nodeOf(m.Id), m.Learner, match[m.Id]})
+	}
+	return s
+}
+
+func (r *Replica) role() Role {
+	switch {
+	case r.err != nil:
+		return RoleStopped
+	case r.standsAside() && r.disowned():
+		return RoleJoining
+	case r.doubt != nil:
+		return RoleUnproven
+	case !r.isVoter():
+		return RoleLearner
+	case r.soft.RaftState == raft.StateLeader:
+		return RoleLeader
+	case r.soft.RaftState == raft.StateFollower:
+		return RoleFollower
+	}
+	return RoleCandidate
+}
+
+func (r *Replica) waiting() string {
+	switch d := r.doubt; {
+	case r.err != nil:
+		return "stopped: " + r.err.Error()
+	case r.stallTicks() >= handOverTicks:
+		return "waiting for the disk, which has stalled"
+	case r.incoming != nil:
+		in := r.incoming
+		return fmt.Sprintf("waiting for a snapshot from node %d: has %d of %d files", nodeOf(in.offer.From), in.file, len(in.offer.Files))
+	case r.standsAside() && r.disowned():
+		return d.why + "; waiting for a leader to add this node as a new member"
+	case r.standsAside() && len(r.unheard()) > 0:
+		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
+	case r.standsAside() && r.beyondRepair():
+		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one", d.why, d.promised.index)
+	case d != nil:
+		return fmt.Sprintf("%s; waiting to catch up to index %d", d.why, d.floor.index)
+	case r.Leader() == 0:
+		return "waiting for a majority to elect a leader"
+	case !r.Serving():
+		return "waiting to catch up with the leader"
+	}
+	return ""
+}

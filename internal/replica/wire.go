@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+// startRaft makes a new Raft node from the log and the applied state. No log write may be running.
+func (r *Replica) startRaft() {
+	r.stopRaft()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.home.member,
+		Storage:                   storage{r.log, r.members},
+		Applied:                   r.applied.index,
+		Logger:                    raftLogger{r.logger},
+		HeartbeatTick:             int(heartbeatTicks),
+		ElectionTick:              int(electionTicks),
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxInflightMsgs,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUnappliedBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(err) // the configuration is fixed
+	}
+	r.raft, r.term = node, r.log.HardState().GetTerm()
+	r.election = election{leaderSeen: r.ticks}
+	if r.members.List[0].Id == r.home.member {
+		r.hurry(0)
+	}
+}
+
+func (r *Replica) stopRaft() {
+	r.stopLeading()
+	r.raft, r.soft, r.unapplied = nil, raft.SoftState{}, nil
+	r.writer.next, r.writer.current = nil, nil
+}
+
+// step gives Raft a message. Raft refuses only those from strangers, which are rightly lost.
+func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
+
+// muted is true while the replica must look dead to Raft on its peers.
+func (r *Replica) muted() bool { return r.raft == nil || r.standsAside() || r.stalled() }
+
+func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
+	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || !wellFormed(w) {
+		return
+	}
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.mayElect(position{w.LogTerm, w.Index}) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !r.mayCampaign() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if w.Term >= r.term && !r.holds(position{w.LogTerm, w.Commit}) {
+			r.startDoubt("the leader remembers more than this disk holds")
+			return
+		}
+	}
+	if p := r.peer(w.From); p != nil {
+		p.heard = r.ticks
+	}
+	r.step(fromWire(w))
+}
+
+func (r *Replica) sendRaft(m *raftpb.Message) {
+	if m.GetTo() == r.home.member {
+		r.step(m)
+		return
+	}
+	if r.muted() {
+		return
+	}
+	w := toWire(m)
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.mayCampaign() {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// A follower commits this index on trust, so name the entry that it should have there.
+		var err error
+		if w.LogTerm, err = r.log.Term(w.Commit); err != nil {
+			w.Commit = 0
+		}
+	case raftpb.MsgApp:
+		// An append without entries can wait a tick: under load, the next entry says it all.
+		if p := r.peer(w.To); p != nil {
+			if p.emptyAppend = nil; len(w.Entries) == 0 {
+				p.emptyAppend = w
+				return
+			}
+		}
+	}
+	r.send(nodeOf(w.To), &replicapb.Message{Raft: w})
+}
+
+func (r *Replica) sendEmptyAppends() {
+	for _, p := range r.peers {
+		if p.emptyAppend != nil {
+			r.send(nodeOf(p.id), &replicapb.Message{Raft: p.emptyAppend})
+			p.emptyAppend = nil
+		}
+	}
+}
+
+func (r *Replica) send(to NodeID, m *replicapb.Message) {
+	if to != r.cfg.Node { // a member that this replica replaces is on the same node
+		r.host.Send(to, m)
+	}
+}
+
+// wellFormed admits only what peers send: Raft takes the other kinds as local orders.
+func wellFormed(w *replicapb.Raft) bool {
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return w.Term != 0 && (len(w.Context) == 0 || len(w.Context) == 8)
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		return w.Term != 0
+	}
+	return false
+}
+
+func toWire(m *raftpb.Message) *replicapb.Raft {
+	w := &replicapb.Raft{
+		Type: uint32(m.GetType()), From: m.GetFrom(), To: m.GetTo(), Term: m.GetTerm(),
+		LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
+		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+		Entries: make([]*replicapb.Entry, len(m.Entries)),
+	}
+	for i, e := range m.Entries {
+		w.Entries[i] = &replicapb.Entry{Term: e.GetTerm(), ChangesMembers: e.GetType() == raftpb.EntryConfChange, Data: e.Data}
+	}
+	return w
+}
+
+// fromWire points into w instead of allocating each number.
+func fromWire(w *replicapb.Raft) *raftpb.Message {
+	m := &raftpb.Message{
+		Type: raftpb.MessageType(w.Type).Enum(), From: &w.From, To: &w.To, Term: &w.Term,
+		LogTerm: &w.LogTerm, Index: &w.Index, Commit: &w.Commit,
+		Reject: &w.Reject, RejectHint: &w.RejectHint, Context: w.Context,
+		Entries: make([]*raftpb.Entry, len(w.Entries)),
+	}
+	for i, e := range w.Entries {
+		m.Entries[i] = &raftpb.Entry{Term: &e.Term, Index: new(w.Index + 1 + uint64(i)), Data: e.Data}
+		if e.ChangesMembers {
+			m.Entries[i].Type = raftpb.EntryConfChange.Enum()
+		}
+	}
+	return m
+}
+
+// storage is the log as Raft wants it.
+type storage struct {
+	*raftlog.Log
+	members *replicapb.Members
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.HardState(), confState(s.members), nil
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(lo, hi, maxSize)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		panic(store.Failure{Err: err})
+	}
+	return entries, err
+}
+
+// Snapshot never has one: snapshots travel beside Raft (offer.go).
+func (storage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// raftLogger keeps Raft's commentary at debug level; the replica logs what matters itself.
+type raftLogger struct{ log *slog.Logger }
+
+func (raftLogger) Debug(...any)                  {}
+func (raftLogger) Debugf(string, ...any)         {}
+func (l raftLogger) Info(v ...any)               { l.log.Debug(fmt.Sprint(v...)) }
+func (l raftLogger) Infof(f string, v ...any)    { l.log.Debug(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Warning(v ...any)            { l.Info(v...) }
+func (l raftLogger) Warningf(f string, v ...any) { l.Infof(f, v...) }
+func (l raftLogger) Error(v ...any)              { l.log.Error(fmt.Sprint(v...)) }
+func (l raftLogger) Errorf(f string, v ...any)   { l.log.Error(fmt.Sprintf(f, v...)) }
+func (l raftLogger) Fatal(v ...any)              { l.Panic(v...) }
+func (l raftLogger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
+func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
+func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package witness
+
+func inMemory(string) bool { return false }

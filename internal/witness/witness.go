@@ -1,0 +1,78 @@
+// Package witness keeps a note of what a replica has acknowledged, in shared
+// memory. The note outlives the process but not the boot, and no backup of the
+// data folder includes it. So a replica that was merely killed can show that
+// its disk is current, and one whose disk was swapped for an old copy cannot.
+package witness
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Dir is a folder whose files live in memory, on Linux.
+const Dir = "/dev/shm"
+
+// Mark is the state of a Raft log that has been synced. The zero Mark says nothing.
+type Mark struct {
+	Disk           uint64 // which member's folder it describes
+	Term, Vote     uint64
+	Index, LogTerm uint64 // of the last entry
+}
+
+// page is the mapped file. A process may be killed between any two stores, so a
+// Mark is written to the spare slot, and one store then makes that the current one.
+type page struct {
+	current atomic.Uint64
+	slots   [2]Mark
+}
+
+// File is a witness. Storing to it takes no system call.
+type File struct {
+	mapped []byte
+	page   *page
+}
+
+// Open maps the file at path, and creates it if need be. It refuses a file
+// system that could keep a stale page across a power cut. A replica without a
+// witness is still safe: it just waits for all its peers at every start.
+func Open(path string) (*File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, fmt.Errorf("open witness: %w", err)
+	}
+	if !inMemory(filepath.Dir(path)) {
+		return nil, fmt.Errorf("open witness: %s is not on a tmpfs; choose a folder under %s", path, Dir)
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open witness: %w", err)
+	}
+	defer f.Close()
+	// A real write, because a store to a hole in a full tmpfs would kill the process.
+	const size = int(unsafe.Sizeof(page{}))
+	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {
+		return nil, fmt.Errorf("open witness: %w", err)
+	}
+	mapped, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map witness %s: %w", path, err)
+	}
+	return &File{mapped, (*page)(unsafe.Pointer(&mapped[0]))}, nil
+}
+
+// Load returns the last Mark stored since the machine booted.
+func (f *File) Load() Mark { return f.page.slots[f.page.current.Load()%2] }
+
+// Store replaces the Mark.
+func (f *File) Store(m Mark) {
+	spare := (f.page.current.Load() + 1) % 2
+	f.page.slots[spare] = m
+	f.page.current.Store(spare)
+}
+
+// Close unmaps the file and leaves it for the next process.
+func (f *File) Close() error { return unix.Munmap(f.mapped) }
