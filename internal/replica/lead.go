@@ -158,13 +158,15 @@ func (r *Replica) tickLeader() {
 	}
 	r.sendEmptyAppends()
 	r.tickClock()
-	if !r.leader.leading || r.ticks%retryTicks != 0 {
+	if r.ticks%retryTicks != 0 {
 		return
 	}
 	progress := r.progress()
-	r.offerSnapshots(progress)
-	r.tendMembers(progress)
-	r.requestDigests()
+	r.offerSnapshots(progress) // the term's first commit may depend on one
+	if r.leader.leading {
+		r.tendMembers(progress)
+		r.requestDigests()
+	}
 }
 
 // changeMembers proposes a new table. If another change is in flight, Raft logs

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// Host is the replica.Host and the replica.Witness of one group's replica in a process.
+type Host struct {
+	*Process
+	Group uint32
+}
+
+// Envelope is the message that a Host sends.
+type Envelope struct {
+	Group uint32
+	bytes []byte
+}
+
+// Open decodes a copy of its own for each delivery.
+func (e Envelope) Open() *replicapb.Message {
+	m := new(replicapb.Message)
+	if err := m.UnmarshalVT(e.bytes); err != nil {
+		panic(err) // Send encoded it
+	}
+	return m
+}
+
+// Send encodes m, as a real connection would.
+func (h Host) Send(to uint32, m *replicapb.Message) {
+	bytes, _ := m.MarshalVT() // never fails
+	h.Process.Send(to, Envelope{h.Group, bytes})
+}
+
+// Load reads the node's shared memory.
+func (h Host) Load() witness.Mark { return h.node.marks[h.Group] }
+
+// Store writes the node's shared memory.
+func (h Host) Store(m witness.Mark) {
+	if !h.dead.Load() {
+		h.node.marks[h.Group] = m
+	}
+}

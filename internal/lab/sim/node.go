@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/witness"
+)
+
+// Node is a machine: a disk, a clock, shared memory, and at most one process.
+type Node struct {
+	ID uint32
+	// Skew is how wrong its wall clock is.
+	Skew time.Duration
+	// WorkTime is how long work off the loop takes, both to start and to finish.
+	WorkTime Span
+
+	world   *World
+	disk    *vfs.MemFS
+	marks   map[uint32]witness.Mark // shared memory, by group
+	process *Process
+	stalled time.Duration // no work starts before this time
+}
+
+func newNode(w *World, id uint32) *Node {
+	return &Node{
+		ID: id, WorkTime: Span{100 * time.Microsecond, time.Millisecond},
+		world: w, disk: vfs.NewCrashableMem(), marks: map[uint32]witness.Mark{},
+	}
+}
+
+// Disk is for setting up or damaging the node's files. A process has its own view, Process.FS.
+func (n *Node) Disk() vfs.FS { return n.disk }
+
+// Process returns the running process, or nil.
+func (n *Node) Process() *Process { return n.process }
+
+// Kill ends the process, if there is one. All that it wrote stays, and its peers see their connections break.
+func (n *Node) Kill() { n.end(n.CopyDisk(), false) }
+
+// PowerCut ends the process silently, and loses unsynced writes and shared memory.
+func (n *Node) PowerCut() { n.end(syncedPart(n.disk), true) }
+
+func (n *Node) end(disk *vfs.MemFS, reboot bool) {
+	// The dead process keeps the old disk, so nothing that it does while it is stopped can matter.
+	n.disk = disk
+	if reboot {
+		n.marks = map[uint32]witness.Mark{}
+	}
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.process = nil
+	p.dead.Store(true)
+	p.program.Stop()
+	if !reboot {
+		n.world.Net.reset(n.ID)
+	}
+}
+
+// CopyDisk returns a backup for SwapDisk.
+func (n *Node) CopyDisk() *vfs.MemFS { return everything(n.disk) }
+
+// SwapDisk kills the process and puts in a copy of a backup, or an empty disk for nil.
+func (n *Node) SwapDisk(backup *vfs.MemFS) {
+	if backup == nil {
+		backup = vfs.NewCrashableMem()
+	}
+	n.end(everything(backup), false)
+}
+
+// StallDisk holds back all work off the loop for d.
+func (n *Node) StallDisk(d time.Duration) { n.stalled = n.world.now + d }
+
+// Files lists the files under dir, in order.
+func (n *Node) Files(dir string) (files []string) {
+	names, _ := n.disk.List(dir) // a folder that is gone has no files
+	slices.Sort(names)
+	for _, name := range names {
+		path := n.disk.PathJoin(dir, name)
+		if info, err := n.disk.Stat(path); err == nil && info.IsDir() {
+			files = append(files, n.Files(path)...)
+		} else if err == nil {
+			files = append(files, path)
+		}
+	}
+	return files
+}
+
+// FlipBit damages a file at a share of its length between 0 and 1. An empty file stays as it is.
+func (n *Node) FlipBit(path string, where float64) error {
+	f, err := n.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	b, at := []byte{0}, int64(where*float64(info.Size()-1))
+	if _, err := f.ReadAt(b, at); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt([]byte{b[0] ^ 0x10}, at); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// A crash keeps all unsynced data or none. CrashClone can keep a random part, but chooses it in map order.
+func syncedPart(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func everything(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
