@@ -37,9 +37,14 @@ const (
 	// DefaultAttempts is how often a job is leased before it becomes a dead letter.
 	DefaultAttempts = 10
 	DefaultJobLease = 30 * time.Second
+	// A released job that names no delay waits FirstJobBackOff, and twice as long after each
+	// further attempt, up to MaxJobBackOff.
+	FirstJobBackOff = time.Second
+	MaxJobBackOff   = 10 * time.Minute
 
-	MaxGroupStreams = 4096
-	MaxGroupMembers = 256
+	DefaultGroupLease = 10 * time.Second
+	MaxGroupStreams   = 4096
+	MaxGroupMembers   = 256
 
 	// MaxHistorySteps and MaxHistoryBytes bound one run. A longer one must continue as new.
 	MaxHistorySteps = 10_000

@@ -161,7 +161,7 @@ type Push struct {
 	// Higher goes first, strictly so within a partition.
 	Priority uint32 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Jobs with the same order key are handed out one at a time, in the order pushed. It is a
-	// name: its route is the job's.
+	// name: its route is the job's. A dead letter lets the next one go ahead, and is redriven to the back.
 	OrderKey string `protobuf:"bytes,6,opt,name=order_key,json=orderKey,proto3" json:"order_key,omitempty"`
 	// Ready jobs of one priority take turns by this key, so that one tenant cannot starve the rest.
 	FairnessKey string `protobuf:"bytes,7,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
@@ -320,7 +320,8 @@ type Pop struct {
 	// 0 means the default.
 	LeaseMs int64 `protobuf:"varint,3,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	// Only jobs that were pushed with this route. In a transaction or a step it is always the route
-	// of the other names.
+	// of the other names. A job with a run_id is meant for a workflow, and is found in this way only
+	// if its push named the route as well.
 	Route         string `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,7 +746,7 @@ func (x *RedriveResult) GetMore() bool {
 	return false
 }
 
-// DescribeQueue counts one slot range's jobs. It can wait until one is ready.
+// DescribeQueue counts one partition's jobs. It can wait until one is ready.
 type DescribeQueue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Queue         string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
@@ -922,9 +923,11 @@ func (x *ListDead) GetLimit() uint32 {
 }
 
 type ListDeadResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// With more: where to go on from. As in a ScanResult, it may lie beyond the last job.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +974,13 @@ func (x *ListDeadResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ListDeadResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
 }
 
 var File_api_queues_proto protoreflect.FileDescriptor
@@ -1043,10 +1053,11 @@ const file_api_queues_proto_rawDesc = "" +
 	"\bListDead\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"I\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
 	"\x0eListDeadResult\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04moreB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05afterB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_queues_proto_rawDescOnce sync.Once

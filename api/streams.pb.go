@@ -663,12 +663,13 @@ type SyncGroup struct {
 	// Streams to add to the group. They start at offset 0.
 	AddStreams []string `protobuf:"bytes,3,rep,name=add_streams,json=addStreams,proto3" json:"add_streams,omitempty"`
 	// The streams that this member still reads, and how far it has come. Positions in streams that
-	// it does not own are not saved.
+	// it does not own are not saved, and a position never goes back.
 	Holding []*Position `protobuf:"bytes,4,rep,name=holding,proto3" json:"holding,omitempty"`
 	// Streams that it has stopped reading, with their last positions.
-	Releasing     []*Position `protobuf:"bytes,5,rep,name=releasing,proto3" json:"releasing,omitempty"`
-	LeaseMs       int64       `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	Leave         bool        `protobuf:"varint,7,opt,name=leave,proto3" json:"leave,omitempty"`
+	Releasing []*Position `protobuf:"bytes,5,rep,name=releasing,proto3" json:"releasing,omitempty"`
+	// 0 means the default.
+	LeaseMs       int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	Leave         bool  `protobuf:"varint,7,opt,name=leave,proto3" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -3,8 +3,10 @@ package view
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/kv"
+	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/stream"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -23,10 +25,12 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 		}
 	}
 	results := make([]*api.Result, len(effects))
+	var failed *api.Effect
 	err := tx.Atomically(func() *api.Error {
 		for i, effect := range effects {
 			results[i] = new(api.Result)
 			if err := apply(tx, effect, results[i]); err != nil {
+				failed = effect
 				return err
 			}
 		}
@@ -35,9 +39,11 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	if err == nil {
 		return results, nil
 	}
+	// The error says how things are, and the failed effect may have seen writes that are now undone.
 	if err.Current != nil && len(effects) > 1 {
-		// The failed effect may have seen a write that has just been undone.
 		err.Current = kv.Get(tx, err.Current.Key)
+	} else if appended := failed.GetAppend(); appended != nil {
+		err.Offset = stream.End(tx, appended.Stream)
 	}
 	return nil, err
 }
@@ -46,6 +52,10 @@ func judge(tx *state.Tx, condition *api.Condition) *api.Error {
 	switch kind := condition.Kind.(type) {
 	case *api.Condition_Key:
 		return kv.Judge(tx, kind.Key)
+	case *api.Condition_Stream:
+		return stream.Judge(tx, kind.Stream)
+	case *api.Condition_Lease:
+		return queue.Judge(tx, kind.Lease)
 	}
 	return errUnknown
 }
@@ -64,6 +74,33 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 		sum, err := kv.Add(tx, kind.Add)
 		result.Kind = &api.Result_Add{Add: sum}
 		return err
+	case *api.Effect_Append:
+		appended, err := stream.Append(tx, kind.Append)
+		result.Kind = &api.Result_Append{Append: appended}
+		return err
+	case *api.Effect_Retain:
+		stream.Retain(tx, kind.Retain)
+		return nil
+	case *api.Effect_SyncGroup:
+		synced, err := stream.SyncGroup(tx, kind.SyncGroup)
+		result.Kind = &api.Result_SyncGroup{SyncGroup: synced}
+		return err
+	case *api.Effect_Push:
+		result.Kind = &api.Result_Push{Push: queue.Push(tx, kind.Push)}
+		return nil
+	case *api.Effect_Pop:
+		result.Kind = &api.Result_Pop{Pop: queue.Pop(tx, kind.Pop)}
+		return nil
+	case *api.Effect_Ack:
+		return queue.Ack(tx, kind.Ack)
+	case *api.Effect_Extend:
+		return queue.Extend(tx, kind.Extend)
+	case *api.Effect_Release:
+		return queue.Release(tx, kind.Release)
+	case *api.Effect_Redrive:
+		redriven, err := queue.Redrive(tx, kind.Redrive)
+		result.Kind = &api.Result_Redrive{Redrive: redriven}
+		return err
 	}
 	return errUnknown
 }
@@ -78,11 +115,31 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_Changes:
 		changes, wait, err := kv.Changes(tx, slots, kind.Changes)
 		return &api.Reply{Kind: &api.Reply_Changes{Changes: changes}}, wait, err
+	case *api.Query_Read:
+		read, wait, err := stream.Read(tx, kind.Read)
+		return &api.Reply{Kind: &api.Reply_Read{Read: read}}, wait, err
+	case *api.Query_DescribeStream:
+		return &api.Reply{Kind: &api.Reply_Stream{Stream: stream.Describe(tx, kind.DescribeStream)}}, 0, nil
+	case *api.Query_DescribeGroup:
+		return &api.Reply{Kind: &api.Reply_Group{Group: stream.DescribeGroup(tx, kind.DescribeGroup)}}, 0, nil
+	case *api.Query_DescribeQueue:
+		info, wait := queue.Describe(tx, kind.DescribeQueue)
+		return &api.Reply{Kind: &api.Reply_Queue{Queue: info}}, wait, nil
+	case *api.Query_ListDead:
+		return &api.Reply{Kind: &api.Reply_ListDead{ListDead: queue.ListDead(tx, slots, kind.ListDead)}}, 0, nil
 	}
 	return nil, 0, errUnknown
 }
 
 func deliver(tx *state.Tx, message *viewpb.RelayMessage) {
+}
+
+func configure(tx *state.Tx, config *viewpb.Config) {
+	retention := tx.Settings().GetStreamRetentionMs()
+	tx.Enter("")
+	if tx.Configure(config); tx.Settings().GetStreamRetentionMs() != retention {
+		stream.DefaultChanged(tx, retention)
+	}
 }
 
 func handleDue(tx *state.Tx, row state.Key, at int64) int {
@@ -95,18 +152,27 @@ func handleDue(tx *state.Tx, row state.Key, at int64) int {
 		return kv.Expire(tx, row, at)
 	case kv.ChangeLogs:
 		return kv.Trim(tx, row, at)
+	case stream.Heads:
+		return stream.Trim(tx, row, at)
+	case stream.Defaults:
+		return stream.Sweep(tx, at)
+	case queue.Jobs:
+		return queue.Due(tx, row, at)
 	}
 	return 1
 }
 
 func work(tx *state.Tx, poll *api.Command) int {
+	if pop := poll.Effects[0].GetPop(); pop != nil {
+		return queue.Ready(tx, pop.Queue, pop.Route)
+	}
 	return 0
 }
 
 // Awaits gives the topic that a poll waits on, and how many jobs or runs it would take.
 func Awaits(poll *api.Command) (topic state.Topic, limit int) {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
-		return state.TopicOf(state.QueueTables, poll.Namespace, pop.Queue), int(max(pop.Limit, 1))
+		return queue.Topic(poll.Namespace, pop.Queue), int(max(pop.Limit, 1))
 	}
 	return state.WorkTopic(poll.Namespace), int(max(poll.Effects[0].GetClaim().GetLimit(), 1))
 }
@@ -117,7 +183,7 @@ func Feeds(topics []state.Topic, cmd *api.Command) []state.Topic {
 	for _, effect := range cmd.Effects {
 		switch kind := effect.Kind.(type) {
 		case *api.Effect_Push:
-			topics = append(topics, state.TopicOf(state.QueueTables, cmd.Namespace, kind.Push.Queue), state.WorkTopic(cmd.Namespace))
+			topics = append(topics, queue.Topic(cmd.Namespace, kind.Push.Queue), state.WorkTopic(cmd.Namespace))
 		case *api.Effect_Start, *api.Effect_Signal:
 			topics = append(topics, state.WorkTopic(cmd.Namespace))
 		}

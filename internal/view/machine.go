@@ -66,7 +66,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 
 	tx.Begin(at, term)
 	if entry.Config != nil {
-		tx.Configure(entry.Config)
+		configure(tx, entry.Config)
 	}
 	for _, batch := range entry.Relayed {
 		out.Relayed = append(out.Relayed, m.receive(batch))

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Topic stands for something that a request can wait on. It is a hash, so a wake-up only means
 // "look again". 0 is no topic.
@@ -18,7 +22,9 @@ func WorkTopic(namespace string) Topic { return TopicOf(Meta, namespace, "work")
 
 // Wake has the requests that wait on a topic look again after this entry.
 func (tx *Tx) Wake(topic Topic) {
-	if n := len(tx.woken); n == 0 || tx.woken[n-1] != topic {
+	// A batch of like commands wakes the same few topics over and over.
+	const recent = 4
+	if !slices.Contains(tx.woken[max(len(tx.woken)-recent, 0):], topic) {
 		tx.woken = append(tx.woken, topic)
 	}
 }

@@ -37,6 +37,8 @@ type Tx struct {
 	// Origin names the request being applied, and is the same in a cluster restored from a backup.
 	// It is valid until the next Enter.
 	Origin []byte
+	// Room is what is left of the present command's reply, for all of its pops together.
+	Room Page
 
 	store  *store.Store
 	config viewpb.Config
@@ -78,6 +80,7 @@ func (tx *Tx) End() []Topic {
 // Enter turns to the next command, query or due item. Earlier keys are no longer valid.
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.arena = namespace, nil, tx.arena[:0]
+	tx.Room = NewPage(api.MaxPage)
 	tx.store.Forget()
 }
 

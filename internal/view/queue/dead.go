@@ -1,0 +1,86 @@
+package queue
+
+import (
+	"iter"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// ListDead lists some slots' dead letters by number.
+func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
+	after, _, _ := api.ParseJobID(q.After)
+	result, page := new(api.ListDeadResult), state.NewPage(api.PageLimit(q.Limit))
+	for j := range deadAfter(tx, q.Queue, after) {
+		wanted := slots.Has(j.slot)
+		if !page.Visit(wanted, j.size()) {
+			result.More = true
+			return result
+		}
+		if result.After = api.JobID(j.number, j.Route); wanted {
+			result.Jobs = append(result.Jobs, j.public(tx))
+		}
+	}
+	result.After = ""
+	return result
+}
+
+// Redrive gives dead letters fresh attempts, at the back of their queue.
+func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error) {
+	if number, route, ok := api.ParseJobID(redrive.JobId); ok {
+		j, _ := load(tx, number, api.RouteSlot(tx.Namespace, route))
+		if j.State != dead || j.Queue != redrive.Queue || j.Route != route {
+			return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no dead letter %q", redrive.Queue, redrive.JobId)
+		}
+		j.revive(tx)
+		return &api.RedriveResult{Jobs: 1}, nil
+	}
+
+	var jobs []*job
+	var rest uint64
+	for j := range deadAfter(tx, redrive.Queue, 0) {
+		if len(jobs) == api.PageLimit(redrive.Limit) {
+			rest = j.number
+			break
+		}
+		jobs = append(jobs, j)
+	}
+	for _, j := range jobs {
+		j.revive(tx)
+	}
+	if rest != 0 {
+		var counts viewpb.QueueCounts
+		tx.Load(countsKey(tx, redrive.Queue), &counts)
+		counts.DeadFrom = rest
+		tx.Save(countsKey(tx, redrive.Queue), &counts)
+	}
+	return &api.RedriveResult{Jobs: uint32(len(jobs)), More: rest != 0}, nil
+}
+
+func (j *job) revive(tx *state.Tx) {
+	j.leave(tx)
+	j.Attempts = 0
+	j.admit(tx)
+	j.save(tx)
+}
+
+// deadAfter yields a queue's dead letters above a number, under the rules of Tx.Scan.
+func deadAfter(tx *state.Tx, queue string, after uint64) iter.Seq[*job] {
+	return func(yield func(*job) bool) {
+		var counts viewpb.QueueCounts
+		if tx.Load(countsKey(tx, queue), &counts); counts.Dead == 0 || after >= tx.Last() {
+			return
+		}
+		for key := range tx.Scan(deadKey(tx, queue, max(after+1, counts.DeadFrom)), deadKey(tx, queue, tx.Last()+1)) {
+			number := key.Parts()[len(queue)+1:]
+			if !yield(mustLoad(tx, number.Uint(), key.Slot())) {
+				return
+			}
+		}
+	}
+}
+
+func deadKey(tx *state.Tx, queue string, number uint64) state.Key {
+	return tx.Key(deadLetters).Name(queue).Uint(number)
+}

@@ -1,0 +1,235 @@
+package queue
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+const (
+	none    = viewpb.JobRow_STATE_NONE
+	behind  = viewpb.JobRow_STATE_BEHIND
+	delayed = viewpb.JobRow_STATE_DELAYED
+	isReady = viewpb.JobRow_STATE_READY
+	leased  = viewpb.JobRow_STATE_LEASED
+	dead    = viewpb.JobRow_STATE_DEAD
+)
+
+// inlineBytes is the largest payload that is kept in its job's row, which each lease rewrites.
+const inlineBytes = 512
+
+// job is a job's row while it is being changed.
+//
+//	push -> (behind) -> (delayed) -> ready -> leased -> acked, and gone
+//	                        ^----------^--------+-----> dead -> redriven, like a push
+//
+// Each state has its own indexes: the lines while ready, the agenda while delayed or leased, the
+// dead letters while dead, and a count. Only enter and leave touch them, so every change is leave,
+// then enter, then save.
+type job struct {
+	viewpb.JobRow
+	number uint64
+	slot   uint32
+}
+
+func load(tx *state.Tx, number uint64, slot uint32) (*job, bool) {
+	j := &job{number: number, slot: slot}
+	return j, tx.Load(j.key(tx, Jobs), &j.JobRow)
+}
+
+// mustLoad is for a job that an index points to.
+func mustLoad(tx *state.Tx, number uint64, slot uint32) *job {
+	j, ok := load(tx, number, slot)
+	if !ok {
+		panic("queue: an index points to a job that does not exist")
+	}
+	return j
+}
+
+func (j *job) save(tx *state.Tx) { tx.Save(j.key(tx, Jobs), &j.JobRow) }
+
+func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
+	j.State = s
+	switch s {
+	case isReady:
+		// With the size in the line, a pop knows what fits in its answer before it takes anything.
+		subject := state.Key(make([]byte, 0, 16)).Uint(j.number).Uint(uint64(j.size()))
+		item := ready.Item{Subject: subject, Slot: j.slot}
+		j.Ticket = line(j.Queue, "").Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		if j.ByRoute {
+			j.RouteTicket = line(j.Queue, j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		}
+		tx.Wake(Topic(tx.Namespace, j.Queue))
+		tx.Wake(state.WorkTopic(tx.Namespace))
+		return
+	case delayed, leased:
+		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), 0, j.DueMs)
+	case dead:
+		tx.Insert(deadKey(tx, j.Queue, j.number).In(j.slot), nil)
+	}
+	j.count(tx, +1)
+}
+
+func (j *job) leave(tx *state.Tx) {
+	switch j.State {
+	case isReady:
+		if len(j.Ticket) > 0 {
+			line(j.Queue, "").Remove(tx, j.Ticket)
+		}
+		if len(j.RouteTicket) > 0 {
+			line(j.Queue, j.Route).Remove(tx, j.RouteTicket)
+		}
+		j.State, j.Ticket, j.RouteTicket = none, nil, nil
+		return
+	case delayed, leased:
+		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), j.DueMs, 0)
+		j.DueMs = 0
+	case dead:
+		tx.Delete(deadKey(tx, j.Queue, j.number).In(j.slot))
+	}
+	j.count(tx, -1)
+	j.State = none
+}
+
+func (j *job) count(tx *state.Tx, delta int64) {
+	var counts viewpb.QueueCounts
+	key := countsKey(tx, j.Queue)
+	existed := tx.Load(key, &counts)
+	switch j.State {
+	case leased:
+		counts.Leased += delta
+	case dead:
+		if counts.Dead == 0 || j.number < counts.DeadFrom {
+			counts.DeadFrom = j.number
+		}
+		counts.Dead += delta
+	default:
+		counts.Waiting += delta
+	}
+	switch {
+	case counts.Waiting+counts.Leased+counts.Dead == 0:
+		tx.Delete(key)
+	case existed:
+		tx.Save(key, &counts)
+	default:
+		tx.Create(key, &counts)
+	}
+}
+
+// admit puts a new or redriven job at the back of the queue.
+//
+// The jobs of an order key form a list, of which only the first is ever ready or leased. The key's
+// own row names the last.
+func (j *job) admit(tx *state.Tx) {
+	if j.OrderKey == "" {
+		j.advance(tx)
+		return
+	}
+	key, number := j.orderKey(tx), binary.BigEndian.AppendUint64(nil, j.number)
+	value, ok := tx.Get(key)
+	if !ok {
+		tx.Insert(key, number)
+		j.advance(tx)
+		return
+	}
+	last := mustLoad(tx, binary.BigEndian.Uint64(value), j.slot)
+	last.Next = j.number
+	last.save(tx)
+	tx.Put(key, number)
+	j.enter(tx, behind)
+}
+
+// advance makes a job ready, now or when its delay is over.
+func (j *job) advance(tx *state.Tx) {
+	if j.DueMs > tx.Now {
+		j.enter(tx, delayed)
+		return
+	}
+	j.DueMs = 0
+	j.enter(tx, isReady)
+}
+
+// stepAside lets the next job with the same order key go ahead.
+func (j *job) stepAside(tx *state.Tx) {
+	switch {
+	case j.Next != 0:
+		next := mustLoad(tx, j.Next, j.slot)
+		next.leave(tx)
+		next.advance(tx)
+		next.save(tx)
+		j.Next = 0
+	case j.OrderKey != "":
+		tx.Delete(j.orderKey(tx))
+	}
+}
+
+// fail ends a lease without an ack.
+func (j *job) fail(tx *state.Tx, delayMs int64) {
+	j.leave(tx)
+	if j.Attempts >= cmp.Or(j.MaxAttempts, api.DefaultAttempts) {
+		j.stepAside(tx)
+		j.enter(tx, dead)
+	} else {
+		j.DueMs = dueAfter(tx, delayMs)
+		j.advance(tx)
+	}
+	j.save(tx)
+}
+
+// finish removes a job that has left its last state.
+func (j *job) finish(tx *state.Tx) {
+	j.stepAside(tx)
+	tx.Delete(j.key(tx, Jobs))
+	if j.PayloadBytes > inlineBytes {
+		tx.Delete(j.key(tx, payloads))
+	}
+}
+
+func (j *job) payload(tx *state.Tx) []byte {
+	if j.PayloadBytes <= inlineBytes {
+		return j.Payload
+	}
+	payload, _ := tx.Get(j.key(tx, payloads))
+	return payload
+}
+
+// size is about what the job adds to an answer, in which the route appears in both id and lease.
+func (j *job) size() int {
+	const idDigits = 64
+	return int(j.PayloadBytes) + len(j.Queue) + 2*len(j.Route) + idDigits +
+		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError)
+}
+
+func (j *job) public(tx *state.Tx) *api.Job {
+	out := &api.Job{
+		Id: api.JobID(j.number, j.Route), Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
+		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError,
+	}
+	if j.State == leased {
+		out.Lease, out.FencingToken = api.Lease(j.Token, out.Id), j.Token
+	}
+	return out
+}
+
+func (j *job) key(tx *state.Tx, table state.Table) state.Key {
+	return tx.Key(table).Uint(j.number).In(j.slot)
+}
+
+func (j *job) orderKey(tx *state.Tx) state.Key {
+	return tx.Key(orders).Name(j.Queue).Name(j.OrderKey).In(j.slot)
+}
+
+func countsKey(tx *state.Tx, queue string) state.Key {
+	return tx.Key(queueCounts).Name(queue).In(state.WholePartition)
+}
+
+func dueAfter(tx *state.Tx, delayMs int64) int64 {
+	if delayMs == 0 {
+		return 0
+	}
+	return tx.After(delayMs)
+}

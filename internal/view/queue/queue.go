@@ -1,0 +1,212 @@
+// Package queue is the view of work queues: one partition's share of each queue's jobs.
+//
+// A lease is counted on the steady clock. It is judged whenever it is used, so it ends on time
+// however far behind the agenda is, and the job is handed out again only after that.
+package queue
+
+import (
+	"cmp"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// The view's tables. Rows of Jobs come due.
+const (
+	Jobs = state.QueueTables + iota
+	payloads
+	queueCounts
+	orders
+	deadLetters
+	lines // and the rest of its ready.Tables
+)
+
+// line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
+func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
+
+// Topic is woken when a job of the queue becomes ready.
+func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, namespace, queue) }
+
+// Push adds a job.
+func Push(tx *state.Tx, push *api.Push) *api.PushResult {
+	route := push.JobRoute()
+	j := &job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
+		Queue: push.Queue, Route: route, PayloadBytes: uint32(len(push.Payload)), PushedAtMs: tx.Now, Origin: tx.Origin,
+		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
+		ByRoute: push.Route != "" || push.RunId == "", DueMs: dueAfter(tx, push.DelayMs), MaxAttempts: push.MaxAttempts,
+	}}
+	if j.PayloadBytes <= inlineBytes {
+		j.Payload = push.Payload
+	} else {
+		// A copy, so that the row does not keep its whole entry in memory.
+		tx.Insert(j.key(tx, payloads), append([]byte(nil), push.Payload...))
+	}
+	j.admit(tx)
+	tx.Create(j.key(tx, Jobs), &j.JobRow)
+	return &api.PushResult{JobId: api.JobID(j.number, route)}
+}
+
+// Pop leases ready jobs.
+func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
+	result := new(api.PopResult)
+	for _, item := range next(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
+		j := taken(tx, item, pop.Route)
+		j.Attempts++
+		j.Token, j.LeaseEndMs = tx.Next(), leaseEnd(tx, pop.LeaseMs)
+		j.DueMs = tx.FromSteady(j.LeaseEndMs)
+		j.enter(tx, leased)
+		j.save(tx)
+		result.Jobs = append(result.Jobs, j.public(tx))
+	}
+	return result
+}
+
+// Taken is a job that has left its queue for good.
+type Taken struct {
+	Number uint64
+	Route  string
+	// RunID is empty if the push named none.
+	RunID, FairnessKey string
+	Payload            []byte
+	// Origin is the Tx.Origin of the push, which all the pushes of one command share.
+	Origin []byte
+}
+
+// Take pops and acks ready jobs in one go: up to limit, and as many as fit in tx.Room.
+func Take(tx *state.Tx, queue string, limit int) []Taken {
+	items := next(tx, queue, "", limit)
+	jobs := make([]Taken, len(items))
+	for i, item := range items {
+		j := taken(tx, item, "")
+		jobs[i] = Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin}
+		j.finish(tx)
+	}
+	return jobs
+}
+
+// Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
+func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Len(tx) }
+
+func next(tx *state.Tx, queue, route string, limit int) []ready.Item {
+	return line(queue, route).TakeWhile(tx, limit, func(item ready.Item) bool {
+		size := state.Parts(item.Subject[8:])
+		return tx.Room.Fits(int(size.Uint()))
+	})
+}
+
+// taken loads a job that next has taken from one line, and takes it from the other.
+func taken(tx *state.Tx, item ready.Item, route string) *job {
+	number := state.Parts(item.Subject)
+	j := mustLoad(tx, number.Uint(), item.Slot)
+	if route == "" {
+		j.Ticket = nil
+	} else {
+		j.RouteTicket = nil
+	}
+	j.leave(tx)
+	return j
+}
+
+// Judge says why a lease is not live, if it is not.
+func Judge(tx *state.Tx, c *api.LeaseCondition) *api.Error {
+	_, err := held(tx, c.Lease)
+	return err
+}
+
+// Ack removes a leased job for good.
+func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
+	j, err := held(tx, ack.Lease)
+	if err != nil {
+		return err
+	}
+	j.leave(tx)
+	j.finish(tx)
+	return nil
+}
+
+// Extend lengthens a lease. The job's time on the agenda stays, and Due moves it when it comes.
+func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
+	j, err := held(tx, extend.Lease)
+	if err != nil {
+		return err
+	}
+	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
+	j.save(tx)
+	return nil
+}
+
+// Release gives a leased job back.
+func Release(tx *state.Tx, release *api.Release) *api.Error {
+	j, err := held(tx, release.Lease)
+	if err != nil {
+		return err
+	}
+	const enoughDoublings = 20
+	delay := min(api.FirstJobBackOff<<min(j.Attempts-1, enoughDoublings), api.MaxJobBackOff).Milliseconds()
+	if release.DelayMs != nil {
+		delay = *release.DelayMs
+	}
+	j.LastError = release.Error
+	j.fail(tx, delay)
+	return nil
+}
+
+// Due ends a job's delay or lease.
+func Due(tx *state.Tx, key state.Key, at int64) int {
+	parts := key.Parts()
+	j, ok := load(tx, parts.Uint(), key.Slot())
+	if !ok || j.DueMs != at {
+		return 1
+	}
+	j.DueMs = 0 // It is already off the agenda.
+	switch {
+	case j.State == delayed:
+		j.leave(tx)
+		j.advance(tx)
+		j.save(tx)
+	case tx.Steady < j.LeaseEndMs:
+		j.DueMs = tx.FromSteady(j.LeaseEndMs)
+		tx.Reschedule(state.Deadlines, key, 0, j.DueMs)
+		j.save(tx)
+	default:
+		j.fail(tx, 0)
+	}
+	return 1
+}
+
+func leaseEnd(tx *state.Tx, ms int64) int64 {
+	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
+}
+
+// held loads the job of a live lease.
+func held(tx *state.Tx, lease string) (*job, *api.Error) {
+	token, number, route, _ := api.ParseLease(lease)
+	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
+	var why string
+	switch {
+	case !ok || j.Route != route:
+		why = "the job has been acknowledged, or never existed"
+	case j.State != leased || j.Token != token:
+		why = "it has ended, or was never given"
+	case tx.Steady >= j.LeaseEndMs:
+		why = "it has run out"
+	default:
+		return j, nil
+	}
+	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
+}
+
+// Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.
+func Describe(tx *state.Tx, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
+	var counts viewpb.QueueCounts
+	tx.Load(countsKey(tx, q.Queue), &counts)
+	info = &api.QueueInfo{
+		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
+	}
+	if info.Ready == 0 {
+		wait = Topic(tx.Namespace, q.Queue)
+	}
+	return info, wait
+}

@@ -1,0 +1,174 @@
+package stream
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// group is a consumer group: one row, which knows its streams only by name, wherever they live.
+//
+// Nothing happens to it but in a member's sync, and a sync only ever gives streams to the member
+// that sent it. A member with more than its share is told to release the rest, and owns them until
+// it has, so no two live members ever read one stream. Positions never go back.
+type group struct {
+	viewpb.Group
+}
+
+// loadGroup leaves out the members whose leases have run out.
+func loadGroup(tx *state.Tx, name string) *group {
+	g := new(group)
+	tx.Load(groupKey(tx, name), &g.Group)
+	g.dismiss(func(m *viewpb.Group_Member) bool { return m.LeaseEndMs <= tx.Steady })
+	return g
+}
+
+// SyncGroup saves a member's progress, renews its lease and tells it what to read.
+func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Error) {
+	g, result := loadGroup(tx, sync.Group), new(api.SyncGroupResult)
+	g.add(sync.AddStreams)
+	holding := make(map[*viewpb.Group_Stream]bool)
+	for _, position := range sync.Holding {
+		holding[g.advance(sync.Member, position)] = true
+	}
+	for _, position := range sync.Releasing {
+		if s := g.advance(sync.Member, position); s != nil {
+			s.Owner = ""
+			delete(holding, s)
+		}
+	}
+	if sync.Leave {
+		g.dismiss(func(m *viewpb.Group_Member) bool { return m.Name == sync.Member })
+	} else {
+		g.renew(sync.Member, tx.LeaseEnd(cmp.Or(sync.LeaseMs, api.DefaultGroupLease.Milliseconds())))
+		result.Assigned = g.assign(sync.Member, holding)
+	}
+	if err := g.checkLimits(sync.Group); err != nil {
+		return nil, err
+	}
+	if len(g.Members)+len(g.Streams) == 0 {
+		tx.Delete(groupKey(tx, sync.Group))
+	} else {
+		tx.Save(groupKey(tx, sync.Group), &g.Group)
+	}
+	return result, nil
+}
+
+// DescribeGroup lists a group's live members, and its streams with their positions.
+func DescribeGroup(tx *state.Tx, q *api.DescribeGroup) *api.GroupInfo {
+	g, info := loadGroup(tx, q.Group), new(api.GroupInfo)
+	for _, m := range g.Members {
+		info.Members = append(info.Members, m.Name)
+	}
+	for _, s := range g.Streams {
+		info.Streams = append(info.Streams, &api.GroupInfo_Stream{Stream: s.Name, Offset: s.Offset, Owner: s.Owner})
+	}
+	return info
+}
+
+func (g *group) add(streams []string) {
+	for _, name := range streams {
+		if i, ok := find(g.Streams, name); !ok {
+			g.Streams = slices.Insert(g.Streams, i, &viewpb.Group_Stream{Name: name})
+		}
+	}
+}
+
+// advance saves a position and returns its stream, if the member owns it.
+func (g *group) advance(member string, position *api.Position) *viewpb.Group_Stream {
+	i, ok := find(g.Streams, position.Stream)
+	if !ok || g.Streams[i].Owner != member {
+		return nil
+	}
+	s := g.Streams[i]
+	s.Offset = max(s.Offset, position.Offset)
+	return s
+}
+
+func (g *group) renew(member string, leaseEnd int64) {
+	i, ok := find(g.Members, member)
+	if !ok {
+		g.Members = slices.Insert(g.Members, i, &viewpb.Group_Member{Name: member})
+	}
+	g.Members[i].LeaseEndMs = max(g.Members[i].LeaseEndMs, leaseEnd)
+}
+
+// dismiss removes members, and frees their streams.
+func (g *group) dismiss(gone func(*viewpb.Group_Member) bool) {
+	if !slices.ContainsFunc(g.Members, gone) {
+		return
+	}
+	g.Members = slices.DeleteFunc(g.Members, gone)
+	for _, s := range g.Streams {
+		if _, ok := find(g.Members, s.Owner); !ok {
+			s.Owner = ""
+		}
+	}
+}
+
+// assign brings a member towards its share. It is asked to release only streams that it says it
+// holds, since it would never release one whose assignment it has missed.
+func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (assigned []*api.Position) {
+	excess := g.excess(member)
+	for _, s := range g.Streams {
+		if s.Owner == "" && excess < 0 {
+			s.Owner = member
+			excess++
+		}
+		if holding[s] && excess > 0 {
+			excess--
+		} else if s.Owner == member {
+			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset})
+		}
+	}
+	return assigned
+}
+
+// excess is how many streams a member owns above its share. Shares differ by at most one, and the
+// larger ones go to those who own the most already, so that as few streams move as can be.
+func (g *group) excess(member string) int {
+	owned := make(map[string]int, len(g.Members))
+	for _, s := range g.Streams {
+		owned[s.Owner]++
+	}
+	rank := 0
+	for _, m := range g.Members {
+		if owned[m.Name] > owned[member] || owned[m.Name] == owned[member] && m.Name < member {
+			rank++
+		}
+	}
+	share := len(g.Streams) / len(g.Members)
+	if rank < len(g.Streams)%len(g.Members) {
+		share++
+	}
+	return owned[member] - share
+}
+
+// checkLimits also makes sure that the group can be described in one answer, whoever owns what.
+func (g *group) checkLimits(name string) *api.Error {
+	const framing = 32
+	size, longest := 0, 0
+	for _, m := range g.Members {
+		size, longest = size+len(m.Name)+framing, max(longest, len(m.Name))
+	}
+	for _, s := range g.Streams {
+		size += len(s.Name) + longest + framing
+	}
+	if len(g.Streams) > api.MaxGroupStreams || len(g.Members) > api.MaxGroupMembers || size > api.MaxPageBytes {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "the group %q would have %d streams, %d members and %d bytes of names, "+
+			"and the limits are %d, %d and %d: split it in two",
+			name, len(g.Streams), len(g.Members), size, api.MaxGroupStreams, api.MaxGroupMembers, api.MaxPageBytes)
+	}
+	return nil
+}
+
+func find[T interface{ GetName() string }](sorted []T, name string) (int, bool) {
+	return slices.BinarySearchFunc(sorted, name, func(t T, name string) int { return cmp.Compare(t.GetName(), name) })
+}
+
+func groupKey(tx *state.Tx, name string) state.Key {
+	return tx.Key(groups).Name(name).In(api.NameSlot(tx.Namespace, name))
+}

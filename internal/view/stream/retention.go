@@ -1,0 +1,134 @@
+package stream
+
+import (
+	"bytes"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Readers work out what is kept from the limits themselves, so retention is exact for them, and the
+// rows are deleted later as a chore. What has once been dropped stays dropped if a limit is raised.
+
+// trimEveryMs gathers the rows to delete into batches.
+const trimEveryMs = 100
+
+// Retain gives a stream limits of its own.
+func Retain(tx *state.Tx, retain *api.Retain) {
+	s := load(tx, retain.Stream)
+	s.drop(tx)
+	s.OwnRetention, s.MaxAgeMs, s.MaxBytes = true, retain.MaxAgeMs, retain.MaxBytes
+	s.save(tx)
+}
+
+func (s *stream) maxAge(tx *state.Tx) int64 {
+	if s.OwnRetention {
+		return s.MaxAgeMs
+	}
+	return tx.Settings().StreamRetentionMs
+}
+
+// retention is the bound that a record must reach to be kept.
+func (s *stream) retention(tx *state.Tx) (bound mark) {
+	if age := s.maxAge(tx); age > 0 {
+		bound.timeMs = tx.Now - age
+	}
+	if s.MaxBytes > 0 && s.TotalBytes > s.MaxBytes {
+		bound.bytesBefore = s.TotalBytes - s.MaxBytes
+	}
+	if !s.OwnRetention {
+		var defaults viewpb.StreamDefaults
+		tx.Load(defaultsKey, &defaults)
+		bound.timeMs = max(bound.timeMs, defaults.DroppedBeforeMs)
+	}
+	return bound
+}
+
+// drop moves First up to what retention keeps.
+func (s *stream) drop(tx *state.Tx) {
+	first := s.search(tx, s.retention(tx))
+	at := s.markAt(tx, first)
+	s.First, s.FirstTimeMs, s.FirstBytesBefore = first, at.timeMs, at.bytesBefore
+}
+
+// planTrim makes sure that Trim comes no later than it is needed.
+func (s *stream) planTrim(tx *state.Tx) {
+	var due int64
+	switch age := s.maxAge(tx); {
+	case s.Stored < s.First:
+		due = tx.Now
+	case s.First == s.End:
+		return
+	case s.MaxBytes > 0 && s.TotalBytes-s.FirstBytesBefore > s.MaxBytes:
+		due = tx.After(trimEveryMs)
+	case age > 0:
+		due = max(s.FirstTimeMs+age+1, tx.Now) + trimEveryMs
+	default:
+		return
+	}
+	if s.ScheduledMs == 0 || due < s.ScheduledMs {
+		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, due)
+		s.ScheduledMs = due
+	}
+}
+
+// Trim deletes a stream's records that are past retention.
+func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
+	parts := key.Parts()
+	s := load(tx, parts.Name())
+	if s.ScheduledMs != at {
+		return 1
+	}
+	s.ScheduledMs = 0
+	s.drop(tx)
+	for ; s.Stored < s.First && rows < state.StepRows; rows++ {
+		tx.Delete(s.recordKey(tx, s.Stored))
+		s.Stored++
+	}
+	s.save(tx)
+	return rows
+}
+
+var defaultsKey = state.Key{byte(Defaults)}.Name("").In(state.WholePartition)
+
+// DefaultChanged follows a change of the cluster's default retention from an earlier one.
+func DefaultChanged(tx *state.Tx, earlierMs int64) {
+	var defaults viewpb.StreamDefaults
+	tx.Load(defaultsKey, &defaults)
+	if earlierMs > 0 {
+		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.Now-earlierMs)
+	}
+	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Now)
+	defaults.SweepFrom, defaults.ScheduledMs = state.Key{byte(Heads)}, tx.Now
+	tx.Save(defaultsKey, &defaults)
+}
+
+// Sweep brings the next streams under a new default, so that those which nobody writes are trimmed too.
+func Sweep(tx *state.Tx, at int64) int {
+	var defaults viewpb.StreamDefaults
+	if tx.Load(defaultsKey, &defaults); defaults.ScheduledMs != at {
+		return 1
+	}
+	var heads []state.Key
+	from := defaults.SweepFrom
+	defaults.SweepFrom, defaults.ScheduledMs = nil, 0
+	for key := range tx.Scan(from, tx.BareKey(Heads).End()) {
+		if len(heads) == state.StepRows {
+			defaults.SweepFrom, defaults.ScheduledMs = bytes.Clone(key), tx.Now
+			break
+		}
+		heads = append(heads, bytes.Clone(key))
+	}
+	for _, key := range heads {
+		tx.Enter(key.Namespace())
+		parts := key.Parts()
+		if s := load(tx, parts.Name()); !s.OwnRetention {
+			s.drop(tx)
+			s.save(tx)
+		}
+	}
+	tx.Reschedule(state.Chores, defaultsKey, 0, defaults.ScheduledMs)
+	tx.Save(defaultsKey, &defaults)
+	return len(heads)
+}

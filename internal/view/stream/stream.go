@@ -1,0 +1,180 @@
+// Package stream is the view of streams: records at gapless offsets, their retention, and consumer groups.
+package stream
+
+import (
+	"bytes"
+	"sort"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// The view's tables. Rows of Heads and Defaults come due.
+const (
+	Heads = state.StreamTables + iota
+	records
+	Defaults
+	groups
+)
+
+// stream is a stream's head row. One that was never written is simply empty, and one that was keeps
+// its head for ever, so that its offsets go on.
+//
+// Each record has its time and the size of all the records before it. Both only rise with the
+// offset, so a binary search finds a time, or where retention by age or by size begins.
+type stream struct {
+	viewpb.StreamHead
+	name   string
+	slot   uint32
+	exists bool
+}
+
+func load(tx *state.Tx, name string) *stream {
+	s := &stream{name: name, slot: api.NameSlot(tx.Namespace, name)}
+	s.exists = tx.Load(s.key(tx), &s.StreamHead)
+	return s
+}
+
+func (s *stream) save(tx *state.Tx) {
+	s.planTrim(tx)
+	if s.exists {
+		tx.Save(s.key(tx), &s.StreamHead)
+	} else {
+		tx.Create(s.key(tx), &s.StreamHead)
+	}
+}
+
+// Judge says why a condition does not hold, if it does not.
+func Judge(tx *state.Tx, c *api.StreamCondition) *api.Error {
+	return load(tx, c.Stream).expect(&c.End)
+}
+
+// End is a stream's next offset.
+func End(tx *state.Tx, name string) uint64 { return load(tx, name).End }
+
+func (s *stream) expect(end *uint64) *api.Error {
+	if end == nil || *end == s.End {
+		return nil
+	}
+	err := api.Errorf(api.Code_CODE_CONFLICT, "the stream %q ends at offset %d, not %d", s.name, s.End, *end)
+	err.Offset = s.End
+	return err
+}
+
+// Append adds records, if the stream ends where the append expects.
+func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
+	s := load(tx, a.Stream)
+	if err := s.expect(a.IfEnd); err != nil {
+		return nil, err
+	}
+	if s.First == s.End {
+		s.FirstTimeMs, s.FirstBytesBefore = tx.Now, s.TotalBytes
+	}
+	first := s.End
+	for _, data := range a.Records {
+		record := viewpb.StreamRecord{TimeMs: tx.Now, BytesBefore: s.TotalBytes, Data: data}
+		tx.Insert(s.recordKey(tx, s.End), api.Encode(&record))
+		s.End, s.TotalBytes = s.End+1, s.TotalBytes+uint64(len(data))
+	}
+	s.save(tx)
+	tx.Wake(s.topic(tx))
+	return &api.AppendResult{FirstOffset: first, End: s.End}, nil
+}
+
+// Read returns a page of records. If there are none yet, it gives the topic to wait on.
+func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) {
+	s := load(tx, q.Stream)
+	from, err := s.start(tx, q)
+	if err != nil {
+		return nil, 0, err
+	}
+	result := &api.ReadResult{NextOffset: from, End: s.End}
+	if from >= s.End {
+		return result, s.topic(tx), nil
+	}
+	page := state.NewPage(api.PageLimit(q.Limit))
+	for _, value := range tx.Scan(s.recordKey(tx, from), s.recordKey(tx, s.End)) {
+		if !page.Fits(len(value)) {
+			break
+		}
+		var record viewpb.StreamRecord
+		state.Decode(bytes.Clone(value), &record)
+		result.Records = append(result.Records, &api.Record{Offset: result.NextOffset, TimeMs: record.TimeMs, Data: record.Data})
+		result.NextOffset++
+	}
+	return result, 0, nil
+}
+
+// start is the offset at which a read begins.
+func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
+	bound := s.retention(tx)
+	if _, byOffset := q.From.(*api.Read_Offset); !byOffset {
+		bound.timeMs = max(bound.timeMs, q.GetTimeMs())
+		return s.search(tx, bound), nil
+	}
+	offset := q.GetOffset()
+	if offset >= s.First && s.reaches(tx, offset, bound) {
+		return offset, nil
+	}
+	first := s.search(tx, bound)
+	err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q no longer keeps offset %d: the first offset kept is %d", s.name, offset, first)
+	err.Offset = first
+	return 0, err
+}
+
+// Describe tells what a stream keeps, and by which limits.
+func Describe(tx *state.Tx, q *api.DescribeStream) *api.StreamInfo {
+	s := load(tx, q.Stream)
+	first := s.search(tx, s.retention(tx))
+	return &api.StreamInfo{
+		Stream: s.name, FirstOffset: first, End: s.End, Bytes: s.TotalBytes - s.markAt(tx, first).bytesBefore,
+		MaxAgeMs: s.maxAge(tx), MaxBytes: s.MaxBytes,
+	}
+}
+
+// mark is a point in a stream by both of its measures.
+type mark struct {
+	timeMs      int64
+	bytesBefore uint64
+}
+
+// markAt is the mark of an offset from First to End.
+func (s *stream) markAt(tx *state.Tx, offset uint64) mark {
+	switch offset {
+	case s.End:
+		return mark{tx.Now, s.TotalBytes}
+	case s.First:
+		return mark{s.FirstTimeMs, s.FirstBytesBefore}
+	}
+	var record viewpb.StreamRecord
+	tx.Load(s.recordKey(tx, offset), &record)
+	return mark{record.TimeMs, record.BytesBefore}
+}
+
+// reaches tells whether an offset from First on is at or beyond a bound, as the end always is.
+func (s *stream) reaches(tx *state.Tx, offset uint64, bound mark) bool {
+	if offset >= s.End || bound == (mark{}) {
+		return true
+	}
+	at := s.markAt(tx, offset)
+	return at.timeMs >= bound.timeMs && at.bytesBefore >= bound.bytesBefore
+}
+
+// search finds the least offset from First on that reaches a bound. That is usually near First, so
+// it doubles its stride from there before it halves.
+func (s *stream) search(tx *state.Tx, bound mark) uint64 {
+	low, stride := s.First, uint64(1)
+	for !s.reaches(tx, low+stride-1, bound) {
+		low, stride = low+stride, 2*stride
+	}
+	return low + uint64(sort.Search(int(stride-1), func(i int) bool { return s.reaches(tx, low+uint64(i), bound) }))
+}
+
+func (s *stream) topic(tx *state.Tx) state.Topic { return state.TopicOf(Heads, tx.Namespace, s.name) }
+
+func (s *stream) key(tx *state.Tx) state.Key { return tx.Key(Heads).Name(s.name).In(s.slot) }
+
+func (s *stream) recordKey(tx *state.Tx, offset uint64) state.Key {
+	return tx.Key(records).Name(s.name).Uint(offset).In(s.slot)
+}
