@@ -1,269 +1,194 @@
-// Package store holds one replica's state: ordered bytes, written back to Pebble in the background.
+// Package store holds one replica's state: ordered bytes, kept in memory and written back to Pebble.
+//
+// The Raft log is the write-ahead log, so a write need not reach the disk until the next flush,
+// seconds later. By then most rows have been deleted or rewritten, and Pebble never sees them.
+//
+// A key's first byte names its table. Table 0 is for what differs between replicas, and is left out
+// of digests. Table 0xFF is the store's own.
 package store
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"fmt"
 	"iter"
 	"log/slog"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/tidwall/btree"
 )
 
-// digestKey is in table 0xFF, which is the store's own.
-var digestKey = []byte("\xffdigest\xff\xff")
+const (
+	localTable = 0x00
+	ownTable   = 0xFF
 
-// Options tune a Store. The zero value works.
+	defaultRowCacheBytes   = 16 << 20
+	defaultBlockCacheBytes = 64 << 20
+)
+
+// Options tune a Store. The zero value works. Caches take memory only as they fill.
 type Options struct {
-	BlockCache *pebble.Cache // shared by a node's stores
-	Logger     *slog.Logger
+	// BlockCache holds blocks of Pebble's files. A node's stores should share one.
+	BlockCache *pebble.Cache
+	// RowCacheBytes bounds the cache of small rows.
+	RowCacheBytes int
+	// CheckInserts makes Insert panic if its key exists, at the cost of a read.
+	CheckInserts bool
+	Logger       *slog.Logger
 }
 
-// Failure is what a read panics with when the disk fails or is damaged.
-type Failure struct{ Err error }
-
-func (f Failure) Error() string { return "store: " + f.Err.Error() }
-func (f Failure) Unwrap() error { return f.Err }
-
-// IsDamage tells corruption and missing files from a full or failing disk.
-func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
-
-type row struct {
-	value   []byte
-	deleted bool
-	fresh   bool // no lower layer has the key
-}
-
-type undo struct {
-	key string
-	row row
-	had bool
-}
-
-// Savepoint is a state that RollBack can return to.
-type Savepoint struct {
-	undos, dirty int
-	digest       uint64
-}
-
-// Store is used from one goroutine.
+// Store is used from one goroutine, the replica's loop. Only a Flush leaves it.
+//
+// A row is looked for in the active layer, which takes all writes; then in the frozen layer, which
+// a Flush is writing; then on disk. Two shortcuts never change an answer: the row cache, which
+// always agrees with the topmost layer, and each table's gaps, which let scans skip deleted rows.
+//
+// A read that fails panics with a Failure. After that, or a failed Flush, only Close may be called.
 type Store struct {
-	db             *pebble.DB
-	active, frozen *btree.Map[string, row]
-	undos          []undo
-	saving, strict bool
-	dirty          int
-	digest         uint64
+	disk   *disk
+	tables [ownTable]*table
+	cache  rowCache
+	flush  *Flush // between Freeze and Finish
+
+	closing sync.WaitGroup // of old iterators
+
+	dirty  int
+	digest uint64
+
+	undos  []undo
+	saving bool // there is a savepoint
+
+	checkInserts bool
+	scanning     bool
 }
 
-// Open opens the store in dir, or creates it.
+// Open opens the store in dir, which may be a checkpoint, or creates an empty one.
 func Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
-	db, err := pebble.Open(dir, &pebble.Options{
-		FS: fs, DisableWAL: true, Cache: opts.BlockCache, Logger: quiet{}, FormatMajorVersion: pebble.FormatNewest,
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
+	d, digest, err := openDisk(fs, dir, opts)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
-	s := &Store{db: db, active: new(btree.Map[string, row]), frozen: new(btree.Map[string, row])}
-	v, closer, err := db.Get(digestKey)
-	if err == nil {
-		s.digest = binary.BigEndian.Uint64(v)
-		closer.Close()
-	} else if !errors.Is(err, pebble.ErrNotFound) {
-		return nil, errors.Join(err, db.Close())
-	}
-	return s, nil
+	return &Store{
+		disk:         d,
+		digest:       digest,
+		cache:        newRowCache(cmp.Or(opts.RowCacheBytes, defaultRowCacheBytes)),
+		checkInserts: opts.CheckInserts,
+	}, nil
 }
 
-type quiet struct{}
-
-func (quiet) Infof(string, ...any)         {}
-func (quiet) Errorf(string, ...any)        {}
-func (quiet) Fatalf(f string, args ...any) { panic(Failure{fmt.Errorf(f, args...)}) }
-
-// NewMemory returns an empty store in memory, which panics if Insert is misused.
+// NewMemory returns an empty store on an in-memory file system, which checks its inserts.
 func NewMemory() *Store {
-	s, err := Open(vfs.NewMem(), "", Options{})
-	if err != nil {
-		panic(Failure{err})
-	}
-	s.strict = true
+	s, err := Open(vfs.NewMem(), "store", Options{RowCacheBytes: 256 << 10, CheckInserts: true})
+	must(err)
 	return s
 }
 
-// Get returns the key's value, which is immutable and stays valid for ever.
-func (s *Store) Get(key []byte) ([]byte, bool) {
-	if r, ok := s.active.Get(string(key)); ok {
-		return r.value, !r.deleted
-	}
-	if r, ok := s.frozen.Get(string(key)); ok {
-		return r.value, !r.deleted
-	}
-	v, closer, err := s.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false
-	} else if err != nil {
-		panic(Failure{err})
-	}
-	defer closer.Close()
-	return bytes.Clone(v), true
+// Close drops whatever has not been flushed. No method of a Flush may be running.
+func (s *Store) Close() error {
+	s.closeIterators()
+	s.closing.Wait()
+	return s.disk.close()
 }
 
-// Put copies key and takes ownership of value.
-func (s *Store) Put(key, value []byte) { s.write(key, row{value: value}) }
+// Get returns the key's value, which must not be changed and stays valid for ever.
+func (s *Store) Get(key []byte) (value []byte, ok bool) {
+	hash := xxhash.Sum64(key)
+	if value, ok, known := s.cache.get(hash, key); known {
+		return value, ok
+	}
+	t := s.table(key)
+	if value, ok, known := t.inMemory(key); known {
+		return value, ok
+	}
+	value, ok = t.files.get(key)
+	s.cache.add(hash, key, value, ok)
+	return value, ok
+}
 
-// Insert is Put for a key that does not exist.
+// Put copies key and takes ownership of value, which it holds until the next flush has finished.
+func (s *Store) Put(key, value []byte) { s.write(key, change{kind: replaced, value: value}) }
+
+// Insert is Put for a key that does not exist, so that a Delete before the next flush leaves no trace.
 func (s *Store) Insert(key, value []byte) {
-	if s.strict {
+	if s.checkInserts {
 		if _, ok := s.Get(key); ok {
-			panic(fmt.Sprintf("store: Insert of %q, which exists", key))
+			panic(fmt.Sprintf("store: Insert of key %q, which exists: use Put", key))
 		}
 	}
-	s.write(key, row{value: value, fresh: true})
+	s.write(key, change{kind: inserted, value: value})
 }
 
-// Delete removes key, if it exists.
-func (s *Store) Delete(key []byte) { s.write(key, row{deleted: true}) }
+// Delete removes the key, if it exists.
+func (s *Store) Delete(key []byte) { s.write(key, change{kind: deleted}) }
 
-func (s *Store) write(key []byte, r row) {
-	k := string(key)
-	old, had := s.active.Get(k)
-	if had {
-		r.fresh = old.fresh
-		s.dirty -= len(k) + len(old.value)
+func (s *Store) write(key []byte, c change) {
+	if s.scanning {
+		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
+	}
+	k, hash := string(key), xxhash.Sum64(key)
+	before, after := s.table(key).active.apply(k, c)
+	s.dirty += after.size(k) - before.size(k)
+	s.cache.update(hash, key, c.value, c.exists())
+	if key[0] != localTable {
+		s.digest = fold(s.digest, hash, c.value, c.exists())
 	}
 	if s.saving {
-		s.undos = append(s.undos, undo{k, old, had})
+		s.undos = append(s.undos, undo{k, before})
 	}
-	s.digest = (s.digest^xxhash.Sum64(key))*0x9E3779B97F4A7C15 + 1
-	if !r.deleted {
-		s.digest += xxhash.Sum64(r.value)
+}
+
+// Scan yields the rows in [from, to), in order. The key and value are valid only during the step.
+// The body may Get, but must not write or Scan.
+func (s *Store) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) { s.scan(from, to, yield) }
+}
+
+func (s *Store) scan(from, to []byte, yield visitor) {
+	if s.scanning {
+		panic("store: Scan during a Scan: collect the keys first")
 	}
-	if r.deleted && r.fresh {
-		s.active.Delete(k)
+	if bytes.Compare(from, to) >= 0 {
 		return
 	}
-	s.dirty += len(k) + len(r.value)
-	s.active.Set(k, r)
-}
-
-// Scan yields [from, to) in order. The body may Get, but must not write or Scan.
-func (s *Store) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(k, v []byte) bool) {
-		if bytes.Compare(from, to) >= 0 {
+	s.scanning = true
+	defer func() { s.scanning = false }()
+	first := 0
+	if len(from) > 0 {
+		first = int(from[0])
+	}
+	for id := first; id < ownTable && bytes.Compare(tableStart(id), to) < 0; id++ {
+		if !s.table(tableStart(id)).scan(later(from, tableStart(id)), earlier(to, tableStart(id+1)), yield) {
 			return
 		}
-		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		if err != nil {
-			panic(Failure{err})
-		}
-		defer it.Close()
-		a, f := s.active.Iter(), s.frozen.Iter()
-		aok, fok, dok := a.Seek(string(from)), f.Seek(string(from)), it.First()
-		for {
-			if err := it.Error(); err != nil {
-				panic(Failure{err})
-			}
-			key, r := string(to), row{}
-			if dok {
-				key, r = string(it.Key()), row{value: it.Value()}
-			}
-			if fok && f.Key() <= key {
-				key, r = f.Key(), f.Value()
-			}
-			if aok && a.Key() <= key {
-				key, r = a.Key(), a.Value()
-			}
-			if key == string(to) || !r.deleted && !yield([]byte(key), r.value) {
-				return
-			}
-			if aok && a.Key() == key {
-				aok = a.Next()
-			}
-			if fok && f.Key() == key {
-				fok = f.Next()
-			}
-			if dok && string(it.Key()) == key {
-				dok = it.Next()
-			}
-		}
 	}
 }
 
-// Savepoint marks the present state. Savepoints nest.
-func (s *Store) Savepoint() Savepoint {
-	s.saving = true
-	return Savepoint{len(s.undos), s.dirty, s.digest}
+func (s *Store) table(key []byte) *table {
+	if len(key) == 0 || key[0] == ownTable {
+		panic(fmt.Sprintf("store: key %q must start with a table byte below %#x", key, ownTable))
+	}
+	if s.tables[key[0]] == nil {
+		s.tables[key[0]] = newTable(s.disk.db, int(key[0]))
+	}
+	return s.tables[key[0]]
 }
 
-// RollBack undoes every write since p.
-func (s *Store) RollBack(p Savepoint) {
-	for i := len(s.undos) - 1; i >= p.undos; i-- {
-		if u := s.undos[i]; u.had {
-			s.active.Set(u.key, u.row)
-		} else {
-			s.active.Delete(u.key)
+// closeIterators does so off the loop: the last reader of compacted files pays for evicting their blocks.
+func (s *Store) closeIterators() {
+	var open []*pebble.Iterator
+	for _, t := range s.tables {
+		if t != nil {
+			open = t.files.surrender(open)
 		}
 	}
-	s.undos, s.dirty, s.digest = s.undos[:p.undos], p.dirty, p.digest
-}
-
-// Forget drops all savepoints.
-func (s *Store) Forget() { s.undos, s.saving = s.undos[:0], false }
-
-// Dirty returns the bytes not yet frozen.
-func (s *Store) Dirty() int { return s.dirty }
-
-// Digest is a hash of every write that was not rolled back.
-func (s *Store) Digest() uint64 { return s.digest }
-
-// Close does not flush.
-func (s *Store) Close() error { return s.db.Close() }
-
-// Flush carries frozen writes to disk.
-type Flush struct {
-	db     *pebble.DB
-	rows   *btree.Map[string, row]
-	digest uint64
-}
-
-// Freeze starts a flush of everything written so far.
-func (s *Store) Freeze() *Flush {
-	s.Forget()
-	s.frozen, s.active, s.dirty = s.active, new(btree.Map[string, row]), 0
-	return &Flush{s.db, s.frozen, s.digest}
-}
-
-// Write is atomic, and durable when it returns. Any goroutine may call it.
-func (f *Flush) Write() error {
-	b := f.db.NewBatch()
-	defer b.Close()
-	err := b.Set(digestKey, binary.BigEndian.AppendUint64(nil, f.digest), nil)
-	f.rows.Scan(func(k string, r row) bool {
-		if r.deleted {
-			err = errors.Join(err, b.Delete([]byte(k), nil))
-		} else {
-			err = errors.Join(err, b.Set([]byte(k), r.value, nil))
+	s.closing.Go(func() {
+		for _, it := range open {
+			_ = it.Close() // only repeats the error of a read
 		}
-		return err == nil
 	})
-	if err != nil {
-		return err
-	}
-	if err := b.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	return f.db.Flush()
 }
 
-// Checkpoint makes dir a store that holds exactly the frozen state. Call it between Write and Finish.
-func (f *Flush) Checkpoint(dir string) error { return f.db.Checkpoint(dir) }
-
-// Finish ends a flush whose Write succeeded.
-func (s *Store) Finish(*Flush) { s.frozen = new(btree.Map[string, row]) }
+// Dirty returns about how much memory is held by writes that are not yet frozen.
+func (s *Store) Dirty() int { return s.dirty }

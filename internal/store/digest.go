@@ -1,0 +1,27 @@
+package store
+
+import "github.com/cespare/xxhash/v2"
+
+// Digest is a hash of every write ever made outside table 0, in order, except those rolled back.
+// It is saved with each flush, so replicas that applied the same log agree on it whenever they
+// flushed or restarted. It costs nothing to read.
+func (s *Store) Digest() uint64 { return s.digest }
+
+// ContentHash is a hash of every row outside table 0, however it came to be. It reads the whole store.
+func (s *Store) ContentHash() uint64 {
+	var hash uint64
+	for key, value := range s.Scan(tableStart(localTable+1), tableStart(ownTable)) {
+		hash = fold(hash, xxhash.Sum64(key), value, true)
+	}
+	return hash
+}
+
+// fold is one-to-one in digest, so two digests that differ go on differing under the same writes.
+func fold(digest, keyHash uint64, value []byte, exists bool) uint64 {
+	const odd = 0x9E3779B97F4A7C15
+	digest = (digest ^ digest>>32 ^ keyHash) * odd
+	if exists {
+		digest += xxhash.Sum64(value)
+	}
+	return digest
+}

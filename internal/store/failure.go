@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+var errDamaged = errors.New("the store is damaged")
+
+// Failure is what a read panics with if the disk fails or is damaged. Views have no error paths for
+// the disk: the replica recovers at the top of its loop.
+type Failure struct{ Err error }
+
+func (f Failure) Error() string { return "read store: " + f.Err.Error() }
+func (f Failure) Unwrap() error { return f.Err }
+
+func must(err error) {
+	if err != nil {
+		panic(Failure{err})
+	}
+}
+
+// IsDamage reports whether err means corrupt or missing files, so that the store must be replaced.
+// After any other error, such as a full disk, it can be opened again once the disk works.
+func IsDamage(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Flush carries frozen writes to disk while the loop goes on. The order is Freeze, Write,
+// Checkpoint if one is wanted, then Finish. Only then may the next one start.
+type Flush struct {
+	disk    *disk
+	layers  []*layer // in table order; both goroutines only read them
+	digest  uint64
+	written bool
+}
+
+// Freeze ends all savepoints and starts a flush of everything written so far.
+func (s *Store) Freeze() *Flush {
+	if s.flush != nil {
+		panic("store: Freeze before the last flush has finished")
+	}
+	s.Forget()
+	s.flush, s.dirty = &Flush{disk: s.disk, digest: s.digest}, 0
+	for _, t := range s.tables {
+		if t != nil && !t.active.empty() {
+			t.freeze()
+			s.flush.layers = append(s.flush.layers, t.frozen)
+		}
+	}
+	return s.flush
+}
+
+// Write is atomic, and durable when it returns. Any goroutine may call it. If it fails, the disk
+// holds all of the flush or none of it.
+func (f *Flush) Write() error {
+	if err := f.disk.write(f.layers, f.digest); err != nil {
+		return fmt.Errorf("flush store %s: %w", f.disk.dir, err)
+	}
+	f.written = true
+	return nil
+}
+
+// Checkpoint creates dir as a synced store that holds exactly the frozen state, and shares files
+// with this one. Any goroutine may call it, after Write and before Finish.
+func (f *Flush) Checkpoint(dir string) error {
+	if !f.written {
+		panic("store: Checkpoint of a flush that is not written")
+	}
+	if err := f.disk.checkpoint(dir); err != nil {
+		return fmt.Errorf("checkpoint store %s: %w", f.disk.dir, err)
+	}
+	return nil
+}
+
+// Finish frees the memory of a flush whose Write succeeded.
+func (s *Store) Finish(f *Flush) {
+	if f != s.flush || !f.written {
+		panic("store: Finish of a flush that is not written, or has finished")
+	}
+	s.closeIterators()
+	for _, t := range s.tables {
+		if t != nil && !t.frozen.empty() {
+			t.setLayers(t.active, newLayer())
+		}
+	}
+	s.flush, f.layers = nil, nil
+}
+
+// rowWriter is a sorted file in the making.
+type rowWriter interface {
+	Set(key, value []byte) error
+	Delete(key []byte) error
+}
+
+// writeTo writes all of the layer's changes, in order.
+func (l *layer) writeTo(w rowWriter) (err error) {
+	set := func(key, value []byte) bool {
+		err = w.Set(key, value)
+		return err == nil
+	}
+	var rows merger
+	rows.use(l)
+	rows.seek(nil)
+	var key []byte
+	for _, dead := range slices.Sorted(maps.Keys(l.dead)) {
+		key = append(key[:0], dead...)
+		if !rows.until(key, set) {
+			return err
+		}
+		if err := w.Delete(key); err != nil {
+			return err
+		}
+	}
+	rows.until(tableStart(ownTable), set)
+	return err
+}

@@ -1,0 +1,249 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+)
+
+// rows is what a store should hold.
+type rows map[string]string
+
+func contents(s *Store) rows {
+	all := rows{}
+	for key, value := range s.Scan(nil, []byte{ownTable}) {
+		all[string(key)] = string(value)
+	}
+	return all
+}
+
+// state is a copy of the model, to go back to.
+type state struct {
+	rows   rows
+	digest uint64
+}
+
+// model drives a store and a map together. Its exported methods are the random actions.
+type model struct {
+	fs    vfs.FS
+	dir   string
+	store *Store
+	rows  rows
+
+	savepoints []Savepoint
+	saved      []state
+
+	flush           *Flush
+	written         chan error // while Write may be running
+	frozen, durable state
+
+	aliases [][]byte // values that Get returned
+	copies  []string
+}
+
+func TestAgainstMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{fs: vfs.NewMem(), dir: "store", durable: state{rows: rows{}}}
+		m.open(t)
+		defer func() { m.close(t) }()
+		actions := rapid.StateMachineActions(m)
+		for range 10 {
+			t.Repeat(actions)
+		}
+		if got := contents(m.store); !maps.Equal(got, m.rows) {
+			t.Fatalf("the store holds %q, want %q", got, m.rows)
+		}
+		for i, value := range m.aliases {
+			if string(value) != m.copies[i] {
+				t.Fatalf("a value changed from %q to %q after Get", m.copies[i], value)
+			}
+		}
+	})
+}
+
+// Few tables and short keys make for many collisions, and for keys that are each other's successors.
+var (
+	anyKey = rapid.Custom(func(t *rapid.T) []byte {
+		table := rapid.SampledFrom([]byte{1, 1, 1, 2, 0, 0xFE}).Draw(t, "table")
+		return append([]byte{table}, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xFF}), 0, 2).Draw(t, "name")...)
+	})
+	anyValue = rapid.Custom(func(t *rapid.T) []byte {
+		size := rapid.SampledFrom([]int{0, 1, 200, 240, maxCachedRow, 5000}).Draw(t, "size")
+		return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, size)
+	})
+)
+
+func (m *model) open(t *rapid.T) {
+	s, err := Open(m.fs, m.dir, Options{RowCacheBytes: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.store, m.rows, m.flush, m.savepoints, m.saved = s, maps.Clone(m.durable.rows), nil, nil, nil
+	if s.Digest() != m.durable.digest {
+		t.Fatalf("digest %x after opening, want %x", s.Digest(), m.durable.digest)
+	}
+}
+
+func (m *model) close(t *rapid.T) {
+	m.awaitWrite(t)
+	if err := m.store.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (m *model) awaitWrite(t *rapid.T) {
+	if m.written != nil {
+		if err := <-m.written; err != nil {
+			t.Fatal(err)
+		}
+		m.written, m.durable = nil, m.frozen
+	}
+}
+
+func (m *model) state() state { return state{maps.Clone(m.rows), m.store.Digest()} }
+
+func (m *model) put(t *rapid.T, key, value []byte) {
+	_, exists := m.rows[string(key)]
+	m.rows[string(key)] = string(value)
+	if !exists && rapid.Bool().Draw(t, "insert") {
+		m.store.Insert(key, value)
+	} else {
+		m.store.Put(key, value)
+	}
+	clear(key)
+}
+
+func (m *model) Check(*rapid.T) {}
+
+func (m *model) Put(t *rapid.T) {
+	for _, key := range rapid.SliceOfN(anyKey, 1, 6).Draw(t, "keys") {
+		m.put(t, bytes.Clone(key), anyValue.Draw(t, "value"))
+	}
+}
+
+func (m *model) Delete(t *rapid.T) {
+	key := anyKey.Draw(t, "key")
+	m.store.Delete(key)
+	delete(m.rows, string(key))
+}
+
+// Push and Drain make runs of rows, and so of deleted rows, long enough to become gaps.
+func (m *model) Push(t *rapid.T) {
+	prefix := anyKey.Draw(t, "prefix")
+	for i := range byte(2 * longWalk) {
+		m.put(t, append(bytes.Clone(prefix), i), bytes.Repeat([]byte{i}, 200))
+	}
+}
+
+func (m *model) Drain(t *rapid.T) {
+	prefix := anyKey.Draw(t, "prefix")
+	for _, key := range slices.Sorted(maps.Keys(m.rows)) {
+		if bytes.HasPrefix([]byte(key), prefix) {
+			m.store.Delete([]byte(key))
+			delete(m.rows, key)
+		}
+	}
+}
+
+func (m *model) get(t *rapid.T, key []byte) {
+	got, ok := m.store.Get(key)
+	if want, exists := m.rows[string(key)]; ok != exists || string(got) != want {
+		t.Fatalf("Get(%q) = %q, %v; want %q, %v", key, got, ok, want, exists)
+	}
+	m.aliases, m.copies = append(m.aliases, got), append(m.copies, string(got))
+}
+
+func (m *model) Get(t *rapid.T) {
+	for _, key := range rapid.SliceOfN(anyKey, 1, 10).Draw(t, "keys") {
+		m.get(t, key)
+	}
+}
+
+func (m *model) Scan(t *rapid.T) {
+	for range 4 {
+		a, b := anyKey.Draw(t, "a"), anyKey.Draw(t, "b")
+		m.scan(t, earlier(a, b), later(a, b), rapid.SampledFrom([]int{1, 2, 1000}).Draw(t, "limit"))
+	}
+}
+
+func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
+	want := slices.DeleteFunc(slices.Sorted(maps.Keys(m.rows)), func(key string) bool {
+		return key < string(from) || key >= string(to)
+	})
+	var got []string
+	for key, value := range m.store.Scan(from, to) {
+		m.get(t, key)
+		if string(value) != m.rows[string(key)] {
+			t.Fatalf("Scan gave %q = %q, want %q", key, value, m.rows[string(key)])
+		}
+		if got = append(got, string(key)); len(got) == limit {
+			break
+		}
+	}
+	if want = want[:min(limit, len(want))]; !slices.Equal(got, want) {
+		t.Fatalf("Scan(%q, %q) gave %q, want %q", from, to, got, want)
+	}
+}
+
+func (m *model) Savepoint(*rapid.T) {
+	m.savepoints, m.saved = append(m.savepoints, m.store.Savepoint()), append(m.saved, m.state())
+}
+
+func (m *model) RollBack(t *rapid.T) {
+	if len(m.saved) == 0 {
+		return
+	}
+	i := rapid.IntRange(0, len(m.saved)-1).Draw(t, "savepoint")
+	m.store.RollBack(m.savepoints[i])
+	m.rows, m.savepoints, m.saved = maps.Clone(m.saved[i].rows), m.savepoints[:i+1], m.saved[:i+1]
+	if m.store.Digest() != m.saved[i].digest {
+		t.Fatal("RollBack did not restore the digest")
+	}
+}
+
+func (m *model) Forget(*rapid.T) {
+	m.store.Forget()
+	m.savepoints, m.saved = nil, nil
+}
+
+// AdvanceFlush takes a flush through one phase, so that other actions happen in each.
+func (m *model) AdvanceFlush(t *rapid.T) {
+	switch {
+	case m.flush == nil:
+		m.flush, m.frozen, m.savepoints, m.saved = m.store.Freeze(), m.state(), nil, nil
+	case m.written != nil:
+		m.awaitWrite(t)
+	case !m.flush.written:
+		m.written = make(chan error, 1)
+		go func(f *Flush, written chan<- error) { written <- f.Write() }(m.flush, m.written)
+	default:
+		m.store.Finish(m.flush)
+		m.flush = nil
+	}
+}
+
+func (m *model) CompleteFlush(t *rapid.T) {
+	for m.AdvanceFlush(t); m.flush != nil; {
+		m.AdvanceFlush(t)
+	}
+}
+
+// Reopen goes on from the directory, or from a checkpoint if one can be made.
+func (m *model) Reopen(t *rapid.T) {
+	if rapid.IntRange(0, 3).Draw(t, "rarely") != 3 {
+		return
+	}
+	if m.awaitWrite(t); m.flush != nil && m.flush.written {
+		m.dir = fmt.Sprint(m.dir, "+")
+		if err := m.flush.Checkpoint(m.dir); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.close(t)
+	m.open(t)
+}

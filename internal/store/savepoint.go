@@ -1,0 +1,42 @@
+package store
+
+import "github.com/cespare/xxhash/v2"
+
+// Savepoint is a state that RollBack can return to, until Forget or Freeze.
+type Savepoint struct {
+	undos  int
+	dirty  int
+	digest uint64
+}
+
+// undo is what the active layer said about a key before a write.
+type undo struct {
+	key    string
+	before change
+}
+
+// Savepoint marks the present state. Savepoints nest.
+func (s *Store) Savepoint() Savepoint {
+	s.saving = true
+	return Savepoint{len(s.undos), s.dirty, s.digest}
+}
+
+// RollBack undoes every write since p. It ends later savepoints, but p can be used again.
+func (s *Store) RollBack(p Savepoint) {
+	if !s.saving || p.undos > len(s.undos) {
+		panic("store: RollBack to a savepoint that has ended")
+	}
+	for i := len(s.undos) - 1; i >= p.undos; i-- {
+		u := s.undos[i]
+		s.tables[u.key[0]].restore(u.key, u.before)
+		s.cache.drop(xxhash.Sum64String(u.key))
+	}
+	clear(s.undos[p.undos:])
+	s.undos, s.dirty, s.digest = s.undos[:p.undos], p.dirty, p.digest
+}
+
+// Forget ends all savepoints and keeps the writes.
+func (s *Store) Forget() {
+	clear(s.undos)
+	s.undos, s.saving = s.undos[:0], false
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
+const longWalk = 8
+
+var tableStarts = func() (starts [ownTable + 1]byte) {
+	for i := range starts {
+		starts[i] = byte(i)
+	}
+	return starts
+}()
+
+func tableStart(id int) []byte { return tableStarts[id : id+1 : id+1] }
+
+// table is all the rows whose keys start with one byte. Tables share nothing in memory, so a busy
+// index stays a small tree, and one table's scans cannot push out another's gaps.
+type table struct {
+	active, frozen *layer
+	files          files
+	gaps           gaps
+
+	// The state of the one scan in progress, kept here to spare it allocations.
+	overBase, overFiles merger
+	hidden              int    // rows of the base that scans found deleted in a layer
+	emptySince          []byte // the scan has found no row of the base from here on
+}
+
+func newTable(db *pebble.DB, id int) *table {
+	t := &table{files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
+	t.setLayers(newLayer(), newLayer())
+	return t
+}
+
+func (t *table) setLayers(active, frozen *layer) {
+	t.active, t.frozen = active, frozen
+	t.overBase.use(active)
+	t.overFiles.use(frozen)
+}
+
+func (t *table) inMemory(key []byte) (value []byte, ok, known bool) {
+	c := t.active.get(key)
+	if c.kind == untouched {
+		c = t.frozen.get(key)
+	}
+	return c.value[:len(c.value):len(c.value)], c.exists(), c.kind != untouched
+}
+
+// restore undoes a write, which may uncover a row of the base.
+func (t *table) restore(key string, before change) {
+	t.active.set(key, before)
+	if before.kind == untouched {
+		t.gaps.reopen(key, key)
+	}
+}
+
+// freeze moves the active layer into the base, so its rows must leave the gaps.
+func (t *table) freeze() {
+	t.gaps.reopenAround(t.active)
+	t.setLayers(newLayer(), t.active)
+}
+
+func (t *table) scan(from, to []byte, visit visitor) bool {
+	m := &t.overBase
+	m.seek(from)
+	return t.scanBase(from, to, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
+		m.until(to, visit)
+}
+
+// scanBase visits the rows of the base, which is the frozen layer over the files, except those that
+// the active layer deletes. It jumps over known gaps and notes new ones. It looks past to, as far as
+// the next row, because the next scan is likely to end a little later.
+func (t *table) scanBase(from, to []byte, visit visitor) bool {
+	t.emptySince = append(t.emptySince[:0], from...)
+	found, stopped, walked := false, false, t.walked()
+	for {
+		start, end := t.gaps.next(from, t.files.end)
+		if bytes.Compare(start, to) >= 0 {
+			t.noteGap(start, !found, walked)
+			return true
+		}
+		whole := t.scanStretch(start, end, func(key, value []byte) bool {
+			past := bytes.Compare(key, to) >= 0
+			walked = t.noteGap(key, past && !found, walked)
+			if past {
+				return false
+			}
+			found, stopped = true, !visit(key, value)
+			t.emptySince = append(append(t.emptySince[:0], key...), 0)
+			return !stopped
+		})
+		if !whole {
+			return !stopped
+		}
+		from = end
+	}
+}
+
+// noteGap keeps the gap that ends at end if it answered a whole scan or took long to cross. It is
+// given t.walked() as of the gap's start, and returns it as of the end.
+func (t *table) noteGap(end []byte, wholeScan bool, walkedBefore int) int {
+	walked := t.walked()
+	if wholeScan || walked-walkedBefore >= longWalk {
+		t.gaps.add(t.emptySince, end)
+	}
+	return walked
+}
+
+func (t *table) walked() int { return t.hidden + t.files.steps() }
+
+// scanStretch is scanBase without the gaps.
+func (t *table) scanStretch(from, to []byte, visit visitor) bool {
+	unlessDeleted := func(key, value []byte) bool { return t.hides(t.active, key) || visit(key, value) }
+	m := &t.overFiles
+	m.seek(from)
+	return t.files.scan(from, to, func(key, value []byte) bool {
+		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
+	}) && m.until(to, unlessDeleted)
+}
+
+func (t *table) hides(l *layer, key []byte) bool {
+	hides := l.deletes(key)
+	if hides {
+		t.hidden++
+	}
+	return hides
+}
