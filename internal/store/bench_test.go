@@ -73,7 +73,7 @@ func newLoad(b *testing.B) *load {
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.Cleanup(func() { dump(s); s.Close() })
+	b.Cleanup(func() { s.Close() })
 	random := rand.NewChaCha8([32]byte{})
 	return &load{Store: s, random: random, truck: rand.NewZipf(rand.New(random), 1.01, 1, 39_999), flushEvery: bookingsPerFlush}
 }

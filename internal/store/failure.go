@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -26,4 +28,12 @@ func must(err error) {
 // After any other error, such as a full disk, it can be opened again once the disk works.
 func IsDamage(err error) bool {
 	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
+}
+
+// markDamage marks the damage that pebble.Open does not call corruption.
+func markDamage(err error) error {
+	if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "size mismatch") {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
 }

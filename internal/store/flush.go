@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // Flush carries frozen writes to disk while the loop goes on. The order is Freeze, Write,
@@ -11,17 +13,19 @@ import (
 type Flush struct {
 	disk    *disk
 	layers  []*layer // in table order; both goroutines only read them
+	size    int      // bytes, rounded up
 	digest  uint64
 	written bool
 }
 
-// Freeze ends all savepoints and starts a flush of everything written so far.
+// Freeze ends all savepoints and starts a flush of everything written so far, which must
+// be under 4 GiB.
 func (s *Store) Freeze() *Flush {
 	if s.flush != nil {
 		panic("store: Freeze before the last flush has finished")
 	}
 	s.Forget()
-	s.flush, s.dirty = &Flush{disk: s.disk, digest: s.digest}, 0
+	s.flush, s.dirty = &Flush{disk: s.disk, size: s.dirty, digest: s.digest}, 0
 	for _, t := range s.tables {
 		if t != nil && !t.active.empty() {
 			t.freeze()
@@ -34,7 +38,7 @@ func (s *Store) Freeze() *Flush {
 // Write is atomic, and durable when it returns. Any goroutine may call it. If it fails, the disk
 // holds all of the flush or none of it.
 func (f *Flush) Write() error {
-	if err := f.disk.write(f.layers, f.digest); err != nil {
+	if err := f.disk.write(f); err != nil {
 		return fmt.Errorf("flush store %s: %w", f.disk.dir, err)
 	}
 	f.written = true
@@ -61,22 +65,16 @@ func (s *Store) Finish(f *Flush) {
 	s.closeIterators()
 	for _, t := range s.tables {
 		if t != nil && !t.frozen.empty() {
-			t.setLayers(t.active, newLayer())
+			t.setLayers(t.active, newLayer(t.active.table))
 		}
 	}
 	s.flush, f.layers = nil, nil
 }
 
-// rowWriter is a sorted file in the making.
-type rowWriter interface {
-	Set(key, value []byte) error
-	Delete(key []byte) error
-}
-
-// writeTo writes all of the layer's changes, in order.
-func (l *layer) writeTo(w rowWriter) (err error) {
+// writeTo adds all of the layer's changes to b in order, which spares Pebble from sorting them.
+func (l *layer) writeTo(b *pebble.Batch) (err error) {
 	set := func(key, value []byte) bool {
-		err = w.Set(key, value)
+		err = b.Set(key, value, nil)
 		return err == nil
 	}
 	var rows merger
@@ -88,7 +86,7 @@ func (l *layer) writeTo(w rowWriter) (err error) {
 		if !rows.until(key, set) {
 			return err
 		}
-		if err := w.Delete(key); err != nil {
+		if err := b.Delete(key, nil); err != nil {
 			return err
 		}
 	}

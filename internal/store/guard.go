@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // guard turns Pebble's failures into one lasting error. Left alone, Pebble exits the process if it
@@ -23,6 +21,7 @@ import (
 type guard struct {
 	log     *slog.Logger
 	failure atomic.Pointer[error]
+	failed  chan struct{} // closed once failure is set
 	db      pebble.DBForCompaction
 
 	mu         sync.Mutex
@@ -32,8 +31,9 @@ type guard struct {
 	turns      int
 }
 
+// newGuard returns a guard whose first turn is taken: no compaction runs before Done.
 func newGuard(log *slog.Logger) *guard {
-	g := &guard{log: log}
+	g := &guard{log: log, failed: make(chan struct{}), compacting: true}
 	g.changed.L = &g.mu
 	return g
 }
@@ -47,17 +47,9 @@ func (g *guard) err() error {
 
 func (g *guard) fail(err error) {
 	if g.failure.CompareAndSwap(nil, &err) {
+		close(g.failed)
 		g.log.Error("store failed", "error", err)
 	}
-}
-
-func (g *guard) fence(fs vfs.FS) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if err := g.err(); err != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			return err
-		}
-		return nil
-	}))
 }
 
 // awaitCompaction waits for the running compaction to end. It returns false if there is none.

@@ -36,11 +36,12 @@ func (c change) size(key string) int {
 // layer holds one table's writes between two flushes. A key is in at most one of rows and dead.
 // Deleted keys are kept out of the tree so that a scan never steps over them there.
 type layer struct {
-	rows btree.Map[string, change]
-	dead map[string]struct{}
+	table byte
+	rows  btree.Map[string, change]
+	dead  map[string]struct{}
 }
 
-func newLayer() *layer { return &layer{dead: map[string]struct{}{}} }
+func newLayer(table byte) *layer { return &layer{table: table, dead: map[string]struct{}{}} }
 
 func (l *layer) empty() bool { return l.rows.Len() == 0 && len(l.dead) == 0 }
 

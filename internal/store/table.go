@@ -33,7 +33,7 @@ type table struct {
 
 func newTable(db *pebble.DB, id int) *table {
 	t := &table{files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
-	t.setLayers(newLayer(), newLayer())
+	t.setLayers(newLayer(byte(id)), newLayer(byte(id)))
 	return t
 }
 
@@ -62,7 +62,7 @@ func (t *table) restore(key string, before change) {
 // freeze moves the active layer into the base, so its rows must leave the gaps.
 func (t *table) freeze() {
 	t.gaps.reopenAround(t.active)
-	t.setLayers(newLayer(), t.active)
+	t.setLayers(newLayer(t.active.table), t.active)
 }
 
 func (t *table) scan(from, to []byte, visit visitor) bool {

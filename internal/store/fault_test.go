@@ -1,0 +1,287 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	dir = "node/replica/store"
+
+	// enoughToCompact is a number of flushes that sets off compactions.
+	enoughToCompact = compactionDepth + 2
+)
+
+func open(t *testing.T, fs vfs.FS, dir string) *Store {
+	t.Helper()
+	s, err := Open(fs, dir, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// writeRound changes rows in three tables. Every third round has values big enough for blob files.
+func writeRound(s *Store, round int) {
+	for table := byte(1); table <= 3; table++ {
+		for i := range 6 {
+			key := []byte{table, byte((round + i*i) % 16)}
+			if i == 5 {
+				s.Delete(key)
+			} else if i == 1 && round%3 == 0 {
+				s.Put(key, []byte(strings.Repeat(fmt.Sprint("big", round), 10*separateValues)))
+			} else {
+				s.Put(key, fmt.Append(nil, round, i))
+			}
+		}
+	}
+}
+
+func flush(s *Store) error {
+	f := s.Freeze()
+	err := f.Write()
+	if err == nil {
+		s.Finish(f)
+	}
+	return err
+}
+
+// history returns the state after each number of rounds, from none.
+func history(t *testing.T, rounds int) []state {
+	s := NewMemory()
+	defer s.Close()
+	states := []state{{rows{}, 0}}
+	for round := range rounds {
+		writeRound(s, round)
+		states = append(states, state{contents(s), s.Digest()})
+	}
+	return states
+}
+
+// expectOneOf opens a store and checks that it is in one of the states.
+func expectOneOf(t *testing.T, fs vfs.FS, dir string, states []state) {
+	t.Helper()
+	s := open(t, fs, dir)
+	defer s.Close()
+	i := slices.IndexFunc(states, func(want state) bool { return want.digest == s.Digest() })
+	if i < 0 || !maps.Equal(contents(s), states[i].rows) {
+		t.Fatalf("the store is in none of the %d states it may be in (by digest: %d)", len(states), i)
+	}
+}
+
+func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }
+
+func TestPowerLossAtEveryWrite(t *testing.T) {
+	type crash struct {
+		fs      vfs.FS
+		flushed int32
+	}
+	var (
+		mu      sync.Mutex
+		crashes []crash
+		flushed atomic.Int32
+	)
+	mem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	cut := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		// Holding mu keeps a flush from both starting and ending, so at most one more has landed.
+		n := flushed.Load()
+		for _, kept := range []int{0, 50} {
+			crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), n})
+		}
+	}
+	s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isWrite(op) {
+			cut()
+		}
+		return nil
+	})), dir)
+	for round := range enoughToCompact {
+		writeRound(s, round)
+		if err := flush(s); err != nil {
+			t.Fatal(err)
+		}
+		flushed.Add(1)
+		cut()
+	}
+	awaitCompactions(s)
+	if s.disk.db.Metrics().Compact.Count == 0 {
+		t.Error("no compaction ran")
+	}
+	s.Close()
+	states := history(t, enoughToCompact+1)
+	for _, c := range crashes {
+		expectOneOf(t, c.fs, dir, states[c.flushed:c.flushed+2])
+	}
+}
+
+func TestCheckpointIsFrozenAndSynced(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	s := open(t, mem, dir)
+	defer s.Close()
+	writeRound(s, 0)
+	f := s.Freeze()
+	writeRound(s, 1)
+	if err := f.Write(); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.Checkpoint("new/parent/copy"); err != nil {
+		t.Fatal(err)
+	}
+	expectOneOf(t, mem.CrashClone(vfs.CrashCloneCfg{}), "new/parent/copy", history(t, 1)[1:])
+}
+
+// A disk that stays full shows hangs. One that fails once shows Pebble carrying on when it must not.
+func TestDiskFullAtEveryWrite(t *testing.T) {
+	states := history(t, enoughToCompact+1)
+	for _, lasting := range []bool{true, false} {
+		t.Run(fmt.Sprint("lasting=", lasting), func(t *testing.T) {
+			t.Parallel()
+			for failAt := int32(1); ; failAt++ {
+				var writes atomic.Int32
+				mem := vfs.NewMem()
+				flushed, err := writeUntilError(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if isWrite(op) {
+						if n := writes.Add(1); n == failAt || lasting && n > failAt {
+							return syscall.ENOSPC
+						}
+					}
+					return nil
+				})))
+				if IsDamage(err) {
+					t.Fatalf("a full disk at write %d was taken for damage: %v", failAt, err)
+				}
+				expectOneOf(t, mem, dir, states[flushed:flushed+2])
+				if writes.Load() < failAt {
+					return
+				}
+			}
+		})
+	}
+}
+
+func writeUntilError(fs vfs.FS) (flushed int, err error) {
+	s, err := Open(fs, dir, Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer s.Close()
+	for ; flushed < enoughToCompact; flushed++ {
+		writeRound(s, flushed)
+		if err := flush(s); err != nil {
+			return flushed, err
+		}
+	}
+	awaitCompactions(s)
+	return flushed, nil
+}
+
+// Damage may be harmless, say to an old copy of a row. It must never give a wrong or old answer.
+func TestDamageIsNeverServed(t *testing.T) {
+	intact := vfs.NewMem()
+	if _, err := writeUntilError(intact); err != nil {
+		t.Fatal(err)
+	}
+	want := history(t, enoughToCompact)[enoughToCompact]
+	names, err := intact.List(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	reported := map[string]int{}
+	for _, name := range names {
+		path := intact.PathJoin(dir, name)
+		for how, data := range damages(readFile(t, intact, path)) {
+			fs := vfs.NewMem()
+			if _, err := vfs.Clone(intact, fs, dir, dir); err != nil {
+				t.Fatal(err)
+			}
+			replaceFile(t, fs, path, data)
+			if err := readAll(fs, want); IsDamage(err) {
+				reported[strings.Fields(how)[0]]++
+			} else if err != nil {
+				t.Errorf("%s, %s: %v", name, how, err)
+			}
+		}
+	}
+	if len(reported) != 3 {
+		t.Errorf("not every kind of damage was ever reported: %v", reported)
+	}
+}
+
+// damages returns broken copies of a file's data. Nil stands for no file.
+func damages(data []byte) map[string][]byte {
+	const places = 24
+	broken := map[string][]byte{"missing": nil}
+	for i := 0; i < places && len(data) > 0; i++ {
+		at := (len(data) - 1) * i / (places - 1)
+		flipped := slices.Clone(data)
+		flipped[at] ^= 1 << (i % 8)
+		broken[fmt.Sprint("flipped at ", at)] = flipped
+		broken[fmt.Sprint("cut at ", at)] = data[:at]
+	}
+	return broken
+}
+
+func readFile(t *testing.T, fs vfs.FS, path string) []byte {
+	f, err := fs.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func replaceFile(t *testing.T, fs vfs.FS, path string, data []byte) {
+	if err := fs.Remove(path); err != nil {
+		t.Fatal(err)
+	}
+	if data == nil {
+		return
+	}
+	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if _, err := f.Write(data); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readAll(fs vfs.FS, want state) (err error) {
+	s, err := Open(fs, dir, Options{})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	defer func() {
+		if p := recover(); p != nil {
+			err = p.(Failure)
+		}
+	}()
+	for key, value := range want.rows {
+		if got, _ := s.Get([]byte(key)); string(got) != value {
+			return fmt.Errorf("served a wrong value for %q", key)
+		}
+	}
+	if s.Digest() != want.digest || !maps.Equal(contents(s), want.rows) {
+		return fmt.Errorf("served wrong contents")
+	}
+	return nil
+}

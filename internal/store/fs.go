@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const blobSuffix = ".blob"
+
+// guardedFS is the file system as Pebble sees it. It refuses all writes once the guard has failed,
+// and works around faults of Pebble v2.1 that the tests in fault_test.go found.
+type guardedFS struct {
+	vfs.FS
+	guard *guard
+}
+
+func newGuardedFS(fs vfs.FS, g *guard) guardedFS {
+	fence := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return g.err()
+		}
+		return nil
+	})
+	return guardedFS{errorfs.Wrap(fs, fence), g}
+}
+
+func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(name, blobSuffix):
+		// Pebble panics if it cannot finish a blob file.
+		return quietFile{f, fs.guard}, nil
+	case strings.HasPrefix(fs.PathBase(name), "MANIFEST-"):
+		// Pebble points to a new manifest before its name is durable.
+		if err := syncDir(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, errors.Join(err, f.Close())
+		}
+	}
+	return f, nil
+}
+
+// Open checks a blob file's footer, because Pebble panics if it finds one missing or damaged. The
+// error must not look like either to Pebble, so it wraps nothing but errDamaged.
+func (fs guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	if !strings.HasSuffix(name, blobSuffix) {
+		return f, err
+	}
+	if err == nil {
+		if err = checkBlobFooter(f); err == nil {
+			return f, nil
+		}
+		err = errors.Join(err, f.Close())
+	}
+	if IsDamage(err) {
+		err = fmt.Errorf("%w: %s: %s", errDamaged, name, err.Error())
+	}
+	return nil, err
+}
+
+func checkBlobFooter(f vfs.File) error {
+	readable, err := sstable.NewSimpleReadable(f)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+func (fs guardedFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	// Pebble panics if it cannot sync a directory.
+	return quietFile{dir, fs.guard}, nil
+}
+
+// quietFile tells its errors to the guard alone. Pebble learns of them when its next write to the
+// manifest is refused, so it never uses the file.
+type quietFile struct {
+	vfs.File
+	guard *guard
+}
+
+func (f quietFile) hide(err error) error {
+	if err != nil {
+		f.guard.fail(err)
+	}
+	return nil
+}
+
+func (f quietFile) Sync() error     { return f.hide(f.File.Sync()) }
+func (f quietFile) SyncData() error { return f.hide(f.File.SyncData()) }
+func (f quietFile) Close() error    { return f.hide(f.File.Close()) }
+
+func (f quietFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.hide(err)
+}
+
+func (f quietFile) Write(p []byte) (int, error) {
+	_, err := f.File.Write(p)
+	return len(p), f.hide(err)
+}
+
+// makeDir creates dir and its missing parents, durably.
+func makeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := errors.Join(makeDir(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	f, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

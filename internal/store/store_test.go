@@ -1,0 +1,192 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.uber.org/goleak"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func memory(t *testing.T) *Store {
+	s := NewMemory()
+	t.Cleanup(func() {
+		if err := s.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
+}
+
+func mustFlush(t *testing.T, s *Store) {
+	t.Helper()
+	if err := flush(s); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func numbered(n int) []byte { return binary.BigEndian.AppendUint32([]byte{1}, uint32(n)) }
+
+func TestShortLivedRowLeavesNothingToFlush(t *testing.T) {
+	s := memory(t)
+	s.Insert(numbered(1), []byte("queued"))
+	s.Put(numbered(1), []byte("leased"))
+	if s.Dirty() == 0 {
+		t.Error("a write left nothing dirty")
+	}
+	s.Delete(numbered(1))
+	if dirty, f := s.Dirty(), s.Freeze(); dirty != 0 || len(f.layers) != 0 {
+		t.Errorf("%d dirty bytes in %d layers, want none", dirty, len(f.layers))
+	}
+}
+
+func TestDigestFollowsWritesAndNothingElse(t *testing.T) {
+	plain := memory(t)
+	fs := vfs.NewMem()
+	busy := open(t, fs, dir)
+	for round := range 5 {
+		writeRound(plain, round)
+		p := busy.Savepoint()
+		writeRound(busy, 99)
+		busy.RollBack(p)
+		writeRound(busy, round)
+		busy.Put([]byte{localTable, 1}, []byte("applied index"))
+		mustFlush(t, busy)
+		busy.Close()
+		busy = open(t, fs, dir)
+	}
+	defer busy.Close()
+	if plain.Digest() != busy.Digest() || plain.ContentHash() != busy.ContentHash() {
+		t.Error("the same writes gave different hashes")
+	}
+
+	digests, hashes := map[uint64]bool{}, map[uint64]bool{}
+	writes := []func(s *Store){
+		func(s *Store) { s.Delete(numbered(1)) },
+		func(s *Store) { s.Put(numbered(1), nil) },
+		func(s *Store) { s.Put(numbered(1), []byte("a")) },
+		func(s *Store) { s.Put(numbered(2), []byte("a")) },
+	}
+	for _, write := range writes {
+		s := memory(t)
+		write(s)
+		digests[s.Digest()], hashes[s.ContentHash()] = true, true
+	}
+	if len(digests) != len(writes) || len(hashes) != len(writes) {
+		t.Error("different writes gave the same hash")
+	}
+}
+
+// Reading the head of a queue must not step over the rows deleted before it again and again, whether
+// they are in memory or on disk, nor after a flush that caught a short-lived row at the very head.
+func TestQueueHeadIsFoundWithoutWalking(t *testing.T) {
+	const length = 5000
+	s := memory(t)
+	for n := 1; n <= length; n++ {
+		s.Insert(numbered(n), nil)
+	}
+	mustFlush(t, s)
+	table, steps := s.tables[1], 0
+	for n := 1; n <= length; n++ {
+		before := table.walked()
+		var head string
+		for key := range s.Scan([]byte{1}, []byte{2}) {
+			head = string(key)
+			break
+		}
+		if steps += table.walked() - before; head != string(numbered(n)) {
+			t.Fatalf("the head is %q, want row %d", head, n)
+		}
+		s.Delete(numbered(n))
+		if n%100 == 0 {
+			s.Insert(numbered(0), nil)
+			mustFlush(t, s)
+			s.Delete(numbered(0))
+		}
+	}
+	if steps > length*4*longWalk {
+		t.Errorf("%d pops stepped over %d rows", length, steps)
+	}
+}
+
+func TestGapsAreBounded(t *testing.T) {
+	s, want := memory(t), rows{}
+	for n := range 4 * maxGaps {
+		s.Insert(numbered(3*n), nil)
+		want[string(numbered(3*n))] = ""
+	}
+	mustFlush(t, s)
+	for n := range 4 * maxGaps {
+		for key := range s.Scan(numbered(3*n+1), numbered(3*n+3)) {
+			t.Fatalf("found %q in an empty range", key)
+		}
+		s.Insert(numbered(3*n+2), nil)
+		want[string(numbered(3*n+2))] = ""
+	}
+	mustFlush(t, s)
+	if n := len(s.tables[1].gaps.list); n != maxGaps {
+		t.Errorf("%d gaps, want %d", n, maxGaps)
+	}
+	if !maps.Equal(contents(s), want) {
+		t.Error("forgetting gaps changed the contents")
+	}
+}
+
+// Hashes are cut to a few values here, so that keys collide, while the log wraps many times.
+func TestRowCacheIsNeverWrong(t *testing.T) {
+	for _, mask := range []uint64{1<<64 - 1, 7<<positionBits | 3} {
+		c, want, hits := newRowCache(4*chunkBytes), map[string]string{}, 0
+		for i := range uint64(200_000) {
+			r := xxhash.Sum64(numbered(int(i)))
+			key := numbered(int(r % 600))
+			hash := xxhash.Sum64(key) & mask
+			if r>>32%4 == 0 {
+				want[string(key)] = fmt.Sprintf("%*d", r>>40%300, i)
+				c.update(hash, key, []byte(want[string(key)]), true)
+				continue
+			}
+			value, exists := want[string(key)]
+			if got, ok, known := c.get(hash, key); !known {
+				c.add(hash, key, []byte(value), exists)
+			} else if hits++; ok != exists || string(got) != value {
+				t.Fatalf("cached %q = %q, want %q", key, got, value)
+			}
+		}
+		if hits == 0 {
+			t.Error("the cache never hit")
+		}
+	}
+}
+
+func TestMisusePanics(t *testing.T) {
+	everything := func(s *Store, body func()) {
+		for range s.Scan([]byte{1}, []byte{2}) {
+			body()
+		}
+	}
+	for name, misuse := range map[string]func(s *Store){
+		"Insert of a key that exists": func(s *Store) { s.Insert(numbered(1), nil) },
+		"write during a Scan":         func(s *Store) { everything(s, func() { s.Delete(numbered(1)) }) },
+		"Scan during a Scan":          func(s *Store) { everything(s, func() { contents(s) }) },
+		"the store's own table":       func(s *Store) { s.Put(stampKey, nil) },
+		"two flushes":                 func(s *Store) { s.Freeze(); s.Freeze() },
+		"Finish without Write":        func(s *Store) { s.Finish(s.Freeze()) },
+		"RollBack after Forget":       func(s *Store) { p := s.Savepoint(); s.Forget(); s.RollBack(p) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := memory(t)
+			s.Insert(numbered(1), nil)
+			defer func() {
+				if _, ok := recover().(string); !ok {
+					t.Error("no panic with an explanation")
+				}
+			}()
+			misuse(s)
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// journal/view-storage.md has the measurements behind these.
+const (
+	// compactionDepth is how many flushes of a table are merged downward together. More saves
+	// rewriting, but each costs a read from disk one more filter.
+	compactionDepth = 8
+	// maxDepth is the depth at which a flush waits for compactions to catch up.
+	maxDepth = 3 * compactionDepth
+
+	// fileBytes keeps a file's filter and index small enough to load on the loop.
+	fileBytes = 8 << 20
+	// separateValues is the size from which a value goes to a blob file, which compactions leave alone.
+	separateValues = 2 << 10
+
+	never = 1 << 20
+)
+
+func pebbleOptions(d *disk, cache *pebble.Cache) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 d.fs,
+		Lock:               d.lock,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		Cache:              cache,
+		CacheSize:          defaultBlockCacheBytes,
+		Logger:             d.guard,
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.guard.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.guard.fail(info.Details) },
+		},
+
+		// A batch that does not fit the memtable bypasses it, so it can be tiny.
+		MemTableSize: 64 << 10,
+		// A stalled write could not be woken by a failure, so disk.write does the waiting.
+		MemTableStopWritesThreshold: never,
+		L0StopWritesThreshold:       never,
+
+		L0CompactionThreshold:     2 * compactionDepth, // Pebble halves it
+		L0CompactionFileThreshold: never,
+		FlushSplitBytes:           8 * fileBytes,
+		LBaseMaxBytes:             256 << 20,
+		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
+	}
+	for i := range o.TargetFileSizes {
+		o.TargetFileSizes[i] = fileBytes
+	}
+	o.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
+		BlockSize:      8 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		IndexBlockSize: 256 << 10,
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	x := &o.Experimental
+	x.CompactionScheduler = d.guard
+	x.FileCacheShards = 1 // each has a goroutine
+	x.ReadSamplingMultiplier = -1
+	x.SpanPolicyFunc = splitAtTables
+	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           separateValues,
+			MaxBlobReferenceDepth: 100,
+			// Never rewrite a blob file on its own: Pebble panics if that meets a damaged block.
+			TargetGarbageRatio: 1,
+		}
+	}
+	return o
+}
+
+// splitAtTables keeps tables out of each other's files, so a busy one does not drag a quiet one
+// through its compactions.
+func splitAtTables(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if len(key) > 0 && key[0] != ownTable {
+		end = tableStart(int(key[0]) + 1)
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
