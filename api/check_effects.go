@@ -174,7 +174,7 @@ func (k *checker) step(c *Command) {
 		k.duration("time-out", s.Wait.GetForMs())
 	}
 	if s.Retry != nil {
-		k.require(s.Wait == nil, "a wait cannot be retried")
+		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN, "a wait or a join cannot be retried")
 		k.text("error", s.Retry.Error)
 		k.duration("back-off", s.Retry.AfterMs)
 	}

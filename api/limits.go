@@ -54,6 +54,10 @@ const (
 	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.
 	MaxUnreadSignals     = 1000
 	MaxUnreadSignalBytes = 2 << 20
+	// SignalKeysKept is how many of its latest signals' keys a run remembers, to drop duplicates.
+	SignalKeysKept = 16384
+	// MaxFollowers bounds the runs that wait for the end of one run.
+	MaxFollowers = 64
 )
 
 // DefaultSettings are those of a new cluster.

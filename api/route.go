@@ -22,6 +22,10 @@ const (
 
 	// DefaultAddr is where a node listens, and a client connects, unless told otherwise.
 	DefaultAddr = "localhost:7420"
+	// UndeliveredQueue gets a job for each sent effect that failed when it arrived, such as an add
+	// to a key that holds no number. The payload is the encoded Effect.
+	UndeliveredQueue = "keelson.undelivered"
+
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.
 	CallsPath = "/keelson.v1/calls"
 )

@@ -1268,8 +1268,10 @@ type ListRuns struct {
 	CreatedBeforeMs int64                  `protobuf:"varint,4,opt,name=created_before_ms,json=createdBeforeMs,proto3" json:"created_before_ms,omitempty"`
 	Page            []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only runs that are backing off after a panic, or repeating a step that has failed.
+	Failing       bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRuns) Reset() {
@@ -1342,6 +1344,13 @@ func (x *ListRuns) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRuns) GetFailing() bool {
+	if x != nil {
+		return x.Failing
+	}
+	return false
 }
 
 type ListRunsResult struct {
@@ -1552,14 +1561,15 @@ const file_api_runs_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\rR\n" +
 	"generation\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xd5\x01\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xef\x01\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
 	"\x10created_after_ms\x18\x03 \x01(\x03R\x0ecreatedAfterMs\x12*\n" +
 	"\x11created_before_ms\x18\x04 \x01(\x03R\x0fcreatedBeforeMs\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"V\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
+	"\afailing\x18\a \x01(\bR\afailing\"V\n" +
 	"\x0eListRunsResult\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.keelson.v1.RunInfoR\x04runs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage*\xe9\x01\n" +

@@ -8,11 +8,16 @@ import (
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/stream"
 	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view/workflow"
 )
 
 // This file says which view handles what.
 
 func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
+	if cmd.Step != nil {
+		outcome, err := workflow.Step(tx, cmd, execute)
+		return &api.Reply{Kind: &api.Reply_Step{Step: outcome}}, err
+	}
 	results, err := execute(tx, cmd.Conditions, cmd.Effects)
 	return &api.Reply{Results: results}, err
 }
@@ -102,6 +107,37 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 		result.Kind = &api.Result_Redrive{Redrive: redriven}
 		return err
 	}
+	return applyToRuns(tx, effect, result)
+}
+
+func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
+	switch kind := effect.Kind.(type) {
+	case *api.Effect_Start:
+		result.Kind = &api.Result_Start{Start: workflow.Start(tx, kind.Start)}
+		return nil
+	case *api.Effect_Signal:
+		signaled, err := workflow.Signal(tx, kind.Signal)
+		result.Kind = &api.Result_Signal{Signal: signaled}
+		return err
+	case *api.Effect_Claim:
+		claimed, err := workflow.Claim(tx, kind.Claim)
+		result.Kind = &api.Result_Claim{Claim: claimed}
+		return err
+	case *api.Effect_Renew:
+		renewed, err := workflow.Renew(tx, kind.Renew)
+		result.Kind = &api.Result_Renew{Renew: renewed}
+		return err
+	case *api.Effect_Yield:
+		return workflow.Yield(tx, kind.Yield)
+	case *api.Effect_Finish:
+		return workflow.Finish(tx, kind.Finish)
+	case *api.Effect_Control:
+		return workflow.Control(tx, kind.Control)
+	case *api.Effect_Fork:
+		return workflow.Fork(tx, kind.Fork)
+	case *api.Effect_Schedule:
+		return workflow.Schedule(tx, kind.Schedule)
+	}
 	return errUnknown
 }
 
@@ -127,11 +163,38 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 		return &api.Reply{Kind: &api.Reply_Queue{Queue: info}}, wait, nil
 	case *api.Query_ListDead:
 		return &api.Reply{Kind: &api.Reply_ListDead{ListDead: queue.ListDead(tx, slots, kind.ListDead)}}, 0, nil
+	case *api.Query_AwaitStep:
+		outcome, wait, err := workflow.AwaitStep(tx, kind.AwaitStep)
+		return &api.Reply{Kind: &api.Reply_Step{Step: outcome}}, wait, err
+	case *api.Query_DescribeRun:
+		reply, wait := workflow.DescribeRun(tx, kind.DescribeRun)
+		return reply, wait, nil
+	case *api.Query_History:
+		history, err := workflow.History(tx, kind.History)
+		return &api.Reply{Kind: &api.Reply_History{History: history}}, 0, err
+	case *api.Query_ListRuns:
+		return &api.Reply{Kind: &api.Reply_ListRuns{ListRuns: workflow.ListRuns(tx, slots, kind.ListRuns)}}, 0, nil
+	case *api.Query_ListSchedules:
+		return &api.Reply{Kind: &api.Reply_ListSchedules{ListSchedules: workflow.ListSchedules(tx, slots, kind.ListSchedules)}}, 0, nil
 	}
 	return nil, 0, errUnknown
 }
 
+// deliver drops a message that meets a bug, or its channel would be stuck for good.
 func deliver(tx *state.Tx, message *viewpb.RelayMessage) {
+	_ = guarded(tx, func() *api.Error {
+		workflow.Deliver(tx, message.Body, executeGuarded)
+		return nil
+	})
+}
+
+// executeGuarded turns a bug in a remote step's effects into a refusal, which its home will hear of.
+func executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
+	err = guarded(tx, func() (err *api.Error) {
+		results, err = execute(tx, conditions, effects)
+		return err
+	})
+	return results, err
 }
 
 func configure(tx *state.Tx, config *viewpb.Config) {
@@ -142,7 +205,16 @@ func configure(tx *state.Tx, config *viewpb.Config) {
 	}
 }
 
-func handleDue(tx *state.Tx, row state.Key, at int64) int {
+// handleDue leaves a row that meets a bug off the agenda, so that it holds up no other.
+func handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
+	_ = guarded(tx, func() *api.Error {
+		rows = due(tx, row, at)
+		return nil
+	})
+	return rows
+}
+
+func due(tx *state.Tx, row state.Key, at int64) int {
 	switch row.Table() {
 	case state.Sessions:
 		return session.Expire(tx, row, at)
@@ -158,6 +230,8 @@ func handleDue(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Sweep(tx, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
+	case workflow.Runs, workflow.Leases, workflow.Schedules:
+		return workflow.Due(tx, row, at)
 	}
 	return 1
 }
@@ -166,7 +240,7 @@ func work(tx *state.Tx, poll *api.Command) int {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
 		return queue.Ready(tx, pop.Queue, pop.Route)
 	}
-	return 0
+	return workflow.Work(tx, poll.Effects[0].GetClaim())
 }
 
 // Awaits gives the topic that a poll waits on, and how many jobs or runs it would take.
@@ -194,7 +268,19 @@ func Feeds(topics []state.Topic, cmd *api.Command) []state.Topic {
 // Complete adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
 func (m *Machine) Complete(cmd *api.Command, reply []byte) []byte {
-	return reply
+	var decoded api.Reply
+	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil || decoded.UnmarshalVTUnsafe(reply) != nil || len(decoded.Results) == 0 {
+		return reply
+	}
+	m.tx.Enter(cmd.Namespace)
+	if err := guarded(m.tx, func() *api.Error {
+		workflow.Complete(m.tx, decoded.Results[0].GetClaim())
+		return nil
+	}); err != nil {
+		err.OutcomeUnknown = true
+		return err.Encoded()
+	}
+	return api.Encode(&decoded)
 }
 
 var errUnknown = api.Errorf(api.Code_CODE_INVALID, "this node does not know the operation")

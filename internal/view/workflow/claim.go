@@ -1,0 +1,172 @@
+package workflow
+
+import (
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Each workflow has two lines of ready runs, so that a backlog of woken runs is never in front of a new one.
+const (
+	freshLane = "fresh"
+	wokenLane = "woken"
+)
+
+func line(workflow, lane string) ready.Line {
+	return ready.Line{Base: readyRuns, Name: workflow, Lane: lane}
+}
+
+// requeue has the run in a line exactly while it can be claimed.
+func (r *run) requeue() {
+	l := line(r.Workflow, freshLane)
+	if r.Begun {
+		l.Lane = wokenLane
+	}
+	switch claimable, inLine := r.claimable(), len(r.Ticket) > 0; {
+	case claimable && !inLine:
+		r.Ticket = l.Add(r.tx, 0, r.FairnessKey, ready.Item{Subject: []byte(r.id), Slot: r.slot})
+		r.tx.Wake(state.WorkTopic(r.tx.Namespace))
+	case inLine && !claimable:
+		l.Remove(r.tx, r.Ticket)
+		r.Ticket = nil
+	}
+}
+
+// supply is one of the places that a claim takes from: a source's queue, or one of its two lines.
+type supply struct {
+	source *api.Claim_Source
+	// Empty for the queue.
+	lane string
+	size int
+}
+
+// supplies lists those that have work.
+func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
+	for _, source := range c.Sources {
+		for _, lane := range [...]string{freshLane, wokenLane} {
+			if size := line(source.Workflow, lane).Len(tx); size > 0 {
+				all = append(all, supply{source, lane, size})
+			}
+		}
+		if source.Queue == "" {
+			continue
+		}
+		if size := queue.Ready(tx, source.Queue, ""); size > 0 {
+			all = append(all, supply{source, "", size})
+		}
+	}
+	return all
+}
+
+// Work tells how many runs a claim could take. It is 1 for a claim that would be refused.
+func Work(tx *state.Tx, c *api.Claim) (n int) {
+	if !leaseLives(tx, c.Lease) {
+		return 1
+	}
+	for _, s := range supplies(tx, c) {
+		n += s.size
+	}
+	return n
+}
+
+// claim is a Claim as it fills up.
+type claim struct {
+	tx     *state.Tx
+	lease  uint64
+	result api.ClaimResult
+}
+
+// Claim gives a worker runs to hold. Its result has only the holds, and Complete adds the rest.
+//
+// Supplies share the limit equally, and what a small one leaves goes to the others.
+func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
+	if !leaseLives(tx, req.Lease) {
+		return nil, errLeaseEnded(req.Lease)
+	}
+	c, left := &claim{tx: tx, lease: req.Lease}, int(min(max(req.Limit, 1), api.MaxPage))
+	all := supplies(tx, req)
+	// A claim may have room for only one run, so each supply must sometimes be first. The counter
+	// moves with every run that is claimed, and scrambled it favours none.
+	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
+	all = slices.Concat(all[first:], all[:first])
+	for ; len(all) > 0 && left > 0; all = all[1:] {
+		s := all[0]
+		share := min(s.size, (left+len(all)-1)/len(all))
+		taken := c.take(s, share)
+		left, s.size = left-taken, s.size-taken
+		if taken == share && s.size > 0 {
+			all = append(all, s)
+		}
+	}
+	return &c.result, nil
+}
+
+func (c *claim) take(s supply, limit int) int {
+	if s.lane == "" {
+		jobs := queue.Take(c.tx, s.source.Queue, limit)
+		for _, job := range jobs {
+			c.startJob(job, s.source.Workflow)
+		}
+		return len(jobs)
+	}
+	var taken []*run
+	line(s.source.Workflow, s.lane).TakeWhile(c.tx, limit, func(item ready.Item) bool {
+		r := load(c.tx, string(item.Subject))
+		if !c.tx.Room.Fits(r.activationBytes()) {
+			return false
+		}
+		taken = append(taken, r)
+		return true
+	})
+	for _, r := range taken {
+		r.Ticket = nil
+		c.hold(r)
+	}
+	return len(taken)
+}
+
+// startJob turns a job into a held run. A job whose run exists has done its work already.
+func (c *claim) startJob(job queue.Taken, workflow string) {
+	start := &api.Start{RunId: job.RunID, Workflow: workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
+	if start.RunId == "" {
+		start.RunId = derivedID(job.Route, "/job-"+strconv.FormatUint(job.Number, 10))
+		if !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
+			sendStart(c.tx, start, job.Origin)
+			return
+		}
+	}
+	if r := load(c.tx, start.RunId); !r.started() {
+		r.start(start, job.Origin)
+		c.hold(r)
+	}
+}
+
+func (c *claim) hold(r *run) {
+	r.Lease, r.Epoch, r.Wanted, r.Begun = c.lease, c.tx.Next(), false, true
+	r.forgetRefusals()
+	r.save()
+	c.result.Runs = append(c.result.Runs, &api.Activation{Hold: &api.Hold{RunId: r.id, Epoch: r.Epoch}})
+}
+
+// Complete fills in a claim's activations from the present state. It leaves out a run that has
+// moved on from its hold, as one may have before a retry gets the stored reply.
+func Complete(tx *state.Tx, result *api.ClaimResult) {
+	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
+		r, err := loadHeld(tx, a.Hold)
+		if err != nil {
+			return true
+		}
+		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()
+		a.CancelRequested, a.News, a.Panics, a.CreatedAtMs = r.Cancel != nil, r.News, r.Panics, r.CreatedAtMs
+		// Unknown fields are encoded as they are, and the worker decodes these as the history.
+		if history := r.read(r.History); len(history) > 0 {
+			a.ProtoReflect().SetUnknown(history)
+		}
+		return false
+	})
+}

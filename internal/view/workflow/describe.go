@@ -1,0 +1,101 @@
+package workflow
+
+import (
+	"bytes"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// One call of ListRuns holds up its partition, so it loads no more runs than this, even if few of them match.
+const maxLoadedRuns = api.MaxPage
+
+// DescribeRun answers for a run. Until that has ended, it also gives the topic to wait on. So that a
+// caller can wait for a run that has not started, NOT_FOUND is an answer and not an error.
+func DescribeRun(tx *state.Tx, q *api.DescribeRun) (*api.Reply, state.Topic) {
+	r, err := loadStarted(tx, q.RunId)
+	if err != nil {
+		return &api.Reply{Error: err}, endTopic(tx, q.RunId)
+	}
+	reply := &api.Reply{Kind: &api.Reply_Run{Run: r.info(liveWorkers(tx))}}
+	if r.ended() {
+		return reply, 0
+	}
+	return reply, endTopic(tx, r.id)
+}
+
+func (r *run) info(w workers) *api.RunInfo {
+	info := &api.RunInfo{
+		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
+		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
+		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
+	}
+	if r.ended() {
+		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure
+	}
+	return info
+}
+
+// openSteps leaves out a place that is open only to keep a refusal.
+func (r *run) openSteps() (steps []*api.OpenStep) {
+	for _, o := range r.Open {
+		if pending(o) || o.Step.Attempts > 0 {
+			steps = append(steps, o.Step)
+		}
+	}
+	return steps
+}
+
+// History answers with all that a run has recorded since it last continued as new.
+func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
+	r, err := loadStarted(tx, q.RunId)
+	if err != nil {
+		return nil, err
+	}
+	if size := r.activationBytes(); size > maxActivationBytes {
+		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
+	}
+	return &api.HistoryResult{Run: r.info(liveWorkers(tx)), Incarnation: r.Incarnation, Input: r.read(r.Input), Events: r.events()}, nil
+}
+
+// ListRuns lists the runs of some slots, newest first. A page token is the part of a key
+// in the index that follows the namespace.
+func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
+	table := listed
+	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
+		table = troubled
+	}
+	from, to := tx.Key(table), listKey(tx, table, q.CreatedAfterMs)
+	prefix := len(from)
+	if len(q.Page) > 0 {
+		from = from.Bytes(q.Page...)
+	} else if q.CreatedBeforeMs != 0 {
+		from = listKey(tx, table, q.CreatedBeforeMs-1)
+	}
+
+	result, page, w := new(api.ListRunsResult), state.NewPage(api.PageLimit(q.Limit)), liveWorkers(tx)
+	loaded := 0
+	for key, workflow := range tx.Scan(from, to) {
+		var info *api.RunInfo
+		if slots.Has(key.Slot()) && (q.Workflow == "" || q.Workflow == string(workflow)) {
+			parts := key.Parts()
+			parts.Uint()
+			if r := load(tx, parts.Name()); r.matches(q) {
+				info = r.info(w)
+			}
+			loaded++
+		}
+		if loaded > maxLoadedRuns || !page.Visit(info != nil, info.SizeVT()) {
+			result.NextPage = bytes.Clone(key[prefix:])
+			break
+		}
+		if info != nil {
+			result.Runs = append(result.Runs, info)
+		}
+	}
+	return result
+}
+
+func (r *run) matches(q *api.ListRuns) bool {
+	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing())
+}

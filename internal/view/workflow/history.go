@@ -1,0 +1,192 @@
+package workflow
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// historyField is the number of Activation.history. Events are stored as its elements, so that a
+// claim hands them on without decoding them.
+const historyField = 5
+
+// record appends an event, which closes its place and every branch that began there.
+func (r *run) record(event *api.Event) {
+	event.TimeMs = r.tx.Now
+	r.extendHistory(event)
+	place := event.Place
+	r.Steps++
+	r.setNext(place.Branch, place.Number+1)
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return samePlace(o.Step.Place, place) })
+	if len(r.Branches) > 0 {
+		inner := innerPrefix(place)
+		r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) })
+		r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, inner) })
+	}
+}
+
+func (r *run) extendHistory(event *api.Event) {
+	size, old := event.SizeVT(), r.History.Tail
+	tail := append(make([]byte, 0, len(old)+1+protowire.SizeBytes(size)), old...)
+	tail = protowire.AppendVarint(protowire.AppendTag(tail, historyField, protowire.BytesType), uint64(size))
+	tail = tail[:len(tail)+size]
+	if _, err := event.MarshalToSizedBufferVT(tail); err != nil {
+		panic(err)
+	}
+	r.setTail(r.History, tail)
+}
+
+// encodedEvents yields the events in a piece of a history.
+func encodedEvents(data []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(data) > 0 {
+			event, n := protowire.ConsumeBytes(data[1:])
+			if data = data[1+n:]; !yield(event) {
+				return
+			}
+		}
+	}
+}
+
+func decodeEvent(data []byte) *api.Event {
+	event := new(api.Event)
+	state.Decode(data, event)
+	return event
+}
+
+func (r *run) events() (events []*api.Event) {
+	for data := range encodedEvents(r.read(r.History)) {
+		events = append(events, decodeEvent(data))
+	}
+	return events
+}
+
+// eventAt finds what was recorded at a place, or nil. An encoded event begins with its place.
+func (r *run) eventAt(place *api.Place) *api.Event {
+	prefix := api.Encode(&api.Event{Place: plain(place)})
+	for piece := range r.backward(r.History) {
+		for data := range encodedEvents(piece) {
+			if bytes.HasPrefix(data, prefix) {
+				return decodeEvent(data)
+			}
+		}
+	}
+	return nil
+}
+
+// plain copies a place without any fields that a newer client may have added.
+func plain(p *api.Place) *api.Place { return &api.Place{Branch: p.Branch, Number: p.Number} }
+
+func samePlace(a, b *api.Place) bool { return a.Number == b.Number && a.Branch == b.Branch }
+
+func placeName(p *api.Place) string { return p.Branch + strconv.FormatUint(uint64(p.Number), 10) }
+
+// innerPrefix begins the names of the branches that start at a place, and of all within them.
+func innerPrefix(p *api.Place) string { return placeName(p) + "." }
+
+// isNext tells whether a place is the one that its branch may write now. A branch lives only while
+// the place that it began at is next, so one that was joined and forgotten cannot be written again.
+func (r *run) isNext(branch string, number uint32) bool {
+	if branch == "" {
+		return number == r.Next
+	}
+	if number != r.branch(branch).GetNext() || !strings.HasSuffix(branch, "/") {
+		return false
+	}
+	outer := branch[:strings.LastIndexByte(branch[:len(branch)-1], '/')+1]
+	digits, _, ok := strings.Cut(branch[len(outer):], ".")
+	began, err := strconv.ParseUint(digits, 10, 32)
+	return ok && err == nil && digits == strconv.FormatUint(began, 10) && r.isNext(outer, uint32(began))
+}
+
+func (r *run) branch(name string) *pb.Branch {
+	for _, b := range r.Branches {
+		if b.Name == name {
+			return b
+		}
+	}
+	return nil
+}
+
+func (r *run) setNext(branch string, next uint32) {
+	if branch == "" {
+		r.Next = next
+	} else if b := r.branch(branch); b != nil {
+		b.Next = next
+	} else {
+		r.Branches = append(r.Branches, &pb.Branch{Name: branch, Next: next})
+	}
+}
+
+// room is how many more bytes the history may take.
+func (r *run) room() int {
+	room := api.MaxHistoryBytes - tapeSize(r.History)
+	for _, o := range r.Open {
+		room -= int(o.ReservedBytes)
+	}
+	return room
+}
+
+// admit refuses a step that would take the run over a limit.
+func (r *run) admit(step *api.Step, isOpen bool) *api.Error {
+	if branch := step.Place.Branch; branch != "" && len(r.Branches) >= api.MaxBranches && r.branch(branch) == nil {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would open more than %d parallel branches: "+
+			"run them in batches, or as children", step.Name, r.id, api.MaxBranches)
+	}
+	if !isOpen && int(r.Steps)+len(r.Open) >= api.MaxHistorySteps {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
+			"continue as new before that", step.Name, r.id, api.MaxHistorySteps)
+	}
+	if eventBytes(step) > r.room() {
+		return errHistoryFull(step)
+	}
+	return nil
+}
+
+func errHistoryFull(step *api.Step) *api.Error {
+	return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d bytes, or record "+
+		"more than %d at once: keep large values in keys, or continue as new",
+		step.Name, step.Hold.RunId, api.MaxHistoryBytes, api.MaxCommandBytes)
+}
+
+// eventBytes is at least the size of a step's event, without the records of the effects at its site.
+func eventBytes(step *api.Step) int {
+	const framing = 48
+	return framing + len(step.Place.Branch) + len(step.Name) + len(step.Result) + step.Failure.SizeVT() + recordBytes(step.Sent)
+}
+
+// recordBytes is at least the size of the effects' records, without the jobs in them.
+func recordBytes(effects []*api.Effect) (size int) {
+	const framing = 32
+	for _, effect := range effects {
+		_, name := effect.Describe()
+		size += framing + len(name)
+	}
+	return size
+}
+
+func effectRecord(effect *api.Effect, result *api.Result) *api.EffectRecord {
+	record := new(api.EffectRecord)
+	record.Kind, record.Name = effect.Describe()
+	switch kind := result.GetKind().(type) {
+	case *api.Result_Put:
+		record.Position = kind.Put.Version
+	case *api.Result_Add:
+		record.Position, record.Number = kind.Add.Version, kind.Add.Number
+	case *api.Result_Append:
+		record.Position = kind.Append.FirstOffset
+	case *api.Result_Push:
+		record.Jobs = []*api.Job{{Id: kind.Push.JobId}}
+	case *api.Result_Pop:
+		record.Jobs = kind.Pop.Jobs
+	}
+	return record
+}

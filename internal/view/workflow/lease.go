@@ -1,0 +1,121 @@
+package workflow
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// A worker has one lease on a partition, however many runs it holds there. The lease ends when its
+// row is deleted, and at that instant all of its holds are void. Its runs then become ready a batch
+// at a time.
+
+func leaseKey(tx *state.Tx, number uint64) state.Key {
+	return tx.Key(Leases).Uint(number).In(state.WholePartition)
+}
+
+func leaseLives(tx *state.Tx, number uint64) bool {
+	_, ok := tx.Get(leaseKey(tx, number))
+	return ok
+}
+
+func errLeaseEnded(number uint64) *api.Error {
+	return api.Errorf(api.Code_CODE_LEASE_LOST, "the worker's lease %d has ended: drop its runs, and open a new one", number)
+}
+
+// loadHeld is the fence that everything from a worker must pass.
+func loadHeld(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
+	r := load(tx, hold.RunId)
+	if r.Lease == 0 || r.Epoch != hold.Epoch || !leaseLives(tx, r.Lease) {
+		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the worker no longer holds run %q", hold.RunId)
+	}
+	return r, nil
+}
+
+// Renew opens, renews or gives up a worker's lease.
+func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
+	number, lease := req.Lease, new(pb.Lease)
+	lives := number != 0 && tx.Load(leaseKey(tx, number), lease)
+	switch {
+	case req.GiveUp:
+		if lives {
+			tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, 0)
+			endLease(tx, number)
+		}
+		return &api.RenewResult{Lease: number}, nil
+	case number == 0:
+		if req.LeaseMs == 0 {
+			return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length")
+		}
+		number, lease.Worker, lease.Workflows = tx.Next(), req.Worker, req.Workflows
+		lease.ScheduledMs = tx.After(req.LeaseMs)
+		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, lease.ScheduledMs)
+	case !lives:
+		return nil, errLeaseEnded(number)
+	}
+	// The agenda is left as it is, and finds the later end when it calls.
+	lease.LengthMs, lease.EndsMs = req.LeaseMs, max(lease.EndsMs, tx.LeaseEnd(req.LeaseMs))
+	tx.Save(leaseKey(tx, number), lease)
+	return &api.RenewResult{Lease: number}, nil
+}
+
+func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
+	key, lease := leaseKey(tx, number), new(pb.Lease)
+	if !tx.Load(key, lease) {
+		return releaseHeld(tx, number)
+	}
+	if lease.ScheduledMs != at {
+		return 1
+	}
+	// Nobody could renew while there was no leader, so a new one waits a full length.
+	ends := max(lease.EndsMs, tx.TermBegan()+lease.LengthMs+1)
+	if ends <= tx.Steady {
+		return endLease(tx, number)
+	}
+	lease.ScheduledMs = tx.FromSteady(ends)
+	tx.Reschedule(state.Deadlines, key, 0, lease.ScheduledMs)
+	tx.Save(key, lease)
+	return 1
+}
+
+func endLease(tx *state.Tx, number uint64) (rows int) {
+	tx.Delete(leaseKey(tx, number))
+	// The worker's own waiting claims must hear of it.
+	tx.Wake(state.WorkTopic(tx.Namespace))
+	return 1 + releaseHeld(tx, number)
+}
+
+func releaseHeld(tx *state.Tx, number uint64) (rows int) {
+	keys := keysIn(tx, tx.Key(held).Uint(number), state.StepRows)
+	for _, key := range keys {
+		parts := key.Parts()
+		parts.Uint()
+		r := load(tx, parts.Name())
+		r.release(true)
+		r.save()
+	}
+	if len(keys) == state.StepRows {
+		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, tx.Now+1)
+	}
+	return len(keys)
+}
+
+// workers is what the live leases say.
+type workers struct {
+	names  map[uint64]string
+	served map[string]bool
+}
+
+func liveWorkers(tx *state.Tx) workers {
+	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
+	const enough = 4096
+	for _, key := range keysIn(tx, tx.Key(Leases), enough) {
+		lease, parts := new(pb.Lease), key.Parts()
+		tx.Load(key, lease)
+		w.names[parts.Uint()] = lease.Worker
+		for _, workflow := range lease.Workflows {
+			w.served[workflow] = true
+		}
+	}
+	return w
+}

@@ -1,0 +1,227 @@
+package workflow
+
+import (
+	"math"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// maxActivationBytes keeps every claim within one message. The history's limit is checked before a
+// step, so only waits and pops that are open in parallel, and all end large, can get this far.
+const maxActivationBytes = api.MaxHistoryBytes + 4*api.MaxValueBytes
+
+// run is a run's row while one operation works on it: load, change, save.
+//
+// Operations change only the row. From it, save derives all the rest: whether the run ends now,
+// whether it is ready, its time on an agenda, its rows in the indexes, and whom to wake. Messages
+// go out after the row is written, since one for this partition is handled at once, and may load
+// this run again.
+type run struct {
+	pb.Run
+	tx     *state.Tx
+	id     string
+	slot   uint32
+	key    state.Key
+	was    standing
+	outbox []*pb.Message
+	// The row's tapes lie here, so that loading it takes one allocation for them all.
+	tapes [3]pb.Tape
+}
+
+// standing is what other rows say about a run.
+type standing struct {
+	stored, started, troubled bool
+	agenda                    state.Table
+	lease, news               uint64
+}
+
+// load gives an empty run if there is no row.
+func load(tx *state.Tx, id string) *run {
+	r := &run{tx: tx, id: id, slot: api.NameSlot(tx.Namespace, id)}
+	r.Input, r.History, r.SignalKeys = &r.tapes[0], &r.tapes[1], &r.tapes[2]
+	r.key = tx.Key(Runs).Name(id).In(r.slot)
+	if tx.Load(r.key, &r.Run) {
+		r.was = r.standing()
+	}
+	return r
+}
+
+func loadStarted(tx *state.Tx, id string) (*run, *api.Error) {
+	r := load(tx, id)
+	if !r.started() {
+		return nil, errNoRun(id)
+	}
+	return r, nil
+}
+
+func errNoRun(id string) *api.Error {
+	return api.Errorf(api.Code_CODE_NOT_FOUND, "there is no run %q: it has not started, or its retention is over", id)
+}
+
+func (r *run) started() bool { return r.Workflow != "" }
+
+func (r *run) ended() bool { return r.EndedAtMs != 0 }
+
+// over tells whether the run has ended, or is only waiting for a remote step to do so.
+func (r *run) over() bool { return r.Ending.GetStatus().Ended() }
+
+func (r *run) hasRemoteStep() bool {
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote })
+}
+
+func (r *run) claimable() bool {
+	return r.Wanted && r.Lease == 0 && !r.Paused && r.WakeAtMs == 0 && r.Ending == nil && !r.hasRemoteStep()
+}
+
+// failing tells whether the run is backing off, or repeating a step that has failed.
+func (r *run) failing() bool {
+	return r.Panics > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
+}
+
+func (r *run) status() api.RunStatus {
+	switch {
+	case r.ended():
+		return r.Ending.Status
+	case r.Lease != 0:
+		return api.RunStatus_RUN_STATUS_RUNNING
+	case r.Paused && !r.hasRemoteStep():
+		return api.RunStatus_RUN_STATUS_PAUSED
+	case r.claimable():
+		return api.RunStatus_RUN_STATUS_READY
+	}
+	return api.RunStatus_RUN_STATUS_WAITING
+}
+
+func (r *run) activationBytes() int {
+	size := len(r.id) + len(r.Workflow) + tapeSize(r.Input) + tapeSize(r.History)
+	for _, o := range r.Open {
+		size += o.Step.SizeVT()
+	}
+	return size
+}
+
+// tell notes that something has happened which the run's code must see.
+func (r *run) tell() {
+	r.News++
+	r.Wanted = true
+}
+
+// release ends the hold, if there is one.
+func (r *run) release(wanted bool) {
+	r.Lease, r.Epoch, r.Wanted = 0, 0, wanted
+}
+
+func (r *run) standing() standing {
+	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News}
+	s.troubled = r.Paused || r.failing() || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	if r.ExpiresAtMs != 0 {
+		s.agenda = state.Chores
+	}
+	return s
+}
+
+func (r *run) save() {
+	if r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
+		r.conclude()
+	}
+	if r.claimable() && r.activationBytes() > maxActivationBytes {
+		r.pause(failure(api.Failure_KIND_REFUSED, "the history has grown too large to replay: "+
+			"fork the run from an earlier step, or terminate it"))
+	}
+	now := r.standing()
+	r.reindex(now)
+	r.reschedule(now.agenda, r.nextDue())
+	r.requeue()
+	if r.was.stored {
+		r.tx.Save(r.key, &r.Run)
+	} else {
+		r.tx.Create(r.key, &r.Run)
+	}
+	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
+		r.tx.Wake(stepTopic(r.tx, r.id))
+	}
+	for _, message := range r.outbox {
+		notify(r.tx, message)
+	}
+}
+
+func (r *run) reindex(now standing) {
+	if r.was.lease != now.lease {
+		if r.was.lease != 0 {
+			r.tx.Delete(r.heldKey(r.was.lease))
+		}
+		if now.lease != 0 {
+			r.tx.Insert(r.heldKey(now.lease), nil)
+		}
+	}
+	r.relist(listed, r.was.started, now.started)
+	r.relist(troubled, r.was.troubled, now.troubled)
+}
+
+func (r *run) heldKey(lease uint64) state.Key {
+	return r.tx.Key(held).Uint(lease).Name(r.id).In(r.slot)
+}
+
+func (r *run) relist(table state.Table, was, is bool) {
+	if was == is {
+		return
+	}
+	key := listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
+	if is {
+		r.tx.Insert(key, []byte(r.Workflow))
+	} else {
+		r.tx.Delete(key)
+	}
+}
+
+// listKey sorts the newest first.
+func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
+	return tx.Key(table).Uint(uint64(math.MaxInt64 - createdAt))
+}
+
+// nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
+func (r *run) nextDue() int64 {
+	due := max(r.ExpiresAtMs, r.WakeAtMs)
+	for _, o := range r.Open {
+		if at := o.Step.WakeAtMs; at != 0 && (due == 0 || at < due) {
+			due = at
+		}
+	}
+	return due
+}
+
+func (r *run) reschedule(agenda state.Table, at int64) {
+	if r.was.stored && r.was.agenda != agenda {
+		r.tx.Reschedule(r.was.agenda, r.key, r.ScheduledMs, 0)
+		r.ScheduledMs = 0
+	}
+	r.tx.Reschedule(agenda, r.key, r.ScheduledMs, at)
+	r.ScheduledMs = at
+}
+
+func (r *run) due(at int64) (rows int) {
+	if r.ScheduledMs != at {
+		return 1
+	}
+	if r.ExpiresAtMs != 0 {
+		return r.remove()
+	}
+	r.ScheduledMs = 0
+	r.fireTimers()
+	r.save()
+	return 1
+}
+
+// remove deletes all that is left of a run that has ended, or that never started.
+func (r *run) remove() (rows int) {
+	r.reindex(standing{})
+	r.tx.Delete(r.key)
+	return 1 + r.erase(r.Input) + r.erase(r.History) + r.forgetSignals()
+}
+
+func failure(kind api.Failure_Kind, message string) *api.Failure {
+	return &api.Failure{Kind: kind, Message: message}
+}

@@ -1,0 +1,112 @@
+package workflow
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/robfig/cron/v3"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+func scheduleKey(tx *state.Tx, name string) state.Key {
+	return tx.Key(Schedules).Name(name).In(api.NameSlot(tx.Namespace, name))
+}
+
+// Schedule sets, replaces or removes a cron schedule.
+func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
+	key, old := scheduleKey(tx, s.Name), new(pb.Schedule)
+	tx.Load(key, old)
+	if s.Cron == "" {
+		tx.Reschedule(state.Deadlines, key, old.NextAtMs, 0)
+		tx.Delete(key)
+		return nil
+	}
+	next, err := nextTime(s.Cron, tx.Now)
+	if err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
+	}
+	// A program that sets its schedules each time it starts must not put off, or skip, their next run.
+	if s.Cron == old.Schedule.GetCron() {
+		next = old.NextAtMs
+	}
+	tx.Reschedule(state.Deadlines, key, old.NextAtMs, next)
+	tx.Save(key, &pb.Schedule{Schedule: s, NextAtMs: next})
+	return nil
+}
+
+func nextTime(expression string, afterMs int64) (int64, error) {
+	// The parser would read a zone's rules from the node's files, which may differ between replicas.
+	if strings.Contains(expression, "TZ=") {
+		return 0, errors.New("schedules are in UTC, and take no time zone")
+	}
+	schedule, err := cron.ParseStandard(expression)
+	if err != nil {
+		return 0, err
+	}
+	next := schedule.Next(time.UnixMilli(afterMs).UTC())
+	if next.IsZero() {
+		return 0, errors.New("it names no time in the next five years")
+	}
+	return next.UnixMilli(), nil
+}
+
+// scheduleDue counts the next time from now, so an outage is made up for with one start at most.
+func scheduleDue(tx *state.Tx, name string, at int64) {
+	key, row := scheduleKey(tx, name), new(pb.Schedule)
+	if !tx.Load(key, row) || row.NextAtMs != at {
+		return
+	}
+	s := row.Schedule
+	if next, err := nextTime(s.Cron, tx.Now); err == nil {
+		row.NextAtMs = next
+		tx.Reschedule(state.Deadlines, key, 0, next)
+		tx.Save(key, row)
+	} else {
+		tx.Delete(key)
+	}
+	suffix := "@" + time.UnixMilli(at).UTC().Format(time.RFC3339)
+	if api.Route(name) != name {
+		suffix = "/" + name + suffix
+	}
+	id := derivedID(api.Route(name), suffix)
+	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil)
+}
+
+// derivedID makes a run id that carries a route. For the odd route that no id can carry, because it
+// has a closing brace or is too long, the id is a hash, and the run may live anywhere.
+func derivedID(route, suffix string) string {
+	id := "{" + route + "}" + suffix
+	if api.Route(id) != route || len(id) > api.MaxNameBytes {
+		return hex.EncodeToString(hash(nil, id))
+	}
+	return id
+}
+
+// sendStart starts a run in whichever partition is its home.
+func sendStart(tx *state.Tx, start *api.Start, origin []byte) {
+	notify(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}}, origin))
+}
+
+// ListSchedules lists the schedules of some slots by name.
+func ListSchedules(tx *state.Tx, slots state.Slots, q *api.ListSchedules) *api.ListSchedulesResult {
+	result, page := new(api.ListSchedulesResult), state.NewPage(api.PageLimit(q.Limit))
+	for key, value := range tx.Scan(tx.Key(Schedules).Name(q.After).End(), tx.Key(Schedules).End()) {
+		if !slots.Has(key.Slot()) {
+			continue
+		}
+		if !page.Fits(len(value)) {
+			result.More = true
+			break
+		}
+		row := new(pb.Schedule)
+		state.Decode(bytes.Clone(value), row)
+		result.Schedules = append(result.Schedules, &api.ListSchedulesResult_Entry{Schedule: row.Schedule, NextAtMs: row.NextAtMs})
+	}
+	return result
+}

@@ -1,0 +1,106 @@
+package workflow
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+const (
+	hashBytes = 16
+	// A run remembers at least api.SignalKeysKept keys, and forgets them a chunk at a time.
+	maxSignalKeyBytes = api.SignalKeysKept*hashBytes + tailBytes + hashBytes
+)
+
+// Signal gives a signal to the wait that is open for it, or keeps it for a later one.
+func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
+	r := load(tx, s.RunId)
+	if !r.started() && !s.BeforeStart {
+		return nil, errNoRun(s.RunId)
+	}
+	unread := r.UnreadSignals
+	accepted := r.signal(s)
+	if r.UnreadSignals > unread && (r.UnreadSignals > api.MaxUnreadSignals || r.UnreadSignalBytes > api.MaxUnreadSignalBytes) {
+		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q would have %d unread signals of %d bytes, and the limits are %d and %d: "+
+			"send it again once the run has read some", r.id, r.UnreadSignals, r.UnreadSignalBytes, api.MaxUnreadSignals, api.MaxUnreadSignalBytes)
+	}
+	return &api.SignalResult{Accepted: accepted}, nil
+}
+
+// signal saves the run if it accepts the signal.
+func (r *run) signal(s *api.Signal) (accepted bool) {
+	if r.over() || s.Key != "" && !r.rememberKey(s.Key) {
+		return false
+	}
+	r.fireTimers()
+	if i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name }); i >= 0 {
+		r.resolve(r.Open[i], s.Payload, nil)
+		r.tell()
+	} else {
+		key := r.tx.Key(signals).Name(r.id).Name(s.Name).Uint(r.tx.Next()).In(r.slot)
+		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload})
+		r.UnreadSignals++
+		r.UnreadSignalBytes += uint64(len(s.Payload))
+	}
+	if !r.started() {
+		r.ExpiresAtMs = r.tx.After(r.tx.Settings().RunRetentionMs)
+	}
+	r.save()
+	return true
+}
+
+// rememberKey tells whether a signal's key is new.
+func (r *run) rememberKey(key string) bool {
+	sum := hash(nil, key)
+	for piece := range r.backward(r.SignalKeys) {
+		for known := range slices.Chunk(piece, hashBytes) {
+			if bytes.Equal(known, sum) {
+				return false
+			}
+		}
+	}
+	r.extend(r.SignalKeys, sum)
+	if tapeSize(r.SignalKeys) > maxSignalKeyBytes {
+		r.dropOldestChunk(r.SignalKeys)
+	}
+	return true
+}
+
+func hash(origin []byte, name string) []byte {
+	var buffer [128]byte
+	// A name holds no zero byte, so no two pairs run together alike.
+	sum := sha256.Sum256(append(append(append(buffer[:0], name...), 0), origin...))
+	return sum[:hashBytes]
+}
+
+func (r *run) oldestSignal(name string) (state.Key, *pb.Arrival) {
+	if name == "" || r.UnreadSignals == 0 {
+		return nil, nil
+	}
+	for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id).Name(name), 1) {
+		signal := new(pb.Arrival)
+		r.tx.Load(key, signal)
+		return key, signal
+	}
+	return nil, nil
+}
+
+func (r *run) markRead(key state.Key, signal *pb.Arrival) {
+	r.tx.Delete(key)
+	r.UnreadSignals--
+	r.UnreadSignalBytes -= uint64(len(signal.Result))
+}
+
+func (r *run) forgetSignals() (rows int) {
+	if rows = int(r.UnreadSignals); rows > 0 {
+		for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id), rows) {
+			r.tx.Delete(key)
+		}
+	}
+	r.UnreadSignals, r.UnreadSignalBytes = 0, 0
+	return rows + r.erase(r.SignalKeys)
+}

@@ -1,0 +1,251 @@
+package workflow
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Step handles a command with a step. It records the step, or leaves it open, or for a place that
+// is already written answers with what is there. The caller undoes a failure.
+func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
+	step := cmd.Step
+	r, err := loadHeld(tx, step.Hold)
+	if err != nil {
+		return nil, err
+	}
+	if !r.isNext(step.Place.Branch, step.Place.Number) {
+		if event := r.eventAt(step.Place); event != nil {
+			return r.outcome(event), nil
+		}
+		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
+			step.Name, r.id, placeName(step.Place))
+	}
+	step.Place, r.Panics, r.Trouble = plain(step.Place), 0, nil
+	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
+		return r.leaveOpen(step), nil
+	}
+	if err := r.checkJoin(step); err != nil {
+		return nil, err
+	}
+	if err := r.admit(step, r.openAt(step.Place) != nil); err != nil {
+		return nil, err
+	}
+
+	var event *api.Event
+	switch {
+	case r.Cancel != nil && cancelStops(step):
+		event = newEvent(step)
+		event.Result, event.Failure = nil, r.Cancel
+		r.passCancel(step.Wait.GetChildRunId())
+		r.record(event)
+	case step.Retry != nil:
+		open := r.open(step).Step
+		open.Attempts, open.LastError, open.WakeAtMs = open.Attempts+1, step.Retry.Error, tx.After(step.Retry.AfterMs)
+	case step.Wait != nil && step.Failure == nil:
+		event = r.wait(step)
+	default:
+		return r.commit(cmd, execute)
+	}
+	if event == nil {
+		return r.leaveOpen(step), nil
+	}
+	r.save()
+	return r.outcome(event), nil
+}
+
+// repeats tells whether a step only says again what is already open at its place.
+func repeats(step *api.Step, open *api.OpenStep) bool {
+	return open.Remote || open.Kind == api.StepKind_STEP_KIND_WAIT || step.Retry != nil && open.WakeAtMs != 0
+}
+
+// cancelStops leaves out the steps that only tell what has already happened.
+func cancelStops(step *api.Step) bool {
+	switch step.Kind {
+	case api.StepKind_STEP_KIND_COMMIT, api.StepKind_STEP_KIND_WAIT, api.StepKind_STEP_KIND_CHILD:
+		return !step.Compensating
+	}
+	return step.Retry != nil && !step.Compensating
+}
+
+// checkJoin lets only a join close branches, and none whose effects may yet apply.
+func (r *run) checkJoin(step *api.Step) *api.Error {
+	for _, o := range r.Open {
+		if p := o.Step.Place; o.Step.Remote && strings.HasPrefix(p.Branch, innerPrefix(step.Place)) ||
+			pending(o) && strings.HasPrefix(step.Place.Branch, innerPrefix(p)) {
+			return api.Errorf(api.Code_CODE_WRONG_STATUS, "step %q of run %q must await the outcome of step %q", step.Name, r.id, o.Step.Name)
+		}
+	}
+	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
+		inner := innerPrefix(step.Place)
+		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) }) {
+			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
+				step.Name, r.id, placeName(step.Place))
+		}
+	}
+	return nil
+}
+
+func (r *run) openAt(place *api.Place) *pb.Open {
+	for _, o := range r.Open {
+		if samePlace(o.Step.Place, place) {
+			return o
+		}
+	}
+	return nil
+}
+
+// open opens a step's place afresh. Only the failed attempts carry over.
+func (r *run) open(step *api.Step) *pb.Open {
+	o := r.openAt(step.Place)
+	if o == nil {
+		o = new(pb.Open)
+		r.Open = append(r.Open, o)
+		r.setNext(step.Place.Branch, step.Place.Number)
+	}
+	o.Step = &api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
+	o.Compensating, o.Refusal = step.Compensating, nil
+	return o
+}
+
+// pending tells whether an open step's next move is the view's, and not a worker's.
+func pending(o *pb.Open) bool {
+	return o.Step.Remote || o.Step.WakeAtMs != 0 || o.Step.Kind == api.StepKind_STEP_KIND_WAIT
+}
+
+// leaveOpen saves the run and answers for a step that has no outcome yet.
+func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
+	outcome := r.outcome(nil)
+	if step.Yield && (step.Wait != nil || step.Retry != nil) {
+		// The main line waits alone. But news since the claim may be for another branch, which has not seen it.
+		r.release(r.Wanted && step.Place.Branch != "")
+		outcome.Yielded = true
+	}
+	r.save()
+	return outcome
+}
+
+func (r *run) outcome(event *api.Event) *api.StepOutcome {
+	return &api.StepOutcome{Event: event, CancelRequested: r.Cancel != nil, News: r.News}
+}
+
+func newEvent(step *api.Step) *api.Event {
+	return &api.Event{
+		Place: step.Place, Name: step.Name, Kind: step.Kind, Result: step.Result, Failure: step.Failure, Compensating: step.Compensating,
+	}
+}
+
+// commit takes a step that has its result to its site.
+func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
+	tx, step := r.tx, cmd.Step
+	route, err := cmd.Site()
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.Request{
+		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
+		Room: uint32(min(r.room()-eventBytes(step), api.MaxCommandBytes)),
+	}
+	if site := api.RouteSlot(tx.Namespace, route); route != "" && !tx.Owns(site) {
+		r.sendRequest(site, request)
+		return r.leaveOpen(step), nil
+	}
+	signalsItself := slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal().GetRunId() == r.id })
+	if signalsItself {
+		r.save()
+	}
+	tx.Origin = r.origin(step.Place)
+	records, err := applyAtSite(tx, request, execute)
+	if err != nil {
+		return nil, err
+	}
+	if signalsItself {
+		r = load(tx, r.id)
+	}
+	return r.outcome(r.succeed(step, records, execute)), nil
+}
+
+// applyAtSite applies a step's conditions and effects, and says what they did. The caller undoes a failure.
+func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) ([]*api.EffectRecord, *api.Error) {
+	if len(request.Conditions)+len(request.Effects) == 0 {
+		return nil, nil
+	}
+	results, err := execute(tx, request.Conditions, request.Effects)
+	if err != nil {
+		return nil, err
+	}
+	const framing = 5
+	records, size := make([]*api.EffectRecord, len(results)), 0
+	for i, result := range results {
+		records[i] = effectRecord(request.Effects[i], result)
+		size += framing + records[i].SizeVT()
+	}
+	if size > int(request.Room) {
+		return nil, errHistoryFull(request.Step)
+	}
+	return records, nil
+}
+
+// succeed records a step that its site has accepted, saves the run, and sends what the step sends.
+func (r *run) succeed(step *api.Step, records []*api.EffectRecord, execute Executor) *api.Event {
+	event := newEvent(step)
+	event.Effects = records
+	for _, effect := range step.Sent {
+		record := effectRecord(effect, nil)
+		record.Sent = true
+		event.Effects = append(event.Effects, record)
+	}
+	r.record(event)
+	if len(step.Sent) == 0 {
+		r.save()
+		return event
+	}
+	// Saving may end this incarnation.
+	origin := r.origin(step.Place)
+	if step.Kind == api.StepKind_STEP_KIND_CHILD {
+		r.startChild(step.Sent[0].GetStart(), origin)
+		r.save()
+		return event
+	}
+	r.save()
+	for _, effect := range step.Sent {
+		sendEffect(r.tx, effect, origin, execute)
+	}
+	return event
+}
+
+// origin names a step. Unlike the id of the worker's request, it is the same when the step is
+// repeated in a cluster restored from a backup.
+func (r *run) origin(place *api.Place) []byte {
+	origin := append(make([]byte, 0, len(r.Incarnation)+4+len(place.Branch)), r.Incarnation...)
+	return append(binary.BigEndian.AppendUint32(origin, place.Number), place.Branch...)
+}
+
+// AwaitStep answers with an open step's outcome. While there is none, it also gives the topic to wait on.
+func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *api.Error) {
+	r, err := loadHeld(tx, q.Hold)
+	if err != nil {
+		return nil, 0, err
+	}
+	outcome := r.outcome(nil)
+	switch o := r.openAt(q.Place); {
+	case o == nil:
+		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil {
+			return nil, 0, api.Errorf(api.Code_CODE_NOT_FOUND, "run %q has no step at %s", r.id, placeName(q.Place))
+		}
+	case pending(o):
+		return outcome, stepTopic(tx, r.id), nil
+	case o.Refusal != nil:
+		outcome.Refusal = o.Refusal
+	default:
+		outcome.RetryNow = true
+	}
+	return outcome, 0, nil
+}
+
+// stepTopic is woken when a held run gets news, or the hold ends.
+func stepTopic(tx *state.Tx, id string) state.Topic { return state.TopicOf(held, tx.Namespace, id) }

@@ -1,0 +1,80 @@
+package workflow
+
+import (
+	"iter"
+	"slices"
+
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// A tape holds a run's input, its history or its signals' keys. A short one lies wholly in the
+// run's row, so that waking the run is one lookup. A long one moves out in chunks, so that a step
+// never rewrites more than tailBytes of it. What was added in one call is never split.
+const tailBytes = 2 << 10
+
+func tapeSize(t *pb.Tape) int { return int(t.ChunkBytes) + len(t.Tail) }
+
+func (r *run) chunkKey(t *pb.Tape, index uint32) state.Key {
+	return r.tx.Key(chunks).Uint(t.Number).Uint(uint64(index)).In(r.slot)
+}
+
+func (r *run) extend(t *pb.Tape, data []byte) {
+	r.setTail(t, slices.Concat(t.Tail, data))
+}
+
+// setTail takes a copy of the tail with more at its end.
+func (r *run) setTail(t *pb.Tape, tail []byte) {
+	if len(tail) <= tailBytes {
+		t.Tail = tail
+		return
+	}
+	if t.Number == 0 {
+		t.Number = r.tx.Next()
+	}
+	r.tx.Insert(r.chunkKey(t, t.End), tail)
+	t.Tail, t.End, t.ChunkBytes = nil, t.End+1, t.ChunkBytes+uint64(len(tail))
+}
+
+func (r *run) chunk(t *pb.Tape, index uint32) []byte {
+	data, _ := r.tx.Get(r.chunkKey(t, index))
+	return data
+}
+
+// read gives the whole tape, which must not be changed.
+func (r *run) read(t *pb.Tape) []byte {
+	if t.First == t.End {
+		return t.Tail
+	}
+	data := make([]byte, 0, tapeSize(t))
+	for i := t.First; i < t.End; i++ {
+		data = append(data, r.chunk(t, i)...)
+	}
+	return append(data, t.Tail...)
+}
+
+// backward yields the tail, and then the chunks from the newest to the oldest.
+func (r *run) backward(t *pb.Tape) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		more := yield(t.Tail)
+		for i := t.End; more && i > t.First; i-- {
+			more = yield(r.chunk(t, i-1))
+		}
+	}
+}
+
+func (r *run) dropOldestChunk(t *pb.Tape) {
+	t.ChunkBytes -= uint64(len(r.chunk(t, t.First)))
+	r.tx.Delete(r.chunkKey(t, t.First))
+	t.First++
+}
+
+// erase empties a tape, and returns how many rows it had.
+func (r *run) erase(t *pb.Tape) int {
+	rows := int(t.End - t.First)
+	for i := t.First; i < t.End; i++ {
+		r.tx.Delete(r.chunkKey(t, i))
+	}
+	t.Reset()
+	return rows
+}

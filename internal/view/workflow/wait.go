@@ -1,0 +1,70 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+var timedOut = failure(api.Failure_KIND_TIMEOUT, "timed out")
+
+// wait opens a wait step. If it already has a winner, wait records that and returns the event.
+func (r *run) wait(step *api.Step) *api.Event {
+	o, wait := r.open(step), step.Wait
+	deadline := r.deadline(wait)
+	o.Step.Signal, o.Step.ChildRunId, o.Step.WakeAtMs = wait.Signal, wait.ChildRunId, deadline
+
+	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
+	key, signal := r.oldestSignal(wait.Signal)
+	end := r.childsEnd(wait.ChildRunId)
+	switch {
+	case inTime(signal) && (end == nil || signal.TimeMs <= end.TimeMs):
+		r.markRead(key, signal)
+		return r.resolve(o, signal.Result, nil)
+	case inTime(end):
+		return r.resolve(o, end.Result, end.Failure)
+	case deadline != 0 && deadline <= r.tx.Now:
+		return r.resolve(o, nil, timedOut)
+	}
+	return nil
+}
+
+// deadline is the first time at which the timer wins, or 0 if there is none.
+func (r *run) deadline(wait *api.Wait) (at int64) {
+	if wait.ForMs != nil {
+		at = r.tx.After(*wait.ForMs)
+	}
+	if wait.UntilMs != nil && (at == 0 || *wait.UntilMs < at) {
+		at = max(*wait.UntilMs, 1)
+	}
+	return at
+}
+
+// resolve records an open step's outcome.
+func (r *run) resolve(o *pb.Open, result []byte, failure *api.Failure) *api.Event {
+	event := &api.Event{
+		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Result: result, Failure: failure, Compensating: o.Compensating,
+	}
+	r.record(event)
+	return event
+}
+
+// fireTimers handles whatever time has come. Everything that races a timer calls it first, so
+// that the winner depends on the stamps alone, and not on how far behind the agenda is.
+func (r *run) fireTimers() {
+	if r.WakeAtMs != 0 && r.WakeAtMs <= r.tx.Now {
+		r.WakeAtMs = 0
+	}
+	for _, o := range slices.Clone(r.Open) {
+		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now {
+			continue
+		}
+		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {
+			r.resolve(o, nil, timedOut)
+		} else {
+			o.Step.WakeAtMs = 0
+		}
+		r.tell()
+	}
+}

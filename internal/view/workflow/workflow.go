@@ -1,0 +1,58 @@
+// Package workflow is the view of runs: their histories, what they wait for, and who holds them.
+// Workers run the code. This view decides what has happened.
+//
+// Its invariants:
+//
+//   - Each place in a run is written once, and a step's effects apply if and only if its event is recorded.
+//   - A run has at most one holder, and nothing is accepted from any other.
+//   - While a step is out in another partition, its run is neither claimed nor ended.
+//   - A wait has one winner, which the view picks and records without a worker.
+//
+// journal/workflow-journaling.md, steps-across-partitions.md, fencing.md and timers.md say why.
+package workflow
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// The tables, and their keys' parts between the namespace and the slot. The exported ones have rows on an agenda.
+const (
+	Runs      = state.WorkflowTables + iota // run id
+	chunks                                  // tape's number, index
+	signals                                 // run id, name, number
+	children                                // run id, child's run id
+	Leases                                  // number
+	held                                    // lease, run id
+	listed                                  // creation time reversed, run id
+	troubled                                // the same, for the few runs that an operator looks for
+	Schedules                               // name
+	readyRuns                               // and the rest of ready.Tables
+)
+
+// Executor applies conditions and effects, all or nothing. It is passed in because effects belong
+// to every view, this one included.
+type Executor func(*state.Tx, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
+
+// Due is the state.Due of this view's tables.
+func Due(tx *state.Tx, row state.Key, at int64) int {
+	parts := row.Parts()
+	switch row.Table() {
+	case Leases:
+		return leaseDue(tx, parts.Uint(), at)
+	case Schedules:
+		scheduleDue(tx, parts.Name(), at)
+		return 1
+	}
+	return load(tx, parts.Name()).due(at)
+}
+
+// keysIn lists up to limit of the keys that begin with prefix, for a caller that goes on to write.
+func keysIn(tx *state.Tx, prefix state.Key, limit int) (keys []state.Key) {
+	for key := range tx.Scan(prefix, prefix.End()) {
+		if keys = append(keys, tx.Copy(key)); len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}
