@@ -35,9 +35,17 @@ func (r *Refusal) Error() string {
 // Dial connects to the handler that calls Accept for path at addr (host:port).
 // ctx limits only the dialing. Use errors.As to find a *Refusal.
 func Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
+	return Network(new(net.Dialer).DialContext).Dial(ctx, addr, path, header)
+}
+
+// Network opens sockets, as net.Dialer's DialContext does.
+type Network func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// Dial is the package's Dial, over this network.
+func (n Network) Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	socket, err := n(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

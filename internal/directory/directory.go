@@ -1,0 +1,89 @@
+package directory
+
+import (
+	"context"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+const (
+	layoutKey = "layout"
+	// troubleDelay is how long Follow leaves a directory that it cannot use alone.
+	troubleDelay = 5 * time.Second
+)
+
+// Follow calls found with the layout, and with each later one, until ctx ends. d must be trusted
+// with the directory.
+func Follow(ctx context.Context, d *driver.Driver, found func(*api.Layout)) {
+	var position *uint64
+	for ctx.Err() == nil {
+		next, err := look(ctx, d, position, found)
+		if position = next; err != nil {
+			select {
+			case <-time.After(troubleDelay):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// look waits for a change after position, then reads the layout.
+func look(ctx context.Context, d *driver.Driver, position *uint64, found func(*api.Layout)) (*uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, api.MaxWait+troubleDelay)
+	defer cancel()
+	reply, err := d.Ask(ctx, &api.Query{
+		Namespace: api.DirectoryNamespace,
+		WaitMs:    uint32(api.MaxWait.Milliseconds()),
+		Kind:      &api.Query_Changes{Changes: &api.Changes{Key: layoutKey, After: position}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if changes := reply.GetChanges(); position == nil || len(changes.Changes) > 0 {
+		layout, _, err := read(ctx, d)
+		if err != nil {
+			return nil, err
+		}
+		found(layout)
+	}
+	return &reply.GetChanges().Position, nil
+}
+
+// read gives the layout and its key's version. Until the first change there is no key, and the
+// layout is the one that every node got at the founding.
+func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
+	reply, err := d.Ask(ctx, &api.Query{Namespace: api.DirectoryNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: layoutKey}}})
+	if err != nil {
+		return nil, 0, err
+	}
+	key, layout := reply.GetKey(), new(api.Layout)
+	encoded := key.GetValue()
+	if key.GetVersion() == 0 {
+		encoded = api.Encode(d.Layout())
+	}
+	return layout, key.GetVersion(), layout.UnmarshalVT(encoded)
+}
+
+// Change applies edit to the newest layout, as often as it takes to win against other changes.
+func Change(ctx context.Context, d *driver.Driver, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	for {
+		layout, version, err := read(ctx, d)
+		if err != nil {
+			return nil, err
+		}
+		if err := edit(layout); err != nil {
+			return nil, err
+		}
+		layout.Version++
+		put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &version}
+		_, err = d.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
+		if err == nil {
+			return layout, nil
+		}
+		if driver.Refusal(err).GetCode() != api.Code_CODE_CONFLICT {
+			return nil, err
+		}
+	}
+}

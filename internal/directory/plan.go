@@ -1,0 +1,73 @@
+// Package directory decides and keeps the cluster's layout: its nodes, who owns which slots, and
+// the settings.
+//
+// The directory is one more partition, and the layout is one key in it, changed by compare-and-swap
+// and followed by a watch. Every node keeps a copy on its disk, so nothing on the data path needs
+// the directory to be up.
+package directory
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+)
+
+// ID is the directory's own partition id.
+const ID = 0
+
+// MaxPartitions leaves every partition of a new cluster room to be split.
+const MaxPartitions = api.Slots / 4
+
+// Plan lays out a new cluster. Each partition gets an equal range of slots and the next nodes in
+// turn, of which the first leads at first.
+func Plan(init *api.Init) (*api.Layout, *api.Error) {
+	nodes, partitions, replicas := uint32(len(init.Addrs)), cmp.Or(init.Partitions, 1), init.Replicas
+	if replicas == 0 {
+		if replicas = 3; nodes < 3 {
+			replicas = 1
+		}
+	}
+	if err := checkPlan(init.Addrs, partitions, replicas); err != nil {
+		return nil, err
+	}
+	layout := &api.Layout{ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, Settings: api.DefaultSettings()}
+	for i, addr := range init.Addrs {
+		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Addr: addr})
+	}
+	led := make([]int, nodes+1)
+	place := func(id, slot, end, first uint32) {
+		p := &api.Partition{Id: id, Slot: slot, SlotEnd: end}
+		for i := range replicas {
+			p.Nodes = append(p.Nodes, (first+i)%nodes+1)
+		}
+		slices.SortStableFunc(p.Nodes, func(a, b uint32) int { return led[a] - led[b] })
+		led[p.Nodes[0]]++
+		layout.Partitions = append(layout.Partitions, p)
+	}
+	for i := range partitions {
+		place(i+1, i*api.Slots/partitions, (i+1)*api.Slots/partitions, i*replicas)
+	}
+	place(ID, api.DirectorySlot, api.DirectorySlot+1, 0)
+	return layout, nil
+}
+
+func checkPlan(addrs []string, partitions, replicas uint32) *api.Error {
+	for i, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil || slices.Contains(addrs[:i], addr) {
+			return api.Errorf(api.Code_CODE_INVALID, "%q must be a HOST:PORT, and be named once", addr)
+		}
+	}
+	switch {
+	case replicas != 1 && replicas != 3 && replicas != 5:
+		return api.Errorf(api.Code_CODE_INVALID, "a partition has 1, 3 or 5 replicas, not %d", replicas)
+	case int(replicas) > len(addrs):
+		return api.Errorf(api.Code_CODE_INVALID, "%d replicas need as many nodes, and %d were named", replicas, len(addrs))
+	case partitions > MaxPartitions:
+		return api.Errorf(api.Code_CODE_INVALID, "%d partitions are too many: the limit is %d", partitions, MaxPartitions)
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodepb"
+)
+
+// A data folder holds these two files, and a folder for each replica.
+const (
+	lockFile      = "lock"
+	identityFile  = "identity"
+	replicaPrefix = "partition-"
+)
+
+var errDamagedIdentity = errors.New("the identity file is damaged")
+
+func lockFolder(disk vfs.FS, dir string) (io.Closer, error) {
+	if err := disk.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("make the data folder: %w", err)
+	}
+	lock, err := disk.Lock(disk.PathJoin(dir, lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("the data folder %s is in use by another process: stop that, or choose another folder (%w)", dir, err)
+	}
+	return lock, nil
+}
+
+func replicaDir(disk vfs.FS, dir string, partition uint32) string {
+	return disk.PathJoin(dir, fmt.Sprint(replicaPrefix, partition))
+}
+
+func hasReplicas(disk vfs.FS, dir string) (bool, error) {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, replicaPrefix) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// loadIdentity returns nil for an empty folder.
+func loadIdentity(disk vfs.FS, dir string) (*nodepb.Identity, error) {
+	file, err := disk.Open(disk.PathJoin(dir, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	identity := new(nodepb.Identity)
+	if len(data) <= 4 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) || identity.UnmarshalVT(data[4:]) != nil {
+		return nil, errDamagedIdentity
+	}
+	return identity, nil
+}
+
+// saveIdentity is atomic and durable.
+func saveIdentity(disk vfs.FS, dir string, identity *nodepb.Identity) error {
+	body := api.Encode(identity)
+	path := disk.PathJoin(dir, identityFile)
+	file, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := disk.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncUpward(disk, dir)
+}
+
+// syncUpward makes a folder durable, and the names that lead to it, which may be just as new.
+func syncUpward(disk vfs.FS, dir string) error {
+	for first := true; ; first = false {
+		folder, err := disk.OpenDir(dir)
+		if err == nil {
+			err = errors.Join(folder.Sync(), folder.Close())
+		}
+		// A parent that we may not read was not made by us.
+		if err != nil && (first || !errors.Is(err, fs.ErrPermission)) {
+			return err
+		}
+		parent := disk.PathDir(dir)
+		if parent == dir {
+			return nil
+		}
+		dir = parent
+	}
+}

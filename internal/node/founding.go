@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/replica"
+)
+
+// There are two ways for an empty node to become a member, and it takes neither by itself.
+//
+// An operator founds a cluster, and only then do groups begin. Or the node hears that its address
+// is already part of a cluster, which means that it has lost its disk: it takes up its old node id,
+// and its replicas, being empty, rejoin their groups as new members.
+
+const (
+	reservationTime = time.Minute
+	seekDelay       = 200 * time.Millisecond
+	// askTime bounds one question to another node, and askingAtOnce how many are asked together.
+	askTime      = 2 * time.Second
+	askingAtOnce = 64
+)
+
+// emptiness is what an empty node remembers.
+type emptiness struct {
+	// reservedFor is the cluster that is being founded.
+	reservedFor   string
+	reservedUntil time.Time
+	// caller is the last node that took this one for a peer.
+	caller string
+}
+
+// Init founds a cluster on the nodes that init names, of which this need not be one.
+func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
+	if len(init.Addrs) == 0 {
+		init.Addrs = []string{n.Addr()}
+	}
+	layout, refusal := directory.Plan(init)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if err := n.tellAll(ctx, layout, nodepbconnect.FoundingClient.Reserve); err != nil {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
+	}
+	if err := n.tellAll(ctx, layout, nodepbconnect.FoundingClient.Found); err != nil {
+		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the founding broke off: empty every node's folder, and try again: %v", err)
+		refusal.OutcomeUnknown = true
+		return nil, refusal
+	}
+	return layout, nil
+}
+
+func (n *Node) tellAll(
+	ctx context.Context, layout *api.Layout,
+	tell func(nodepbconnect.FoundingClient, context.Context, *nodepb.Identity) (*api.Empty, error),
+) error {
+	var all errgroup.Group
+	all.SetLimit(askingAtOnce)
+	for _, node := range layout.Nodes {
+		all.Go(func() error {
+			client := nodepbconnect.NewFoundingClient(n.client, "http://"+node.Addr)
+			if _, err := tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
+				return fmt.Errorf("%s: %w", node.Addr, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// founding is the node as the Founding service.
+type founding struct{ *Node }
+
+func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.Empty, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if layout := f.Layout(); layout != nil {
+		return nil, fmt.Errorf("the node already belongs to cluster %s", layout.ClusterId)
+	}
+	if addr := identity.Layout.Addr(identity.Node); addr != f.Addr() {
+		return nil, fmt.Errorf("the node advertises %s, so name it by that and not by %q", f.Addr(), addr)
+	}
+	if used, err := hasReplicas(f.cfg.FS, f.cfg.Dir); used || err != nil {
+		return nil, errors.Join(fmt.Errorf("the node's folder %s holds replicas of an earlier cluster", f.cfg.Dir), err)
+	}
+	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
+	return &api.Empty{}, nil
+}
+
+func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empty, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.Layout() != nil || f.ctx.Err() != nil || f.empty.reservedFor == "" || f.empty.reservedFor != identity.Layout.GetClusterId() {
+		return nil, errors.New("the node is not reserved for this cluster")
+	}
+	f.empty = emptiness{}
+	for _, p := range identity.Layout.Partitions {
+		if slices.Contains(p.Nodes, identity.Node) {
+			if err := replica.Found(f.cfg.FS, replicaDir(f.cfg.FS, f.cfg.Dir, p.Id), identity.Node, p.Nodes); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &api.Empty{}, f.adopt(identity)
+}
+
+func (n *Node) adopt(identity *nodepb.Identity) error {
+	if err := saveIdentity(n.cfg.FS, n.cfg.Dir, identity); err != nil {
+		return fmt.Errorf("save the node's identity: %w", err)
+	}
+	return n.become(identity)
+}
+
+// seekCluster asks around until the node is a member.
+func (n *Node) seekCluster() {
+	for n.Layout() == nil {
+		n.mu.Lock()
+		addrs := append([]string{n.empty.caller}, n.cfg.Join...)
+		n.mu.Unlock()
+		for _, addr := range addrs {
+			if addr != "" && addr != n.Addr() && n.Layout() == nil {
+				n.askToRejoin(addr)
+			}
+		}
+		select {
+		case <-time.After(seekDelay):
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) askToRejoin(addr string) {
+	ctx, cancel := context.WithTimeout(n.ctx, askTime)
+	defer cancel()
+	layout, err := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
+	if err != nil {
+		return
+	}
+	own := slices.IndexFunc(layout.Nodes, func(node *api.Node) bool { return node.Addr == n.Addr() })
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if own < 0 || n.Layout() != nil || n.ctx.Err() != nil || time.Now().Before(n.empty.reservedUntil) {
+		return
+	}
+	n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
+	if err := n.adopt(&nodepb.Identity{Node: layout.Nodes[own].Id, Layout: layout}); err != nil {
+		n.logger.Error("cannot rejoin", "error", err)
+	}
+}

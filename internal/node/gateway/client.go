@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// Serve answers a client's calls until its connection ends. Only the node's own client is trusted
+// with the directory.
+func (g *Gateway) Serve(conn *transport.Conn, trusted bool) {
+	defer conn.Close()
+	if !g.enter(conn) {
+		return
+	}
+	defer g.leave(conn)
+	defer context.AfterFunc(g.ctx, func() { conn.Close() })()
+
+	client := Answers{conn}
+	for {
+		calls, err := ReceiveCalls(conn)
+		if err != nil {
+			return
+		}
+		g.Forward(client, slices.DeleteFunc(calls, func(call *api.Call) bool {
+			err := check(call, trusted)
+			if err != nil {
+				client.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
+			}
+			return err != nil
+		}))
+	}
+}
+
+func check(call *api.Call, trusted bool) *api.Error {
+	switch size := len(call.Command) + len(call.Query); {
+	case (len(call.Command) == 0) == (len(call.Query) == 0) || len(call.Relay) > 0:
+		return api.Errorf(api.Code_CODE_INVALID, "a call needs either a command or a query")
+	case call.Stale && len(call.Command) > 0:
+		return api.Errorf(api.Code_CODE_INVALID, "only a query can be stale")
+	case size > api.MaxCommandBytes:
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "the request has %d bytes, and the limit is %d", size, api.MaxCommandBytes)
+	case call.Slot > api.DirectorySlot || call.Slot == api.DirectorySlot && !trusted:
+		return api.Errorf(api.Code_CODE_INVALID, "slot %d is not open to clients: the last is %d", call.Slot, api.Slots-1)
+	}
+	return nil
+}
+
+func (g *Gateway) enter(conn *transport.Conn) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ctx.Err() != nil || conn.Send(&api.Answer{Layout: g.layout.Load()}) != nil {
+		return false
+	}
+	g.clients[conn] = struct{}{}
+	g.running.Add(1)
+	return true
+}
+
+// leave withdraws a client's calls, so that no job is leased to a pop whose caller has gone.
+func (g *Gateway) leave(conn *transport.Conn) {
+	defer g.running.Done()
+	g.mu.Lock()
+	delete(g.clients, conn)
+	routes := slices.Collect(maps.Values(g.routes))
+	g.mu.Unlock()
+	for _, r := range routes {
+		r.withdraw(Answers{conn})
+	}
+}
+
+// ReceiveCalls waits for the next calls on a connection. One that cannot be decoded ends it, with
+// an error under tag 0.
+func ReceiveCalls(conn *transport.Conn) ([]*api.Call, error) {
+	messages, err := conn.Receive()
+	if err != nil {
+		return nil, err
+	}
+	room, calls := make([]api.Call, len(messages)), make([]*api.Call, len(messages))
+	for i, message := range messages {
+		calls[i] = &room[i]
+		if err := calls[i].UnmarshalVTUnsafe(message); err != nil || calls[i].Tag == 0 {
+			refusal := api.Errorf(api.Code_CODE_INVALID, "a message on this connection is not a Call with a tag")
+			Answers{conn}.Answer([]*api.Answer{{Reply: refusal.Encoded()}})
+			return nil, refusal
+		}
+	}
+	return calls, nil
+}
+
+// Answers is the Sender at the other end of a connection.
+type Answers struct{ Conn *transport.Conn }
+
+// While a connection has more than crowdedBytes to write, replies over smallReplyBytes are held
+// back: their callers will ask again. That leaves room for the small ones.
+const (
+	crowdedBytes    = transport.MaxQueuedBytes / 2
+	smallReplyBytes = 512
+)
+
+var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "the connection has too many answers waiting to be read").Encoded()
+
+// Answer closes a connection that has no room left at all.
+func (a Answers) Answer(answers []*api.Answer) {
+	queued := a.Conn.Queued()
+	messages := make([]transport.Message, len(answers))
+	for i, answer := range answers {
+		if queued > crowdedBytes && len(answer.Reply) > smallReplyBytes {
+			answer.Reply, answer.Resent = crowded, true
+		}
+		queued += len(answer.Reply)
+		messages[i] = answer
+	}
+	if a.Conn.SendNow(messages...) != nil {
+		go a.Conn.Close()
+	}
+}

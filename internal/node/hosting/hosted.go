@@ -1,0 +1,172 @@
+// Package hosting gives a partition's replica the real world: a goroutine, a clock, and
+// connections to its peers and to the gateways that use it.
+package hosting
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// reopenDelay is how long a replica that has stopped, for a full disk say, stays closed.
+const reopenDelay = time.Second
+
+// Config is what a hosted replica needs from its node.
+type Config struct {
+	Replica replica.Config
+	Now     func() time.Time
+	// Gateway carries its messages to other partitions.
+	Gateway *gateway.Gateway
+	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
+	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
+}
+
+// Hosted keeps one replica running. If the replica stops, it is opened again from its disk.
+type Hosted struct {
+	cfg    Config
+	logger *slog.Logger
+	layout atomic.Pointer[api.Layout]
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	mu sync.Mutex
+	// loop is nil while the replica is closed, and problem then says why.
+	loop    *loop
+	problem error
+	// changed is closed and replaced when loop changes, or what it can serve.
+	changed chan struct{}
+}
+
+// Start opens the replica in the background.
+func Start(cfg Config, layout *api.Layout) *Hosted {
+	ctx, stop := context.WithCancel(context.Background())
+	h := &Hosted{
+		cfg: cfg, logger: cfg.Replica.Logger.With("group", cfg.Replica.Group),
+		stop: stop, stopped: make(chan struct{}),
+		problem: errors.New("starting"), changed: make(chan struct{}),
+	}
+	h.layout.Store(layout)
+	go h.run(ctx)
+	return h
+}
+
+func (h *Hosted) run(ctx context.Context) {
+	defer close(h.stopped)
+	for {
+		err := newLoop(ctx, h).run()
+		if ctx.Err() != nil {
+			return
+		}
+		h.logger.Error("the replica is closed, and will be opened again", "error", err)
+		select {
+		case <-time.After(reopenDelay):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Close stops the replica.
+func (h *Hosted) Close() {
+	h.stop()
+	<-h.stopped
+}
+
+// change runs fn under the lock, and has those who wait for a link look again.
+func (h *Hosted) change(fn func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	fn()
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+func (h *Hosted) current() (*loop, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.loop, h.problem
+}
+
+// call runs fn on the loop and waits for it. fn may still run after an error.
+func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
+	l, problem := h.current()
+	if l == nil {
+		return problem
+	}
+	done := make(chan struct{})
+	select {
+	case l.inbox <- func() { fn(l); close(done) }:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+		return nil
+	case <-l.ctx.Done():
+		return errors.New("the replica has stopped")
+	case <-ctx.Done():
+		return errors.New("the replica does not answer: its disk may have stalled")
+	}
+}
+
+// SetLayout takes a newer layout, which the loop picks up by its next tick.
+func (h *Hosted) SetLayout(layout *api.Layout) { h.layout.Store(layout) }
+
+// Status says why, if the replica is closed.
+func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
+	answer := make(chan *api.ReplicaStatus, 1)
+	err := h.call(ctx, func(l *loop) {
+		s := l.partition.Status()
+		status := &api.ReplicaStatus{
+			Partition: h.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
+			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
+			Problem: s.Waiting, Commands: l.partition.Commands(),
+		}
+		if s.Mismatch != "" {
+			status.Problem = s.Mismatch
+		}
+		answer <- status
+	})
+	if err != nil {
+		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
+	}
+	return <-answer
+}
+
+// Vouch passes on an operator's word for the disk.
+func (h *Hosted) Vouch(ctx context.Context) error {
+	return h.call(ctx, func(l *loop) { l.partition.Vouch() })
+}
+
+// HandOver returns once the replica does not lead, or when ctx ends.
+func (h *Hosted) HandOver(ctx context.Context) {
+	if len(h.cfg.Replica.Peers) == 1 || h.call(ctx, func(l *loop) { l.partition.HandOver() }) != nil {
+		return
+	}
+	h.await(ctx, func(l *loop) bool { return l == nil || !l.leading })
+}
+
+// await reports whether ready came to hold, under the lock, before ctx ended.
+func (h *Hosted) await(ctx context.Context, ready func(*loop) bool) bool {
+	for {
+		h.mu.Lock()
+		ok, changed := ready(h.loop), h.changed
+		h.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

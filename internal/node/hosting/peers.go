@@ -1,0 +1,135 @@
+package hosting
+
+import (
+	"context"
+	"time"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/transport"
+)
+
+const (
+	// peerRedialDelay separates attempts to reach a peer.
+	peerRedialDelay = 50 * time.Millisecond
+	// heldMessages bounds what is kept for a peer while it is being dialed. Raft repeats the rest.
+	heldMessages = 64
+)
+
+// peer is the way to the partition's replica on another node. Either side may dial, and both send
+// on the connection that came about last. It belongs to the loop.
+type peer struct {
+	node    uint32
+	conn    *transport.Conn
+	unsent  []transport.Message
+	dialing bool
+	dialAt  time.Duration
+}
+
+func (l *loop) peer(node uint32) *peer {
+	p := l.peers[node]
+	if p == nil {
+		p = &peer{node: node}
+		l.peers[node] = p
+	}
+	return p
+}
+
+// Send holds a message until the end of the turn, so that each peer gets one write.
+func (l *loop) Send(to uint32, m *replicapb.Message) {
+	if p := l.peer(to); p.conn != nil || len(p.unsent) < heldMessages {
+		p.unsent = append(p.unsent, m)
+	}
+}
+
+func (l *loop) flushPeers() {
+	for _, p := range l.peers {
+		switch {
+		case len(p.unsent) == 0:
+		case p.conn != nil:
+			_ = p.conn.SendNow(p.unsent...) // Raft makes up for lost messages, and the reader for a dead connection.
+			p.drop()
+		case !p.dialing && l.Mono() >= p.dialAt:
+			l.dial(p)
+		}
+	}
+}
+
+func (p *peer) drop() {
+	clear(p.unsent)
+	p.unsent = p.unsent[:0]
+}
+
+func (l *loop) dial(p *peer) {
+	p.dialing = true
+	l.working.Go(func() {
+		conn, err := l.cfg.DialPeer(l.ctx, p.node)
+		l.post(func() {
+			p.dialing, p.dialAt = false, l.Mono()+peerRedialDelay
+			if err != nil && p.conn == nil {
+				l.logger.Debug("cannot reach a peer", "node", p.node, "error", err)
+				p.drop()
+				l.partition.Unreachable(p.node)
+			}
+		})
+		if err == nil {
+			l.servePeer(p.node, conn)
+		}
+	})
+}
+
+// ServePeer takes a connection that the partition's replica on another node has dialed.
+func (h *Hosted) ServePeer(node uint32, accept func() (*transport.Conn, error)) error {
+	if l, problem := h.current(); l == nil {
+		return problem
+	}
+	conn, err := accept()
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if l := h.loop; l != nil {
+		l.working.Go(func() { l.servePeer(node, conn) })
+	} else {
+		go conn.Close()
+	}
+	return nil
+}
+
+func (l *loop) servePeer(node uint32, conn *transport.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
+	l.post(func() { l.peer(node).conn = conn })
+	for {
+		messages, err := receiveFromPeer(conn)
+		if err != nil {
+			break
+		}
+		l.post(func() {
+			for _, m := range messages {
+				l.partition.Receive(node, m)
+			}
+		})
+	}
+	l.post(func() {
+		if p := l.peer(node); p.conn == conn {
+			p.conn = nil
+			l.partition.Unreachable(node)
+		}
+	})
+}
+
+func receiveFromPeer(conn *transport.Conn) ([]*replicapb.Message, error) {
+	encoded, err := conn.Receive()
+	if err != nil {
+		return nil, err
+	}
+	messages := make([]*replicapb.Message, len(encoded))
+	for i, data := range encoded {
+		messages[i] = new(replicapb.Message)
+		if err := messages[i].UnmarshalVTUnsafe(data); err != nil {
+			return nil, err
+		}
+	}
+	return messages, nil
+}

@@ -1,0 +1,158 @@
+// Package node is one process of a cluster: one port, one data folder, the replicas that the
+// layout places on it, and a gateway to all the others.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// Config is one node. Only Dir and Listener are needed.
+type Config struct {
+	Dir      string
+	Listener net.Listener
+	// Advertise is the address that other nodes and clients use, by default the listener's.
+	Advertise string
+	// Join are nodes to ask, if the folder is empty, whether this address is part of their cluster.
+	Join []string
+	// WitnessDir is a folder in memory, outside Dir: see package witness. Without one, a restarted
+	// replica must hear from all of its peers.
+	WitnessDir string
+	Logger     *slog.Logger
+
+	// These stand between the node and its machine, so that tests can put faults there.
+	FS   vfs.FS
+	Now  func() time.Time
+	Dial transport.Network
+	// Tune changes each replica's configuration, to make snapshots frequent, say.
+	Tune func(*replica.Config)
+}
+
+// Node belongs to no cluster until it is founded, or finds that it is part of one.
+type Node struct {
+	cfg    Config
+	logger *slog.Logger
+	lock   io.Closer
+	server *http.Server
+	client *http.Client
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	// member is nil while the node is empty.
+	member atomic.Pointer[member]
+	// mu orders the ways of becoming a member, and Close.
+	mu    sync.Mutex
+	empty emptiness
+}
+
+// handOverTime is how long Close tries to pass leadership on.
+const handOverTime = time.Second
+
+// Start returns once the node listens. It owns cfg.Listener, also if it fails.
+func Start(cfg Config) (*Node, error) {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listener.Addr().String())
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if cfg.Dial == nil {
+		cfg.Dial = new(net.Dialer).DialContext
+	}
+	n := &Node{
+		cfg:    cfg,
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		client: &http.Client{Transport: &http.Transport{DialContext: cfg.Dial, DisableKeepAlives: true}},
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.server = n.newServer()
+	if err := n.open(); err != nil {
+		return nil, errors.Join(err, n.Close(), cfg.Listener.Close())
+	}
+	n.running.Go(func() {
+		if err := n.server.Serve(cfg.Listener); !errors.Is(err, http.ErrServerClosed) {
+			n.logger.Error("the node no longer listens", "error", err)
+		}
+	})
+	return n, nil
+}
+
+func (n *Node) open() (err error) {
+	if n.lock, err = lockFolder(n.cfg.FS, n.cfg.Dir); err != nil {
+		return err
+	}
+	identity, err := loadIdentity(n.cfg.FS, n.cfg.Dir)
+	if errors.Is(err, errDamagedIdentity) {
+		n.logger.Error("the node will learn who it is from its peers", "error", err)
+	} else if err != nil {
+		return err
+	}
+	if identity == nil {
+		n.running.Go(n.seekCluster)
+		return nil
+	}
+	if known := identity.Layout.Addr(identity.Node); known != n.cfg.Advertise && len(identity.Layout.Nodes) > 1 {
+		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s",
+			n.cfg.Dir, known, n.cfg.Advertise)
+	}
+	return n.become(identity)
+}
+
+// Addr is the address that the node advertises.
+func (n *Node) Addr() string { return n.cfg.Advertise }
+
+// Layout is nil while the node is empty.
+func (n *Node) Layout() *api.Layout {
+	if m := n.member.Load(); m != nil {
+		return m.layout.Load()
+	}
+	return nil
+}
+
+// HandOver passes on what the node leads, so that stopping it costs its clients no election.
+func (n *Node) HandOver() {
+	m := n.member.Load()
+	if m == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, handOverTime)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, hosted := range m.replicas {
+		all.Go(func() { hosted.HandOver(ctx) })
+	}
+	all.Wait()
+}
+
+// Close stops the node at once. It flushes nothing, since all that was acknowledged is in the logs.
+func (n *Node) Close() error {
+	n.mu.Lock()
+	n.cancel()
+	n.mu.Unlock()
+	err := n.server.Close()
+	n.running.Wait()
+	if m := n.member.Swap(nil); m != nil {
+		m.close()
+	}
+	if n.lock != nil {
+		err = errors.Join(err, n.lock.Close())
+		n.lock = nil
+	}
+	return err
+}

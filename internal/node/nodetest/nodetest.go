@@ -1,0 +1,159 @@
+// Package nodetest runs a cluster inside a test's process: real nodes, sockets and disks.
+package nodetest
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// Options size the cluster. The zero value is one node with one partition.
+type Options struct {
+	Nodes, Partitions, Replicas int
+	// Configure changes node i's configuration, at each of its starts.
+	Configure func(i int, cfg *node.Config)
+}
+
+// Cluster is stopped when the test ends.
+type Cluster struct {
+	Addrs  []string
+	Layout *api.Layout
+
+	t               testing.TB
+	opts            Options
+	dir, witnessDir string
+	ports           []*port
+	nodes           []*node.Node
+}
+
+// Start returns once the cluster is founded. Requests wait for its first leaders by themselves.
+func Start(t testing.TB, opts Options) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, opts: opts, dir: t.TempDir(), nodes: make([]*node.Node, cmp.Or(opts.Nodes, 1))}
+	// Where there is no such folder, nodes do without.
+	c.witnessDir, _ = os.MkdirTemp(witness.Dir, "keelson-test-")
+	t.Cleanup(c.close)
+	for i := range c.nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Addrs, c.ports = append(c.Addrs, listener.Addr().String()), append(c.ports, hold(listener))
+		c.Restart(i)
+	}
+	init := &api.Init{Addrs: c.Addrs, Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
+	var err error
+	if c.Layout, err = c.nodes[0].Init(t.Context(), init); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Dir is node i's data folder.
+func (c *Cluster) Dir(i int) string { return filepath.Join(c.dir, fmt.Sprint("node", i+1)) }
+
+// Stop stops node i without warning. Its node id is i+1.
+func (c *Cluster) Stop(i int) {
+	c.t.Helper()
+	if n := c.nodes[i]; n != nil {
+		c.nodes[i] = nil
+		if err := n.Close(); err != nil {
+			c.t.Errorf("stop node %d: %v", i+1, err)
+		}
+	}
+}
+
+// Restart starts node i again on its folder, stopping it first if it runs.
+func (c *Cluster) Restart(i int) {
+	c.t.Helper()
+	c.Stop(i)
+	logs := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})
+	cfg := node.Config{Dir: c.Dir(i), Listener: c.ports[i].lend(), WitnessDir: c.witnessDir, Logger: slog.New(logs).With("node", i+1)}
+	if c.opts.Configure != nil {
+		c.opts.Configure(i, &cfg)
+	}
+	var err error
+	if c.nodes[i], err = node.Start(cfg); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *Cluster) close() {
+	for i, port := range c.ports {
+		c.Stop(i)
+		port.Close()
+	}
+	if c.witnessDir != "" {
+		os.RemoveAll(c.witnessDir)
+	}
+}
+
+// port keeps listening while its node is down, so that no other test can take the address, and
+// hangs up on whoever calls meanwhile.
+type port struct {
+	net.Listener
+	mu   sync.Mutex
+	loan *loan
+}
+
+func hold(listener net.Listener) *port {
+	p := &port{Listener: listener}
+	p.lend().Close()
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			p.mu.Lock()
+			loan := p.loan
+			p.mu.Unlock()
+			select {
+			case loan.conns <- conn:
+			case <-loan.closed:
+				conn.Close()
+			}
+		}
+	}()
+	return p
+}
+
+func (p *port) lend() net.Listener {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.loan = &loan{addr: p.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+	return p.loan
+}
+
+// loan is a port as one life of its node sees it.
+type loan struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (l *loan) Addr() net.Addr { return l.addr }
+
+func (l *loan) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *loan) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return nil
+}

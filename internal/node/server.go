@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// What a slow or idle connection can hold on to.
+const (
+	headerTime  = 10 * time.Second
+	idleTime    = 2 * time.Minute
+	headerBytes = 64 << 10
+)
+
+var errEmpty = api.Errorf(api.Code_CODE_UNAVAILABLE,
+	"this node belongs to no cluster yet: found one with `keelson cluster init`, or start it with --join")
+
+// newServer puts everything on one port: HTTP/1.1, and HTTP/2 without TLS for gRPC.
+func (n *Node) newServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc(api.CallsPath, n.serveCalls)
+	mux.HandleFunc(LinksPath+"{partition}/{purpose}", n.serveLink)
+	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
+	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, bounded))
+	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded))
+	mux.Handle(grpchealth.NewHandler(health{n}, bounded))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler: mux, Protocols: &protocols,
+		ReadHeaderTimeout: headerTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
+		BaseContext: func(net.Listener) context.Context { return n.ctx },
+		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
+	m := n.member.Load()
+	if m == nil {
+		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
+		return
+	}
+	if conn, err := transport.Accept(w, r); err == nil {
+		go m.gateway.Serve(conn, false)
+	}
+}
+
+// health is serving once the node can take requests for a cluster.
+type health struct{ *Node }
+
+func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if h.Layout() == nil {
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}

@@ -1,0 +1,140 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// courier carries the outbox to other partitions, with a channel for each that it has traffic for.
+//
+// A channel sends without waiting for answers. Each batch names the message before it, so the
+// receiver refuses one that overtook another, and after any trouble the channel starts again from
+// its oldest message. Receivers skip what they have already applied, so a courier can be dropped
+// at any moment, and a new one begins with whatever the outbox holds.
+type courier struct {
+	*Partition
+	// channels is in the order of their first message.
+	channels []*channel
+	// read is the number up to which the outbox has been dealt out, and unread says if there may be more.
+	read   uint64
+	unread bool
+	// delivered are the messages that the next entry will take out of the outbox.
+	delivered []uint64
+}
+
+type channel struct {
+	to *api.Partition
+	// queue holds the oldest messages that are not known to have arrived. The first sent are on their way.
+	queue []*viewpb.RelayMessage
+	bytes int
+	sent  int
+	// last is the newest message that was ever queued.
+	last uint64
+	// overflowed means that messages after last were left in the outbox for want of room.
+	overflowed bool
+	// restartAt is when to start again, unless there is progress. Until then, a refused channel rests.
+	restartAt time.Duration
+	refused   bool
+	// round tells the answers to batches from before a restart, whose refusals mean nothing.
+	round int
+}
+
+func newCourier(p *Partition) *courier {
+	return &courier{Partition: p, unread: true}
+}
+
+func (c *courier) takeDelivered() []uint64 {
+	n := min(len(c.delivered), outboxScan)
+	taken := slices.Clone(c.delivered[:n])
+	c.delivered = slices.Delete(c.delivered, 0, n)
+	return taken
+}
+
+func (c *courier) carry() {
+	if c.unread {
+		c.deal()
+	}
+	now := c.host.Mono()
+	for _, ch := range c.channels {
+		if ch.sent > 0 && now >= ch.restartAt {
+			ch.sent, ch.refused = 0, false
+			ch.round++
+		}
+		if ch.sent == 0 {
+			ch.restartAt = now + relayTimeout
+		}
+		for !ch.refused && ch.sent < len(ch.queue) {
+			c.send(ch)
+		}
+	}
+}
+
+// deal reads on in the outbox.
+func (c *courier) deal() {
+	var rows int
+	c.views.Unsent(c.read, func(message *viewpb.RelayMessage) bool {
+		c.read = message.Number
+		ch := c.channelTo(c.layout.Owner(message.Slot))
+		if message.Number > ch.last && !ch.overflowed {
+			if ch.overflowed = len(ch.queue) >= channelMessages || ch.bytes >= channelBytes; !ch.overflowed {
+				ch.queue, ch.bytes, ch.last = append(ch.queue, message), ch.bytes+len(message.Body), message.Number
+			}
+		}
+		rows++
+		return rows < outboxScan
+	})
+	c.unread = rows == outboxScan
+}
+
+func (c *courier) channelTo(to *api.Partition) *channel {
+	for _, ch := range c.channels {
+		if ch.to == to {
+			return ch
+		}
+	}
+	ch := &channel{to: to}
+	c.channels = append(c.channels, ch)
+	return ch
+}
+
+// send sends the channel's next batch.
+func (c *courier) send(ch *channel) {
+	batch := &viewpb.RelayBatch{From: c.id, Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd}
+	if ch.sent > 0 {
+		batch.After = ch.queue[ch.sent-1].Number
+	}
+	first := ch.sent
+	for size := 0; ch.sent < min(len(ch.queue), first+entryRequests) && size < entryBytes; ch.sent++ {
+		size += len(ch.queue[ch.sent].Body)
+	}
+	batch.Messages = ch.queue[first:ch.sent]
+
+	round, through := ch.round, ch.queue[ch.sent-1].Number
+	c.host.Relay(ch.to.Slot, api.Encode(batch), func(err *api.Error) {
+		switch {
+		case err == nil:
+			c.arrived(ch, through)
+		case round == ch.round && ch.sent > 0 && !ch.refused:
+			ch.refused, ch.restartAt = true, c.host.Mono()+relayBackOff
+		}
+	})
+}
+
+// arrived notes that the channel's messages up to a number have been applied.
+func (c *courier) arrived(ch *channel, through uint64) {
+	var n int
+	for ; n < len(ch.queue) && ch.queue[n].Number <= through; n++ {
+		c.delivered = append(c.delivered, ch.queue[n].Number)
+		ch.bytes -= len(ch.queue[n].Body)
+	}
+	ch.queue, ch.sent = slices.Delete(ch.queue, 0, n), max(ch.sent-n, 0)
+	if ch.refused = ch.refused && ch.sent > 0; !ch.refused {
+		ch.restartAt = c.host.Mono() + relayTimeout
+	}
+	if ch.overflowed && len(ch.queue) <= channelMessages/2 && ch.bytes <= channelBytes/2 {
+		ch.overflowed, c.read, c.unread = false, min(c.read, ch.last), true
+	}
+}

@@ -1,0 +1,174 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/relay"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// leader is the commit path, for one term.
+//
+// Cost is paid for each entry and hardly for each command, so requests queue while an entry is in
+// flight and all go into the next. An idle partition proposes at once; a busy one makes batches
+// as large as its commits are slow. Answers are made only from what Apply gave, so none is sent
+// before a majority has the entry on disk.
+type leader struct {
+	*Partition
+
+	queue       []*Request
+	queuedBytes int
+	inFlight    []*batch
+	// opened is set by the term's first entry, which tells the views that there is a new leader.
+	opened bool
+	// proposedAt is when the last entry was made.
+	proposedAt time.Duration
+
+	polls *lot
+	// stirred are the topics on which a parked poll may find work.
+	stirred []state.Topic
+	// arrivals are the polls that have not been looked at yet.
+	arrivals []*Request
+
+	courier *courier
+}
+
+// batch is the requests of one entry, in the entry's order.
+type batch struct {
+	index                    uint64
+	relayed, commands, polls []*Request
+}
+
+func newLeader(p *Partition) *leader {
+	return &leader{Partition: p, polls: newLot(), courier: newCourier(p)}
+}
+
+func (l *leader) submit(r *Request) {
+	switch {
+	case r.command.GetWaitMs() > 0:
+		l.submitPoll(r)
+	case len(l.queue) >= queuedRequests || l.queuedBytes >= queuedBytes:
+		l.refuse(r, errOverloaded)
+	default:
+		l.enqueue(r)
+	}
+}
+
+func (l *leader) enqueue(r *Request) {
+	l.queue = append(l.queue, r)
+	l.queuedBytes += len(r.body)
+}
+
+// propose makes the entries whose time has come, and says how long the next can wait.
+func (l *leader) propose() time.Duration {
+	l.admitPolls()
+	for len(l.inFlight) == 0 || l.hasFullEntry() && len(l.inFlight) < fullEntriesInFlight {
+		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig()}
+		b := new(batch)
+		fed := l.takeQueued(b, entry)
+		l.takePolls(b, entry, fed)
+		if l.opened && entry.Config == nil && len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
+			if wait := l.untilDue(); wait > 0 {
+				return wait
+			}
+		}
+		entry.Delivered = l.courier.takeDelivered()
+
+		var err error
+		if b.index, err = l.Propose(api.Encode(entry)); err != nil {
+			l.turnAway(b, entry, err)
+			break
+		}
+		l.inFlight = append(l.inFlight, b)
+		l.opened, l.proposedAt = true, l.host.Mono()
+	}
+	return replica.TickInterval
+}
+
+func (l *leader) hasFullEntry() bool {
+	return len(l.queue) >= entryRequests || l.queuedBytes >= entryBytes
+}
+
+// takeQueued fills an entry from the queue, and returns the topics that it will feed.
+func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
+	var n, size int
+	for ; n < min(len(l.queue), entryRequests) && size < entryBytes; n++ {
+		r := l.queue[n]
+		size += len(r.body)
+		if r.relayed {
+			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
+			continue
+		}
+		b.commands, entry.Commands = append(b.commands, r), append(entry.Commands, r.body)
+		if l.polls.len() > 0 {
+			fed = view.Feeds(fed, r.command)
+		}
+	}
+	l.queue = slices.Delete(l.queue, 0, n)
+	l.queuedBytes -= size
+	return fed
+}
+
+// newConfig is what the layout says about this partition, if the views don't know that yet.
+func (l *leader) newConfig() *viewpb.Config {
+	if l.layout.Version <= l.views.Config().LayoutVersion {
+		return nil
+	}
+	own := l.layout.Partition(l.id)
+	return &viewpb.Config{
+		LayoutVersion: l.layout.Version, Partition: l.id, Slot: own.Slot, SlotEnd: own.SlotEnd, Settings: l.layout.Settings,
+	}
+}
+
+// untilDue is how long the partition can do without an entry, if no request comes.
+func (l *leader) untilDue() time.Duration {
+	deadline, chore := l.views.NextDue()
+	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
+	wait := due.Sub(time.UnixMicro(l.Now().Time))
+	if len(l.courier.delivered) > 0 {
+		wait = min(wait, l.proposedAt+housekeepingDelay-l.host.Mono())
+	}
+	return wait
+}
+
+// turnAway refuses an entry that was not logged, as happens while leadership is being handed over.
+func (l *leader) turnAway(b *batch, entry *viewpb.Entry, cause error) {
+	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)
+	for _, r := range slices.Concat(b.relayed, b.commands, b.polls) {
+		l.refuse(r, err)
+	}
+	l.courier.delivered = append(l.courier.delivered, entry.Delivered...)
+}
+
+// applied answers an entry's requests.
+func (l *leader) applied(index uint64, applied *view.Applied) {
+	b := new(batch)
+	if len(l.inFlight) > 0 && l.inFlight[0].index == index {
+		b = l.inFlight[0]
+		l.inFlight = slices.Delete(l.inFlight, 0, 1)
+	}
+	for i, r := range b.relayed {
+		l.out.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
+	}
+	for i, r := range b.commands {
+		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Commands[i]), Index: index})
+	}
+	for i, r := range b.polls {
+		if applied.Polls[i] == nil {
+			l.polls.park(r)
+			continue
+		}
+		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Polls[i]), Index: index})
+		// It may have left work for the next in line.
+		l.stir(r.topic)
+	}
+	for _, topic := range applied.Woken {
+		l.stir(topic)
+		l.courier.unread = l.courier.unread || topic == relay.Sent
+	}
+}

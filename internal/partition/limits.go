@@ -1,0 +1,38 @@
+package partition
+
+import "time"
+
+const (
+	// An entry is closed once it has this many requests or bytes, so that applying it never holds
+	// up the loop for long.
+	entryRequests = 1024
+	entryBytes    = 1 << 20
+	// fullEntriesInFlight bounds the entries that are proposed and not applied. Only full ones
+	// follow another: a smaller batch does better to wait and grow.
+	fullEntriesInFlight = 4
+
+	// Past these, a command is refused as OVERLOADED before it is logged.
+	queuedRequests = 64 << 10
+	queuedBytes    = 64 << 20
+	// Past this many waiting reads, or as many waiting polls, another is refused as OVERLOADED.
+	parkedRequests = 256 << 10
+	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
+	readBytesPerRound = 16 << 20
+
+	// followerPatience is how long a follower tries to reach a stale read's index before it passes
+	// the read on to the leader.
+	followerPatience = 50 * time.Millisecond
+	// housekeepingDelay is how long chores and delivery notes wait for an entry to ride in, before
+	// they get one of their own.
+	housekeepingDelay = 250 * time.Millisecond
+
+	// A relay channel holds this many messages or bytes in memory. The rest stay in the outbox.
+	channelMessages = 8192
+	channelBytes    = 8 << 20
+	// outboxScan bounds the outbox rows that one Advance reads.
+	outboxScan = 4096
+	// A channel starts again from its oldest message this long after a refusal, or after this long
+	// without an answer.
+	relayBackOff = 20 * time.Millisecond
+	relayTimeout = 3 * time.Second
+)

@@ -1,0 +1,121 @@
+package partition
+
+import (
+	"container/heap"
+	"container/list"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// lot parks requests until their topic is woken or their deadline comes. Each topic's line is
+// first come, first served.
+type lot struct {
+	lines      map[state.Topic]*list.List
+	byTag      map[callerTag]*Request
+	byDeadline deadlines
+}
+
+type callerTag struct {
+	caller Caller
+	tag    uint64
+}
+
+func newLot() *lot {
+	return &lot{lines: map[state.Topic]*list.List{}, byTag: map[callerTag]*Request{}}
+}
+
+func (l *lot) len() int { return len(l.byDeadline) }
+
+func (l *lot) has(topic state.Topic) bool { return l.lines[topic] != nil }
+
+func (l *lot) park(r *Request) {
+	line := l.lines[r.topic]
+	if line == nil {
+		line = list.New()
+		l.lines[r.topic] = line
+	}
+	r.inLine = line.PushBack(r)
+	l.byTag[callerTag{r.caller, r.tag}] = r
+	heap.Push(&l.byDeadline, r)
+}
+
+func (l *lot) remove(r *Request) {
+	line := l.lines[r.topic]
+	if line.Remove(r.inLine); line.Len() == 0 {
+		delete(l.lines, r.topic)
+	}
+	delete(l.byTag, callerTag{r.caller, r.tag})
+	heap.Remove(&l.byDeadline, r.inHeap)
+}
+
+// take moves the requests of a topic that pick chooses to the end of taken.
+func (l *lot) take(taken []*Request, topic state.Topic, pick func(*Request) bool) []*Request {
+	line := l.lines[topic]
+	if line == nil {
+		return taken
+	}
+	for next := line.Front(); next != nil; {
+		r := next.Value.(*Request)
+		next = next.Next()
+		if pick(r) {
+			l.remove(r)
+			taken = append(taken, r)
+		}
+	}
+	return taken
+}
+
+// takeAny is take for all topics.
+func (l *lot) takeAny(pick func(*Request) bool) (taken []*Request) {
+	for _, r := range slices.Clone(l.byDeadline) {
+		if pick(r) {
+			l.remove(r)
+			taken = append(taken, r)
+		}
+	}
+	return taken
+}
+
+func every(*Request) bool { return true }
+
+// overdue takes a request whose deadline has come, or returns nil.
+func (l *lot) overdue(now time.Duration) *Request {
+	if l.len() == 0 || l.byDeadline[0].deadline > now {
+		return nil
+	}
+	r := l.byDeadline[0]
+	l.remove(r)
+	return r
+}
+
+func (l *lot) withdraw(caller Caller, tag uint64) {
+	if r := l.byTag[callerTag{caller, tag}]; r != nil {
+		l.remove(r)
+	}
+}
+
+type deadlines []*Request
+
+func (d deadlines) Len() int           { return len(d) }
+func (d deadlines) Less(i, j int) bool { return d[i].deadline < d[j].deadline }
+
+func (d deadlines) Swap(i, j int) {
+	d[i], d[j] = d[j], d[i]
+	d[i].inHeap, d[j].inHeap = i, j
+}
+
+func (d *deadlines) Push(x any) {
+	r := x.(*Request)
+	r.inHeap = len(*d)
+	*d = append(*d, r)
+}
+
+func (d *deadlines) Pop() any {
+	last := len(*d) - 1
+	r := (*d)[last]
+	(*d)[last] = nil
+	*d = (*d)[:last]
+	return r
+}

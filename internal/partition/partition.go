@@ -1,0 +1,173 @@
+// Package partition joins a replica to the views, and does a leader's duties: it batches commands
+// into entries, answers reads, parks what must wait, and carries messages to other partitions.
+//
+// Like the replica it is single-threaded and has no goroutine, clock or socket of its own. Its owner
+// makes any number of calls, then calls Advance. All that it holds beyond the views is soft: when
+// leadership ends it is dropped, and callers send their requests again to the next leader.
+package partition
+
+import (
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Host is all that a partition knows of the world besides its disk.
+type Host interface {
+	replica.Host
+	// Relay takes a batch to the leader of the slot's partition. done may later run on the loop.
+	Relay(slot uint32, batch []byte, done func(*api.Error))
+	// Leading tells when this replica begins and ceases to lead. When it ceases, commands that it
+	// has not answered never will be, and may or may not apply.
+	Leading(bool)
+}
+
+// Partition is one replica of one partition, with its views.
+type Partition struct {
+	*replica.Replica
+	id     uint32
+	host   Host
+	layout *api.Layout
+	views  *view.Machine
+
+	reads  reads
+	leader *leader // nil on a follower
+	out    outbox
+
+	commands uint64
+}
+
+// Open starts from what is in cfg.Dir.
+func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
+	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot()}}
+	var err error
+	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// SetLayout takes a newer layout.
+func (p *Partition) SetLayout(layout *api.Layout) {
+	p.layout = layout
+	if p.leader != nil {
+		p.leader.courier = newCourier(p)
+	}
+}
+
+// Commands counts those applied since Open.
+func (p *Partition) Commands() uint64 { return p.commands }
+
+// Submit takes a request. Its answer comes from this or a later Advance.
+func (p *Partition) Submit(r *Request) {
+	switch {
+	case r.refusal != nil:
+		p.refuse(r, r.refusal)
+	case r.query != nil:
+		p.reads.arrived = append(p.reads.arrived, r)
+	case r.command == nil && !r.relayed:
+		p.eachLot(func(l *lot) { l.withdraw(r.caller, r.tag) })
+	case p.leader == nil:
+		p.refuse(r, errNotLeader)
+	default:
+		p.leader.submit(r)
+	}
+}
+
+// Forget drops the parked requests of a caller that has gone.
+func (p *Partition) Forget(caller Caller) {
+	p.eachLot(func(l *lot) {
+		l.takeAny(func(r *Request) bool { return r.caller == caller })
+	})
+}
+
+func (p *Partition) eachLot(do func(*lot)) {
+	do(p.reads.parked)
+	if p.leader != nil {
+		do(p.leader.polls)
+	}
+}
+
+// Advance does what can be done now. It returns how long it can wait for the next call. After an
+// error the partition must be closed.
+func (p *Partition) Advance() (wait time.Duration, err error) {
+	p.admitReads()
+	if err := p.Replica.Advance(); err != nil {
+		return 0, err
+	}
+	wait = p.serve()
+	applied := p.Applied()
+	err = p.Replica.Advance()
+	if p.Pending() || p.Applied() != applied || len(p.reads.woken) > 0 || p.leader != nil && p.leader.courier.unread {
+		wait = 0
+	}
+	p.out.flush()
+	return wait, err
+}
+
+// serve is all that reads the views outside of Apply.
+func (p *Partition) serve() (wait time.Duration) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case store.Failure:
+			p.Fail(cause.Err)
+		default:
+			panic(cause)
+		}
+	}()
+	p.answerReads()
+	// Answers go first, so that their callers are at work while the next entry is made.
+	p.out.flush()
+	if p.leader == nil {
+		return replica.TickInterval
+	}
+	p.leader.courier.carry()
+	return p.leader.propose()
+}
+
+func (p *Partition) refuse(r *Request, err *api.Error) {
+	p.out.add(r, &api.Answer{Reply: err.Encoded()})
+}
+
+var (
+	errNotLeader  = api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica does not lead its partition")
+	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
+)
+
+// machine is the Partition as its replica sees it.
+type machine Partition
+
+func (m *machine) Load(s *store.Store) {
+	m.views = view.New(s)
+	m.reads.woken = append(m.reads.woken, m.reads.parked.takeAny(every)...)
+}
+
+func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
+	applied, err := m.views.Apply(viewTime(at), at.Term, data)
+	if err != nil {
+		panic(store.Failure{Err: err})
+	}
+	m.commands += uint64(len(applied.Commands))
+	for _, topic := range applied.Woken {
+		m.reads.woken = m.reads.parked.take(m.reads.woken, topic, every)
+	}
+	if m.leader != nil {
+		m.leader.applied(index, applied)
+	}
+}
+
+func (m *machine) Lead(leading bool) {
+	if m.leader = nil; leading {
+		m.leader = newLeader((*Partition)(m))
+	}
+	m.host.Leading(leading)
+}
+
+func viewTime(at replica.Stamp) state.Time {
+	return state.Time{Now: at.Time / 1000, Steady: at.Steady / 1000}
+}

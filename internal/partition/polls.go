@@ -1,0 +1,96 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// A poll is a pop or a claim that can wait. It stays out of the log until there seems to be work for
+// it, either in the views or among the commands of the entry being made. The second is what lets a
+// job be pushed and taken in one commit. Both are only guesses: the log judges each poll, and one
+// that finds nothing is parked again.
+//
+// When its wait is over, a poll is logged as a plain command. Answering "nothing" without the log
+// would be wrong, since another copy of the request might still find work.
+
+func (l *leader) submitPoll(r *Request) {
+	if l.polls.len()+len(l.arrivals) >= parkedRequests {
+		l.refuse(r, errOverloaded)
+		return
+	}
+	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
+	r.topic, r.limit = view.Awaits(r.command)
+	r.wants = wants(r.command.Effects[0])
+	l.arrivals = append(l.arrivals, r)
+}
+
+func wants(effect *api.Effect) uint64 {
+	if pop := effect.GetPop(); pop != nil {
+		return xxhash.Sum64String(pop.Route)
+	}
+	return xxhash.Sum64(api.Encode(&api.Claim{Sources: effect.GetClaim().Sources}))
+}
+
+// admitPolls parks new polls, and queues those that need not or may not wait any longer.
+func (l *leader) admitPolls() {
+	for _, r := range l.arrivals {
+		if l.views.Judged(r.command) {
+			l.enqueue(r)
+		} else {
+			l.polls.park(r)
+			l.stir(r.topic)
+		}
+	}
+	l.arrivals = emptied(l.arrivals)
+	now := l.host.Mono()
+	for r := l.polls.overdue(now); r != nil; r = l.polls.overdue(now) {
+		l.enqueue(r)
+	}
+}
+
+func (l *leader) stir(topic state.Topic) {
+	if l.polls.has(topic) {
+		l.stirred = append(l.stirred, topic)
+	}
+}
+
+// takePolls adds to an entry the first polls in each line, until they would take all the work there
+// is. fed has a topic once for each piece of work that the entry will make.
+func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
+	if len(fed)+len(l.stirred) == 0 {
+		return
+	}
+	coming := map[state.Topic]int{}
+	for _, topic := range fed {
+		coming[topic]++
+	}
+	topics := append(l.stirred, fed...)
+	slices.Sort(topics)
+	l.stirred = nil
+
+	left, size := map[uint64]int{}, 0
+	for _, topic := range slices.Compact(topics) {
+		clear(left)
+		b.polls = l.polls.take(b.polls, topic, func(r *Request) bool {
+			if len(entry.Polls) >= entryRequests || size >= entryBytes {
+				l.stirred = append(l.stirred, topic)
+				return false
+			}
+			work, known := left[r.wants]
+			if !known {
+				work = l.views.Work(r.command) + coming[topic]
+			}
+			if left[r.wants] = work - r.limit; work <= 0 {
+				return false
+			}
+			entry.Polls, size = append(entry.Polls, r.body), size+len(r.body)
+			return true
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package partition
+
+import (
+	"container/list"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Caller is where calls come from, usually one connection.
+type Caller interface {
+	// Answer gets all of one Advance's answers at once. It must not block or keep the slice.
+	Answer([]*api.Answer)
+}
+
+// Request is a call that has been decoded and checked.
+type Request struct {
+	caller Caller
+	tag    uint64
+	// body is a command or a relay batch as it goes into the log.
+	body []byte
+
+	// At most one of these is set. With none, the request withdraws the parked one with its tag.
+	command *api.Command
+	query   *api.Query
+	relayed bool
+	refusal *api.Error
+
+	deadline time.Duration
+
+	// Where it is parked.
+	topic  state.Topic
+	inLine *list.Element
+	inHeap int
+
+	// For a poll: how much work it would take, and a hash that is equal for polls after the same work.
+	limit int
+	wants uint64
+}
+
+// Decode needs no partition, so that connections can do this work beside its loop.
+func Decode(caller Caller, call *api.Call) *Request {
+	r := &Request{caller: caller, tag: call.Tag}
+	switch {
+	case len(call.Command) > api.MaxCommandBytes:
+		r.refusal = api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d",
+			len(call.Command), api.MaxCommandBytes)
+	case len(call.Command) > 0:
+		command := new(api.Command)
+		if r.refusal = decode(call.Command, command); r.refusal == nil {
+			r.command, r.body = command, call.Command
+		}
+	case len(call.Query) > 0:
+		query := new(api.Query)
+		if r.refusal = decode(call.Query, query); r.refusal == nil {
+			r.query = query
+		}
+	case len(call.Relay) > 0:
+		r.relayed, r.body = true, call.Relay
+	}
+	return r
+}
+
+func decode(data []byte, body interface {
+	UnmarshalVTUnsafe([]byte) error
+	Check() *api.Error
+}) *api.Error {
+	if err := body.UnmarshalVTUnsafe(data); err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
+	}
+	return body.Check()
+}
+
+func waitOf(ms uint32) time.Duration {
+	return min(time.Duration(ms)*time.Millisecond, api.MaxWait)
+}
+
+// outbox gathers the answers of one Advance, so that each caller gets them in one write.
+type outbox struct {
+	callers []Caller
+	answers map[Caller][]*api.Answer
+}
+
+func (o *outbox) add(r *Request, answer *api.Answer) {
+	if o.answers == nil {
+		o.answers = map[Caller][]*api.Answer{}
+	}
+	answer.Tag = r.tag
+	earlier := o.answers[r.caller]
+	if earlier == nil {
+		o.callers = append(o.callers, r.caller)
+	}
+	o.answers[r.caller] = append(earlier, answer)
+}
+
+func (o *outbox) flush() {
+	for _, caller := range o.callers {
+		caller.Answer(o.answers[caller])
+	}
+	clear(o.answers)
+	clear(o.callers)
+	o.callers = o.callers[:0]
+}
