@@ -85,3 +85,7 @@ func (e *Error) outcome() error {
 	}
 	return ErrNotApplied
 }
+
+func invalidf(format string, args ...any) error {
+	return publicError(api.Errorf(api.Code_CODE_INVALID, format, args...))
+}

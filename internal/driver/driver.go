@@ -38,9 +38,10 @@ type Driver struct {
 	routes atomic.Pointer[routes]
 	link   atomic.Pointer[link]
 	// clockMs is what to add to this machine's clock to get the cluster's.
-	clockMs atomic.Int64
-	trouble streak
-	calls   sync.Pool
+	clockMs  atomic.Int64
+	trouble  streak
+	calls    sync.Pool
+	lookouts lookouts
 
 	life     context.Context // ends at Close
 	end      context.CancelFunc
@@ -73,6 +74,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	d := &Driver{opts: opts, tended: make(chan struct{})}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(new(routes))
+	d.lookouts.all = map[[2]string]*lookout{}
 	first, err := d.dial(ctx, opts.Addrs)
 	if err != nil {
 		return nil, &stopped{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}

@@ -75,6 +75,7 @@ func (d *Driver) watch(l *link) {
 			return
 		case <-ticker.C:
 		}
+		d.lookouts.sweep()
 		routes := d.routes.Load()
 		stuck := d.trouble.lasted() > nodePatience
 		for _, lane := range routes.lanes {

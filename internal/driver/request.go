@@ -128,7 +128,7 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	var pause Backoff
 	for least := q.MinIndex; ; {
 		reply, err := d.ask(ctx, q, least)
-		if err == nil || Refusal(err).Code != api.Code_CODE_MOVED || !d.whole(Range{q.Slot, q.SlotEnd}) {
+		if !moved(err) || !d.whole(span{q.Slot, q.SlotEnd}) {
 			return reply, err
 		}
 		_ = pause.Wait(ctx) // the next attempt looks at ctx

@@ -1,0 +1,57 @@
+package keelson
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+// encode stores []byte and string as they are, and everything else as JSON.
+func encode[T any](value T) ([]byte, error) {
+	switch raw := any(&value).(type) {
+	case *[]byte:
+		return append([]byte{}, *raw...), nil // a Tx keeps it, and nil would mean "not set"
+	case *string:
+		return []byte(*raw), nil
+	}
+	data, err := json.Marshal(value)
+	if err != nil {
+		return nil, invalidf("a %T cannot be stored as JSON: %v", value, err)
+	}
+	return data, nil
+}
+
+func decode[T any](data []byte) (value T, err error) {
+	switch raw := any(&value).(type) {
+	case *[]byte:
+		*raw = bytes.Clone(data)
+	case *string:
+		*raw = string(data)
+	default:
+		if err := json.Unmarshal(data, &value); err != nil {
+			return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
+		}
+	}
+	return value, nil
+}
+
+// millis rounds away from zero, since 0 often means "never" or "the default".
+func millis(d time.Duration) int64 {
+	ms := d.Milliseconds()
+	switch rest := d % time.Millisecond; {
+	case rest > 0:
+		ms++
+	case rest < 0:
+		ms--
+	}
+	return ms
+}
+
+// timeOf gives the zero time for 0.
+func timeOf(ms int64) time.Time {
+	if ms == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(ms)
+}

@@ -1,0 +1,167 @@
+package keelson
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+const (
+	defaultConcurrency = 16
+	// jobsPerPop bounds what one pop asks for. More room than that is filled by pops side by side.
+	jobsPerPop = 128
+)
+
+// ConsumeOptions tune [Queue.Consume].
+type ConsumeOptions struct {
+	// Concurrency is how many jobs are handled at once. The default is 16.
+	Concurrency int
+	// Lease is how long a job stays with a consumer that has died. The default is 30 seconds.
+	Lease time.Duration
+	// Route takes only jobs that live there.
+	Route string
+	// Logger hears of jobs that could not be acked or released. The default is slog.Default().
+	Logger *slog.Logger
+}
+
+// Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and
+// returns nil. It leases only as many jobs as it can start at once, and extends each lease while
+// handle runs. A job is acked if handle returns nil, and released if it fails or panics.
+//
+// The context that handle is given ends with ctx, or when the lease is lost. handle may ack the job
+// itself, in a Tx with the writes that the job stands for: they then apply exactly once.
+func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, handle func(context.Context, Job[T]) error) error {
+	if opts.Concurrency < 0 {
+		return invalidf("the concurrency is %d, and must not be negative", opts.Concurrency)
+	}
+	opts.Concurrency = cmp.Or(opts.Concurrency, defaultConcurrency)
+	opts.Lease = cmp.Or(opts.Lease, api.DefaultJobLease)
+	opts.Logger = cmp.Or(opts.Logger, slog.Default())
+	k := &consumer[T]{queue: q, client: c, opts: opts, handle: handle, busy: make(chan struct{}, opts.Concurrency)}
+
+	popping, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	for range 1 + (opts.Concurrency-1)/jobsPerPop {
+		k.running.Go(func() { stop(k.feed(popping, ctx)) })
+	}
+	k.running.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(popping)
+}
+
+type consumer[T any] struct {
+	queue   Queue[T]
+	client  *Client
+	opts    ConsumeOptions
+	handle  func(context.Context, Job[T]) error
+	busy    chan struct{} // holds one token for each job that is being popped or handled
+	running sync.WaitGroup
+}
+
+// feed pops jobs for as many places as are free, and starts them.
+func (k *consumer[T]) feed(popping, handling context.Context) error {
+	for {
+		places, err := k.reserve(popping)
+		if err != nil {
+			return err
+		}
+		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
+		for range places - len(jobs) {
+			<-k.busy
+		}
+		for _, job := range jobs {
+			k.running.Go(func() {
+				k.work(handling, job)
+				<-k.busy
+			})
+		}
+		// An outage that outlasts the retry window is no reason to stop.
+		if err != nil && !errors.Is(err, ErrTooOld) {
+			return err
+		}
+	}
+}
+
+func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
+	select {
+	case k.busy <- struct{}{}:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	for places = 1; places < jobsPerPop; places++ {
+		select {
+		case k.busy <- struct{}{}:
+		default:
+			return places, nil
+		}
+	}
+	return places, nil
+}
+
+func (k *consumer[T]) work(ctx context.Context, raw *api.Job) {
+	var job Job[T]
+	failure := job.fill(raw)
+	if failure == nil {
+		failure = k.handleHeld(ctx, job)
+	}
+	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
+	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
+	defer cancel()
+	var err error
+	switch s := k.client.With(reporting); {
+	case failure == nil:
+		err = job.Ack(s)
+	case ctx.Err() != nil:
+		err = job.ReleaseAfter(s, failure, 0)
+	default:
+		err = job.Release(s, failure)
+	}
+	// A lost lease is no news: handle has acked the job itself, or another consumer has it now.
+	if err != nil && !errors.Is(err, ErrLeaseLost) {
+		k.opts.Logger.Warn("a job's outcome was not recorded, so it may run again", "queue", k.queue.name, "job", job.ID, "error", err)
+	}
+}
+
+// handleHeld calls handle, and keeps the lease meanwhile.
+func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T]) (err error) {
+	handling, lose := context.WithCancelCause(ctx)
+	defer lose(nil)
+	// A handler that winds down slowly after ctx has ended still needs its lease.
+	holding, letGo := context.WithCancel(context.WithoutCancel(ctx))
+	defer letGo()
+	defer time.AfterFunc(k.opts.Lease/3, func() { lose(k.hold(holding, job.Lease)) }).Stop()
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return k.handle(handling, job)
+}
+
+// hold extends a lease whenever a third of it has passed, and returns when that fails or ctx ends.
+func (k *consumer[T]) hold(ctx context.Context, lease Lease) error {
+	third := k.opts.Lease / 3
+	for expiry := time.Now().Add(2 * third); ; {
+		sent := time.Now()
+		inTime, cancel := context.WithDeadline(ctx, expiry)
+		err := lease.Extend(k.client.With(inTime), k.opts.Lease)
+		cancel()
+		if err != nil {
+			return err
+		}
+		expiry = sent.Add(k.opts.Lease)
+		select {
+		case <-time.After(time.Until(sent.Add(third))):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package keelson
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// ErrNoJob is the result of a [Queue.PopFrom] that found no job ready.
+var ErrNoJob = errors.New("no job is ready")
+
+// Queue is a handle on a work queue whose payloads are each a T. Its jobs are spread over all
+// partitions, and consumers see them as one queue.
+type Queue[T any] struct{ name string }
+
+// NewQueue declares a queue. It exists from its first push.
+func NewQueue[T any](name string) Queue[T] { return Queue[T]{name} }
+
+// Job is a payload, and the lease under which it is worked on. Call Ack when the work is done.
+// Otherwise the job is handed out again when the lease ends.
+type Job[T any] struct {
+	Lease
+	ID      string
+	Payload T
+	// FencingToken rises with each lease of the job, so that outside systems can refuse a former holder.
+	FencingToken uint64
+	// Attempt counts from 1.
+	Attempt  int
+	PushedAt time.Time
+	// LastError is what the last Release said.
+	LastError string
+}
+
+func (j *Job[T]) fill(raw *api.Job) (err error) {
+	*j = Job[T]{Lease: Lease(raw.Lease), ID: raw.Id, FencingToken: raw.FencingToken, Attempt: int(raw.Attempt),
+		PushedAt: timeOf(raw.PushedAtMs), LastError: raw.LastError}
+	if j.Payload, err = decode[T](raw.Payload); err != nil {
+		return fmt.Errorf("queue %q, job %s: %w", raw.Queue, raw.Id, err)
+	}
+	return nil
+}
+
+// PushOptions say where and when a job is ready. The zero value is anywhere, at once.
+type PushOptions struct {
+	// Route is where the job lives, and so which names can share a Tx with its ack. The default is
+	// the route of RunID or OrderKey, or else that of the Tx, or else any.
+	Route string
+	Delay time.Duration
+	// Higher priorities go first, strictly so within a partition.
+	Priority uint8
+	// Jobs with one OrderKey are handed out one at a time, in the order pushed.
+	OrderKey string
+	// Ready jobs of one priority take turns by FairnessKey, so that one tenant cannot starve the rest.
+	FairnessKey string
+	// MaxAttempts is how many leases may end without an ack before the job is a dead letter. The default is 10.
+	MaxAttempts uint32
+	// RunID names the run that the job becomes, if a worker starts workflows from this queue.
+	RunID string
+}
+
+// Push adds a job. The result is its id.
+func (q Queue[T]) Push(s Scope, payload T, opts PushOptions) Result[string] {
+	data, err := encode(payload)
+	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: millis(opts.Delay), Priority: uint32(opts.Priority),
+		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: opts.MaxAttempts, RunId: opts.RunID}
+	return Result[string]{s.apply(&api.Effect{Kind: &api.Effect_Push{Push: push}}, err)}
+}
+
+// PopOptions are about the lease, and which jobs will do.
+type PopOptions struct {
+	// Lease is how long the job is the caller's. The default is 30 seconds.
+	Lease time.Duration
+	// Route takes only jobs that live there.
+	Route string
+}
+
+// Pop waits until a job is ready in any partition, and leases it. Most programs want [Queue.Consume].
+// If the payload is not a T, the job comes with the error, so that it can be released.
+func (q Queue[T]) Pop(ctx context.Context, c *Client, opts PopOptions) (job Job[T], err error) {
+	jobs, err := q.pop(ctx, c, opts, 1)
+	if err == nil {
+		err = job.fill(jobs[0])
+	}
+	return job, err
+}
+
+func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int) ([]*api.Job, error) {
+	pop := &api.Pop{Queue: q.name, Limit: uint32(limit), LeaseMs: millis(opts.Lease), Route: opts.Route}
+	jobs, err := c.driver.Pop(ctx, c.namespace, pop, api.MaxDuration)
+	return jobs, publicError(err)
+}
+
+// PopFrom leases a ready job of one route, without waiting: the result is ErrNoJob if there is
+// none. In a Tx the route may be left out, and is then that of the other names.
+func (q Queue[T]) PopFrom(s Scope, opts PopOptions) Result[Job[T]] {
+	var err error
+	if _, direct := s.(Direct); direct && opts.Route == "" {
+		err = invalidf("PopFrom needs a route outside a Tx: use Pop to take a job from anywhere")
+	}
+	pop := &api.Pop{Queue: q.name, LeaseMs: millis(opts.Lease), Route: opts.Route}
+	return Result[Job[T]]{s.apply(&api.Effect{Kind: &api.Effect_Pop{Pop: pop}}, err)}
+}
+
+// Lease is the hold on a job. It can be passed to another process. Its methods fail with
+// ErrLeaseLost once it has ended, and in a Tx the commit does.
+type Lease string
+
+// Ack ends the job for good.
+func (l Lease) Ack(s Scope) error {
+	return s.apply(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: string(l)}}}, nil).err
+}
+
+// Extend makes the lease last at least d from now.
+func (l Lease) Extend(s Scope, d time.Duration) error {
+	return s.apply(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: string(l), LeaseMs: millis(d)}}}, nil).err
+}
+
+// Release gives the job back, to be ready after a delay that doubles with each attempt. cause, which
+// may be nil, becomes its LastError.
+func (l Lease) Release(s Scope, cause error) error { return l.release(s, cause, nil) }
+
+// ReleaseAfter is Release with a delay of the caller's choice.
+func (l Lease) ReleaseAfter(s Scope, cause error, delay time.Duration) error {
+	return l.release(s, cause, new(millis(delay)))
+}
+
+func (l Lease) release(s Scope, cause error, delayMs *int64) error {
+	release := &api.Release{Lease: string(l), DelayMs: delayMs}
+	if cause != nil {
+		text := strings.ToValidUTF8(cause.Error(), "?")
+		release.Error = strings.ToValidUTF8(text[:min(len(text), api.MaxTextBytes)], "")
+	}
+	return s.apply(&api.Effect{Kind: &api.Effect_Release{Release: release}}, nil).err
+}
+
+// QueueInfo counts a queue's jobs.
+type QueueInfo struct {
+	Ready uint64
+	// Waiting jobs are delayed, or behind another with the same order key.
+	Waiting uint64
+	Leased  uint64
+	Dead    uint64
+}
+
+// Describe adds up the counts of all partitions.
+func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
+	info, err := c.driver.DescribeQueue(ctx, c.namespace, q.name)
+	return QueueInfo{info.GetReady(), info.GetWaiting(), info.GetLeased(), info.GetDead()}, publicError(err)
+}
+
+// Dead yields the jobs that have used up their attempts. They have no lease. One whose payload is
+// not a T comes with an error, and the loop may go on. Any other error is the last thing yielded.
+func (q Queue[T]) Dead(ctx context.Context, c *Client) iter.Seq2[Job[T], error] {
+	return func(yield func(Job[T], error) bool) {
+		for raw, err := range c.driver.DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
+			var job Job[T]
+			if err == nil {
+				err = job.fill(raw)
+			}
+			if !yield(job, publicError(err)) {
+				return
+			}
+		}
+	}
+}
+
+// Redrive makes a dead letter ready again, with fresh attempts, or all of them if jobID is empty.
+// It returns how many, also along with an error.
+func (q Queue[T]) Redrive(ctx context.Context, c *Client, jobID string) (int, error) {
+	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID})
+	return int(result.Jobs), publicError(err)
+}

@@ -1,0 +1,157 @@
+package keelson
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"keelson.dev/keelson/api"
+)
+
+// Scope is where an operation takes place: on its own and at once, from [Client.With], or as part
+// of a [*Tx]. Every operation that can be part of a transaction takes a Scope. The others take a
+// context and a Client.
+type Scope interface {
+	readKey(key string) (*api.KeyValue, error)
+	readEnd(stream string) (uint64, error)
+	// apply takes the error from making the effect, so that a Tx fails even if nobody looks.
+	apply(effect *api.Effect, err error) receipt
+}
+
+// Direct is the Scope in which each operation is a request of its own.
+type Direct struct {
+	client         *Client
+	ctx            context.Context
+	idempotencyKey string
+	consistency    api.Consistency
+}
+
+// With returns the Scope for operations that apply at once, and are retried until ctx ends.
+func (c *Client) With(ctx context.Context) Direct { return Direct{client: c, ctx: ctx} }
+
+// Once is for one write that must apply once even if another process, or this one after a restart,
+// makes it again. A repeat with the same key gets the first answer, for a day unless the cluster is
+// set otherwise. Keys are kept by route. Retries within one call are safe without this.
+func (d Direct) Once(idempotencyKey string) Direct {
+	d.idempotencyKey = idempotencyKey
+	return d
+}
+
+// Stale lets followers answer reads. They may miss other clients' latest writes, but never
+// anything that this Client has written or seen.
+func (d Direct) Stale() Direct {
+	d.consistency = api.Consistency_CONSISTENCY_STALE
+	return d
+}
+
+func (d Direct) readKey(key string) (*api.KeyValue, error) {
+	reply, err := d.client.ask(d.ctx, &api.Query{Consistency: d.consistency, Kind: &api.Query_Get{Get: &api.Get{Key: key}}})
+	return reply.GetKey(), err
+}
+
+func (d Direct) readEnd(stream string) (uint64, error) {
+	reply, err := d.client.ask(d.ctx, &api.Query{Consistency: d.consistency,
+		Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: stream}}})
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	}
+	return reply.GetStream().GetEnd(), err
+}
+
+func (d Direct) apply(effect *api.Effect, err error) receipt {
+	if err != nil {
+		return receipt{err: err}
+	}
+	reply, err := d.client.do(d.ctx, &api.Command{IdempotencyKey: d.idempotencyKey, Effects: []*api.Effect{effect}})
+	return receipt{reply: reply, err: err}
+}
+
+func consistencyOf(stale bool) api.Consistency {
+	if stale {
+		return api.Consistency_CONSISTENCY_STALE
+	}
+	return api.Consistency_CONSISTENCY_LINEARIZABLE
+}
+
+// receipt finds one effect's result in a reply, which a Tx fills in only when it has committed.
+type receipt struct {
+	reply  *api.Reply
+	effect int
+	err    error
+}
+
+// Result is the answer to a write. From [Client.With] it is ready at once. From a Tx it is ready
+// after the commit: keep it in a variable outside a transaction's function, or return it from a
+// step's.
+type Result[T any] struct{ receipt }
+
+// Err is why the write failed. In a Tx it tells only of what is known before the commit. The Tx
+// goes on without a write that met ErrConflict, and fails as a whole after any other error.
+func (r Result[T]) Err() error { return r.err }
+
+// Get returns the answer.
+func (r Result[T]) Get() (value T, err error) {
+	if r.err != nil {
+		return value, r.err
+	}
+	if r.effect < 0 || r.effect >= len(r.reply.GetResults()) {
+		return value, invalidf("a write in a Tx has a result only after the commit, and one in an outbox has none")
+	}
+	// The type says what is asked for, because a Result may have come out of a run's history.
+	result := r.reply.Results[r.effect]
+	switch to := any(&value).(type) {
+	case *int64:
+		*to = result.GetAdd().GetNumber()
+	case *uint64:
+		*to = max(result.GetPut().GetVersion(), result.GetAppend().GetFirstOffset())
+	case *string:
+		*to = result.GetPush().GetJobId()
+	case *bool:
+		*to = result.GetStart().GetCreated() || result.GetSignal().GetAccepted()
+	case interface{ fill(*api.Job) error }:
+		if jobs := result.GetPop().GetJobs(); len(jobs) > 0 {
+			err = to.fill(jobs[0])
+		} else {
+			err = ErrNoJob
+		}
+	}
+	return value, err
+}
+
+// MarshalJSON lets a workflow step return the Result. It records which of the step's effects is meant.
+func (r Result[T]) MarshalJSON() ([]byte, error) { return json.Marshal(r.effect) }
+
+// UnmarshalJSON undoes MarshalJSON.
+func (r *Result[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &r.effect) }
+
+// bindResult makes a step's decoded result ready, if it is a Result. to points to it.
+func bindResult(to any, effects []*api.EffectRecord) {
+	if r, ok := to.(interface{ bind([]*api.EffectRecord) }); ok {
+		r.bind(effects)
+	}
+}
+
+func (r *receipt) bind(effects []*api.EffectRecord) {
+	r.reply = new(api.Reply)
+	for _, record := range effects {
+		if !record.Sent {
+			r.reply.Results = append(r.reply.Results, recordedResult(record))
+		}
+	}
+}
+
+func recordedResult(record *api.EffectRecord) *api.Result {
+	switch record.Kind {
+	case "put":
+		return &api.Result{Kind: &api.Result_Put{Put: &api.PutResult{Version: record.Position}}}
+	case "add":
+		return &api.Result{Kind: &api.Result_Add{Add: &api.AddResult{Number: record.Number}}}
+	case "append":
+		return &api.Result{Kind: &api.Result_Append{Append: &api.AppendResult{FirstOffset: record.Position}}}
+	case "push":
+		return &api.Result{Kind: &api.Result_Push{Push: &api.PushResult{JobId: record.Jobs[0].GetId()}}}
+	case "pop":
+		return &api.Result{Kind: &api.Result_Pop{Pop: &api.PopResult{Jobs: record.Jobs}}}
+	}
+	return nil
+}

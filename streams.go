@@ -1,0 +1,126 @@
+package keelson
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// Streams is a handle on the streams that share a prefix, and whose records are each a T. A stream
+// exists from its first append, and its offsets count from 0 without gaps.
+type Streams[T any] struct{ prefix string }
+
+// NewStreams declares streams whose full names are prefix followed by the name that each method is
+// given. A stream's route is its full name, or the part of that in braces.
+func NewStreams[T any](prefix string) Streams[T] { return Streams[T]{prefix} }
+
+// Record is one element of a stream.
+type Record[T any] struct {
+	// Stream is without the handle's prefix.
+	Stream string
+	Offset uint64
+	Time   time.Time
+	Value  T
+}
+
+// Append adds all of the values or none. The result is the offset of the first.
+func (st Streams[T]) Append(s Scope, stream string, values ...T) Result[uint64] {
+	return Result[uint64]{s.apply(st.append(stream, nil, values))}
+}
+
+// AppendAt is Append if the first value would get the offset end, and otherwise fails with ErrConflict.
+func (st Streams[T]) AppendAt(s Scope, stream string, end uint64, values ...T) Result[uint64] {
+	return Result[uint64]{s.apply(st.append(stream, &end, values))}
+}
+
+func (st Streams[T]) append(stream string, end *uint64, values []T) (_ *api.Effect, err error) {
+	records := make([][]byte, len(values))
+	for i, value := range values {
+		if records[i], err = encode(value); err != nil {
+			return nil, err
+		}
+	}
+	return &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: st.prefix + stream, Records: records, IfEnd: end}}}, nil
+}
+
+// End is the offset that the stream's next record will get.
+func (st Streams[T]) End(s Scope, stream string) (uint64, error) {
+	return s.readEnd(st.prefix + stream)
+}
+
+// ReadOptions say where reading begins. The zero value is the first record kept.
+type ReadOptions struct {
+	// Offset fails with ErrTruncated if it is no longer kept. Set it with new(uint64(0)), or &offset.
+	Offset *uint64
+	// Since begins at the first record that is not older, in place of Offset.
+	Since time.Time
+	// Stale is as in [Direct.Stale].
+	Stale bool
+}
+
+// Read yields a stream's records in order, until it has caught up. An error is the last thing yielded.
+func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, opts ReadOptions) iter.Seq2[Record[T], error] {
+	return st.records(ctx, c, stream, opts, false)
+}
+
+// Follow is Read, but then waits for new records until ctx ends. It fetches more only when the loop
+// asks for more, so a slow reader piles nothing up.
+func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, opts ReadOptions) iter.Seq2[Record[T], error] {
+	return st.records(ctx, c, stream, opts, true)
+}
+
+func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opts ReadOptions, follow bool) iter.Seq2[Record[T], error] {
+	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
+	if !opts.Since.IsZero() {
+		read.From = &api.Read_TimeMs{TimeMs: opts.Since.UnixMilli()}
+	} else if opts.Offset != nil {
+		read.From = &api.Read_Offset{Offset: *opts.Offset}
+	}
+	return func(yield func(Record[T], error) bool) {
+		for page, err := range c.driver.Records(ctx, c.namespace, consistencyOf(opts.Stale), read, follow) {
+			if err != nil {
+				yield(Record[T]{}, publicError(err))
+				return
+			}
+			for _, raw := range page.Records {
+				record := Record[T]{Stream: stream, Offset: raw.Offset, Time: timeOf(raw.TimeMs)}
+				if record.Value, err = decode[T](raw.Data); err != nil {
+					err = fmt.Errorf("stream %q, offset %d: %w", read.Stream, raw.Offset, err)
+				}
+				if !yield(record, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Retention is how much of a stream is kept. A zero field sets no limit.
+type Retention struct {
+	MaxAge   time.Duration
+	MaxBytes uint64
+}
+
+// Retain sets a stream's retention, in place of the cluster's default.
+func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep Retention) error {
+	retain := &api.Retain{Stream: st.prefix + stream, MaxAgeMs: millis(keep.MaxAge), MaxBytes: keep.MaxBytes}
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Retain{Retain: retain}}, nil).err
+}
+
+// StreamInfo describes a stream, which keeps the offsets from First up to End.
+type StreamInfo struct {
+	First, End uint64
+	Bytes      uint64
+	Retention  Retention
+}
+
+// Describe says how much of a stream there is.
+func (st Streams[T]) Describe(ctx context.Context, c *Client, stream string) (StreamInfo, error) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: st.prefix + stream}}})
+	info := reply.GetStream()
+	return StreamInfo{First: info.GetFirstOffset(), End: info.GetEnd(), Bytes: info.GetBytes(),
+		Retention: Retention{time.Duration(info.GetMaxAgeMs()) * time.Millisecond, info.GetMaxBytes()}}, err
+}

@@ -1,0 +1,270 @@
+package keelson
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"strconv"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+const (
+	// eagerReruns is how often a Tx may lose a conflict before it starts to back off.
+	eagerReruns = 4
+	// uncommitted is the version of a key that the Tx itself has written.
+	uncommitted = math.MaxUint64
+)
+
+// Tx is the Scope of one transaction or workflow step: all of its writes apply in one log entry, or
+// none does. Its names must share a route, as {truck-7}/capacity and {truck-7}/manifest do.
+//
+// It takes no locks. Writes are collected, and reads, which see those writes, become conditions of
+// the commit. If another client has changed something that was read, the function runs again from
+// the start, so it must do nothing but use the Tx. A Tx is for one goroutine, and only until the
+// function returns.
+type Tx struct {
+	// Reads are only hints from the leader, and the log judges them. That holds for an outcome
+	// without writes too: "the truck is full" may rest on an old value until its reads are checked.
+	hints  Direct
+	inStep bool
+
+	// What one run of the function has gathered.
+	running    bool
+	keys       map[string]*api.KeyValue // as read, without the Tx's own writes
+	ends       map[string]uint64
+	conditions []*api.Condition
+	effects    []*api.Effect
+	sent       []*api.Effect
+	committed  *api.Reply // filled in after the commit, for the run's Results
+	err        error      // the first operation that could not be carried out
+
+	// What the next run knows of the last.
+	winner *api.KeyValue
+	losses int
+	pause  driver.Backoff
+}
+
+// Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
+// again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
+//
+// To apply a transaction once across restarts, have it create a key that names the request.
+func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
+	tx := newTx(ctx, c, false)
+	for {
+		cmd, failure := tx.run(fn)
+		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
+			return failure
+		}
+		reply, err := c.do(ctx, cmd)
+		if err == nil {
+			tx.committed.Results = reply.Results
+			return failure
+		}
+		if !tx.lost(driver.Refusal(err)) {
+			return err
+		}
+	}
+}
+
+// newTx makes the Tx for all attempts at one transaction or step.
+func newTx(ctx context.Context, c *Client, inStep bool) *Tx {
+	return &Tx{hints: Direct{client: c, ctx: ctx, consistency: api.Consistency_CONSISTENCY_HINT}, inStep: inStep}
+}
+
+// run calls fn from a clean slate, and returns the command that would commit what it did, with the
+// outbox in tx.sent. If fn failed, the command only checks what it read. If the Tx itself failed,
+// say because a read did, there is no command.
+func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
+	clear(tx.keys)
+	clear(tx.ends)
+	tx.running, tx.conditions, tx.effects, tx.sent, tx.committed, tx.err = true, nil, nil, nil, new(api.Reply), nil
+	defer func() { tx.running, tx.winner = false, nil }()
+	failure := fn(tx)
+	if tx.err != nil {
+		return nil, tx.err
+	}
+	if failure != nil {
+		tx.effects, tx.sent = nil, nil
+	}
+	return &api.Command{Conditions: tx.conditions, Effects: tx.effects}, failure
+}
+
+// lost tells whether a refusal calls for another run, and returns when it is time for it. Every
+// conflict does, since a Tx has no conditions but its reads.
+func (tx *Tx) lost(refusal *api.Error) bool {
+	if refusal.GetCode() != api.Code_CODE_CONFLICT {
+		return false
+	}
+	if tx.losses++; tx.losses <= eagerReruns {
+		tx.winner = refusal.Current
+	} else {
+		_ = tx.pause.Wait(tx.hints.ctx) // the next request looks at the context
+	}
+	return true
+}
+
+// Context is that of the transaction or step.
+func (tx *Tx) Context() context.Context { return tx.hints.ctx }
+
+// Outbox is the Scope for a workflow step's writes to other routes. They are decided with the step,
+// and arrive exactly once, but later. So they can have no condition, bound or result.
+func (tx *Tx) Outbox() Scope { return outbox{tx} }
+
+// fail dooms this run of the function, unless err is nil.
+func (tx *Tx) fail(err error) error {
+	if !tx.running {
+		return invalidf("a Tx was used after its function had returned")
+	}
+	tx.err = cmp.Or(tx.err, err)
+	return tx.err
+}
+
+func (tx *Tx) readKey(key string) (*api.KeyValue, error) {
+	if err := tx.fail(nil); err != nil {
+		return nil, err
+	}
+	return tx.keyAfter(key, tx.effects)
+}
+
+// keyAfter is the key as the effects will leave it. It reads the key only if they don't decide that.
+func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error) {
+	for i := len(effects) - 1; i >= 0; i-- {
+		if _, name := effects[i].Describe(); name != key {
+			continue
+		}
+		switch effect := effects[i].Kind.(type) {
+		case *api.Effect_Put:
+			return &api.KeyValue{Key: key, Value: effect.Put.Value, Version: uncommitted}, nil
+		case *api.Effect_Delete:
+			return &api.KeyValue{Key: key}, nil
+		case *api.Effect_Add:
+			before, err := tx.keyAfter(key, effects[:i])
+			if err != nil {
+				return nil, err
+			}
+			number, _ := strconv.ParseInt(string(before.Value), 10, 64) // the commit refuses an add to anything else
+			return &api.KeyValue{Key: key, Value: strconv.AppendInt(nil, number+effect.Add.Delta, 10), Version: uncommitted}, nil
+		}
+	}
+	return tx.storedKey(key)
+}
+
+func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
+	if kv = tx.keys[key]; kv != nil {
+		return kv, nil
+	}
+	if kv = tx.winner; kv == nil || kv.Key != key {
+		if kv, err = tx.hints.readKey(key); err != nil {
+			return nil, tx.fail(err)
+		}
+	}
+	if tx.keys == nil {
+		tx.keys = map[string]*api.KeyValue{}
+	}
+	tx.keys[key] = kv
+	tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: key, Version: &kv.Version}}})
+	return kv, nil
+}
+
+func (tx *Tx) readEnd(stream string) (end uint64, err error) {
+	if err := tx.fail(nil); err != nil {
+		return 0, err
+	}
+	end, read := tx.ends[stream]
+	if !read {
+		if end, err = tx.hints.readEnd(stream); err != nil {
+			return 0, tx.fail(err)
+		}
+		if tx.ends == nil {
+			tx.ends = map[string]uint64{}
+		}
+		tx.ends[stream] = end
+		tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Stream{Stream: &api.StreamCondition{Stream: stream, End: end}}})
+	}
+	for _, effect := range tx.effects {
+		if own := effect.GetAppend(); own.GetStream() == stream {
+			end += uint64(len(own.Records))
+		}
+	}
+	return end, nil
+}
+
+func (tx *Tx) apply(effect *api.Effect, err error) receipt {
+	if err := tx.fail(err); err != nil {
+		return receipt{err: err}
+	}
+	if err := tx.judge(effect); err != nil {
+		return receipt{err: err}
+	}
+	tx.effects = append(tx.effects, effect)
+	return receipt{reply: tx.committed, effect: len(tx.effects) - 1}
+}
+
+// judge settles an effect's own condition by reading, and takes it off. The function then hears of
+// a failed swap at once, and may go on without it.
+func (tx *Tx) judge(effect *api.Effect) (err error) {
+	switch e := effect.Kind.(type) {
+	case *api.Effect_Put:
+		err = tx.expectKey(e.Put.Key, e.Put.IfVersion, e.Put.IfValue)
+		e.Put.IfVersion, e.Put.IfValue = nil, nil
+	case *api.Effect_Delete:
+		err = tx.expectKey(e.Delete.Key, e.Delete.IfVersion, nil)
+		e.Delete.IfVersion = nil
+	case *api.Effect_Append:
+		err = tx.expectEnd(e.Append.Stream, e.Append.IfEnd)
+		e.Append.IfEnd = nil
+	}
+	return err
+}
+
+func (tx *Tx) expectKey(key string, version *uint64, value []byte) error {
+	if version == nil && value == nil {
+		return nil
+	}
+	kv, err := tx.readKey(key)
+	if err != nil {
+		return err
+	}
+	if version != nil && kv.Version != *version || value != nil && (kv.Version == 0 || !bytes.Equal(kv.Value, value)) {
+		return publicError(api.Errorf(api.Code_CODE_CONFLICT, "the key %q is not as expected", key))
+	}
+	return nil
+}
+
+func (tx *Tx) expectEnd(stream string, want *uint64) error {
+	if want == nil {
+		return nil
+	}
+	end, err := tx.readEnd(stream)
+	if err != nil || end == *want {
+		return err
+	}
+	conflict := api.Errorf(api.Code_CODE_CONFLICT, "the stream %q ends at %d, not %d", stream, end, *want)
+	conflict.Offset = end
+	return publicError(conflict)
+}
+
+type outbox struct{ tx *Tx }
+
+func (o outbox) readKey(key string) (*api.KeyValue, error) {
+	_, err := o.readEnd(key)
+	return nil, err
+}
+
+func (o outbox) readEnd(name string) (uint64, error) {
+	return 0, o.tx.fail(invalidf("%q cannot be read through an outbox: read it in a step of its own", name))
+}
+
+func (o outbox) apply(effect *api.Effect, err error) receipt {
+	if !o.tx.inStep {
+		err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
+	}
+	if err := o.tx.fail(err); err != nil {
+		return receipt{err: err}
+	}
+	o.tx.sent = append(o.tx.sent, effect)
+	return receipt{effect: -1}
+}
