@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/witness"
+)
+
+func nodeCommand() *cobra.Command { return NodeCommand(func(*node.Config) error { return nil }) }
+
+// NodeCommand is `keelson node`. adjust has the last word on the node's configuration.
+func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
+	var (
+		cfg           node.Config
+		listen, level string
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one node. Each flag can also be given in the environment: --witness-dir is $KEELSON_WITNESS_DIR.
+
+A node with an empty folder never founds a cluster by itself. It waits for "keelson cluster init".
+If its address turns out to be part of a cluster, it rebuilds its replicas from their peers.`,
+		Example: `  keelson node --dir /var/lib/keelson --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := readEnvironment(cmd.LocalFlags()); err != nil {
+				return err
+			}
+			if cfg.Logger, err = newLogger(level); err != nil {
+				return err
+			}
+			if cfg.Listener, err = listenFor(&cfg, listen); err != nil {
+				return err
+			}
+			if err := adjust(&cfg); err != nil {
+				return err
+			}
+			n, err := node.Start(cfg)
+			if err != nil {
+				return err
+			}
+			cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir)
+			<-cmd.Context().Done()
+			n.HandOver()
+			return n.Close()
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "the data folder (required)")
+	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default --listen)")
+	flags.StringSliceVar(&cfg.Join, "join", nil, "other nodes, to ask for this node's place if its folder is empty")
+	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
+		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")
+	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
+	return cmd
+}
+
+// readEnvironment fills in the flags that were not given.
+func readEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "KEELSON_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value, ok := os.LookupEnv(name); ok && !flag.Changed {
+			if invalid := flag.Value.Set(value); invalid != nil {
+				err = fmt.Errorf("$%s: %w", name, invalid)
+			}
+		}
+	})
+	return err
+}
+
+func newLogger(name string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(name)); err != nil {
+		return nil, fmt.Errorf("the log level is %q, and must be debug, info, warn or error", name)
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
+}
+
+func listenFor(cfg *node.Config, addr string) (net.Listener, error) {
+	if cfg.Dir == "" {
+		return nil, errors.New("a node needs a data folder: give --dir, or try `keelson dev`")
+	}
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if cfg.Advertise == "" {
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)
+		}
+		if port != "0" {
+			cfg.Advertise = addr
+		}
+	}
+	return net.Listen("tcp", addr)
+}

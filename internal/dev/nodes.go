@@ -1,0 +1,109 @@
+package dev
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// stopTime is how long a node gets to stop before it is killed.
+	stopTime = 5 * time.Second
+	// seeds is how many nodes each is told to join.
+	seeds = 3
+)
+
+// nodes are the child processes.
+type nodes struct {
+	all     []*node
+	exited  chan *node
+	running sync.WaitGroup
+}
+
+type node struct {
+	addr, dir string
+	cmd       *exec.Cmd
+}
+
+func newNodes(opts Options) *nodes {
+	ns := &nodes{exited: make(chan *node, opts.Nodes)}
+	for i, addr := range opts.init().Addrs {
+		ns.all = append(ns.all, &node{addr: addr, dir: filepath.Join(opts.Dir, fmt.Sprint("node", i+1))})
+	}
+	return ns
+}
+
+func (ns *nodes) start() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var join []string
+	for _, n := range ns.all {
+		// Otherwise another cluster's node could answer in place of ours.
+		probe, err := net.Listen("tcp", n.addr)
+		if err != nil {
+			return fmt.Errorf("%w: stop what uses that port, or choose others with --port", err)
+		}
+		probe.Close()
+		join = append(join, n.addr)
+	}
+	for _, n := range ns.all {
+		log, err := os.OpenFile(n.dir+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		cmd := exec.Command(self, "node", "--dir", n.dir, "--listen", n.addr, "--join", strings.Join(join[:min(seeds, len(join))], ","))
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+		err = cmd.Start()
+		log.Close()
+		if err != nil {
+			return err
+		}
+		n.cmd = cmd
+		ns.running.Go(func() {
+			_ = cmd.Wait() // ProcessState tells how it went
+			ns.exited <- n
+		})
+	}
+	return nil
+}
+
+// await asks until check succeeds, a node exits or ctx ends.
+func (ns *nodes) await(ctx context.Context, check func() error) error {
+	for {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollDelay):
+		case n := <-ns.exited:
+			log, _ := os.ReadFile(n.dir + ".log") // the exit is the news, with or without its reason
+			lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+			return fmt.Errorf("the node at %s did not start (%v): %s", n.addr, n.cmd.ProcessState, lines[len(lines)-1])
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster did not come up: %w", err)
+		}
+	}
+}
+
+func (ns *nodes) stop() {
+	signal := func(s os.Signal) {
+		for _, n := range ns.all {
+			if n.cmd != nil {
+				_ = n.cmd.Process.Signal(s) // it may have exited
+			}
+		}
+	}
+	signal(syscall.SIGTERM)
+	defer time.AfterFunc(stopTime, func() { signal(os.Kill) }).Stop()
+	ns.running.Wait()
+}
