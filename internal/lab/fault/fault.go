@@ -1,0 +1,118 @@
+// Package fault gives a node a disk, a network and a clock that fail on order. Only
+// internal/lab/faultynode puts them to use: the keelson program does not contain them.
+package fault
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Conditions are what is wrong with one node. The zero value is health.
+type Conditions struct {
+	// DropTo and DropFrom are peers' addresses. On the connections that this node opens to them,
+	// what it sends, or what it would receive, is lost.
+	DropTo, DropFrom []string
+	// DropReplies loses all that the node sends to clients. Their requests still arrive and apply.
+	DropReplies bool
+
+	SyncDelay time.Duration // added to every sync
+	DiskFull  bool          // no file can be created or written
+	FailSync  bool          // syncs fail, and lose the writes that they should have saved
+
+	Skew time.Duration // added to the wall clock
+}
+
+// And is both at once.
+func (c Conditions) And(d Conditions) Conditions {
+	return Conditions{
+		DropTo:      slices.Concat(c.DropTo, d.DropTo),
+		DropFrom:    slices.Concat(c.DropFrom, d.DropFrom),
+		DropReplies: c.DropReplies || d.DropReplies,
+		SyncDelay:   c.SyncDelay + d.SyncDelay,
+		DiskFull:    c.DiskFull || d.DiskFull,
+		FailSync:    c.FailSync || d.FailSync,
+		Skew:        c.Skew + d.Skew,
+	}
+}
+
+// A kind is one of the ways in which Conditions harm an operation.
+type kind int
+
+const (
+	droppedMessage kind = iota
+	droppedReply
+	slowSync
+	refusedWrite
+	failedSync
+	skewedReading
+	kinds
+)
+
+// Hits count the operations that were harmed, so that a fault which touched nothing is noticed.
+type Hits [kinds]int64
+
+// Plus adds two counts.
+func (h Hits) Plus(more Hits) Hits {
+	for k := range h {
+		h[k] += more[k]
+	}
+	return h
+}
+
+// Of counts the hits of the kinds that c can cause.
+func (h Hits) Of(c Conditions) (sum int64) {
+	causes := [kinds]bool{
+		droppedMessage: len(c.DropTo)+len(c.DropFrom) > 0,
+		droppedReply:   c.DropReplies,
+		slowSync:       c.SyncDelay > 0,
+		refusedWrite:   c.DiskFull,
+		failedSync:     c.FailSync,
+		skewedReading:  c.Skew != 0,
+	}
+	for k, caused := range causes {
+		if caused {
+			sum += h[k]
+		}
+	}
+	return sum
+}
+
+// Injector holds one node's present Conditions. The zero value is healthy.
+type Injector struct {
+	conditions atomic.Pointer[Conditions]
+	hits       [kinds]atomic.Int64
+}
+
+// Set replaces the Conditions, and returns the hits since the last call.
+func (in *Injector) Set(c Conditions) (hits Hits) {
+	in.conditions.Store(&c)
+	for k := range hits {
+		hits[k] = in.hits[k].Swap(0)
+	}
+	return hits
+}
+
+var health Conditions
+
+func (in *Injector) present() *Conditions {
+	if c := in.conditions.Load(); c != nil {
+		return c
+	}
+	return &health
+}
+
+// hit counts an operation if it is harmed, and tells whether it is.
+func (in *Injector) hit(k kind, harmed bool) bool {
+	if harmed {
+		in.hits[k].Add(1)
+	}
+	return harmed
+}
+
+// Now is the node's wall clock.
+func (in *Injector) Now() time.Time {
+	skew := in.present().Skew
+	in.hit(skewedReading, skew != 0)
+	return time.Now().Round(0).Add(skew)
+}
