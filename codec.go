@@ -7,13 +7,31 @@ import (
 	"time"
 )
 
-// encode stores []byte and string as they are, and everything else as JSON.
+// Encoder is a type that brings its own stored form in place of JSON, for speed or size. It is
+// used wherever the SDK stores a value, so DecodeKeelson must go on reading what older code wrote.
+// Its methods are looked for on the pointer to the type.
+type Encoder interface {
+	EncodeKeelson() ([]byte, error)
+	// DecodeKeelson must copy whatever it keeps of data.
+	DecodeKeelson(data []byte) error
+}
+
+// encode stores []byte and string as they are, an Encoder as it likes, and everything else as JSON.
 func encode[T any](value T) ([]byte, error) {
 	switch raw := any(&value).(type) {
 	case *[]byte:
 		return append([]byte{}, *raw...), nil // a Tx keeps it, and nil would mean "not set"
 	case *string:
 		return []byte(*raw), nil
+	case Encoder:
+		data, err := raw.EncodeKeelson()
+		if err != nil {
+			return nil, invalidf("a %T cannot be stored: %v", value, err)
+		}
+		if data == nil {
+			data = []byte{}
+		}
+		return data, nil
 	}
 	data, err := json.Marshal(value)
 	if err != nil {
@@ -28,10 +46,13 @@ func decode[T any](data []byte) (value T, err error) {
 		*raw = bytes.Clone(data)
 	case *string:
 		*raw = string(data)
+	case Encoder:
+		err = raw.DecodeKeelson(data)
 	default:
-		if err := json.Unmarshal(data, &value); err != nil {
-			return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
-		}
+		err = json.Unmarshal(data, &value)
+	}
+	if err != nil {
+		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
 	}
 	return value, nil
 }
