@@ -102,7 +102,7 @@ func TestACutLosesOneDirectionAndBreaksTheConnectionWhenItHeals(t *testing.T) {
 	in, listener := new(Injector), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	addr := listener.Addr().String()
-	near, far := must(in.Dial(t.Context(), addr)), must(listener.Accept())
+	near, far := must(in.Dial(t.Context(), "tcp", addr)), must(listener.Accept())
 	defer far.Close()
 
 	must(near.Write([]byte("before")))

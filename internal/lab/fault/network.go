@@ -1,20 +1,21 @@
 package fault
 
 import (
-	"bytes"
 	"context"
 	"net"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"syscall"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node"
 )
 
 // Dial opens a connection to a peer. Every connection between nodes is dialed by one of them, so
 // dialers alone can cut any link, in either direction.
-func (in *Injector) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+func (in *Injector) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
@@ -88,8 +89,10 @@ func (l listener) Accept() (net.Conn, error) {
 	return &acceptedConn{Conn: conn, in: l.in}, nil
 }
 
-// acceptedConn learns from its first request whether it carries clients' calls, be they from an
-// SDK or forwarded by a peer.
+// carriesCalls matches the request that opens a connection for clients' calls, be they from an SDK
+// or forwarded by a peer.
+var carriesCalls = regexp.MustCompile(`^GET (` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower)) `)
+
 type acceptedConn struct {
 	net.Conn
 	in           *Injector
@@ -100,7 +103,7 @@ type acceptedConn struct {
 func (c *acceptedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n > 0 && !c.heard.Swap(true) {
-		c.calls.Store(bytes.HasPrefix(b[:n], []byte("GET "+api.CallsPath)))
+		c.calls.Store(carriesCalls.Match(b[:n]))
 	}
 	return n, err
 }
