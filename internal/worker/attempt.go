@@ -1,0 +1,180 @@
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+const (
+	// maxConflicts is how many conflicts in a row make a failed attempt, so that a step that can
+	// never win backs off and shows why.
+	maxConflicts = 100
+	// A call that finds no slot is put off by half as long as it has been due, within these bounds.
+	minPostpone = 500 * time.Millisecond
+	maxPostpone = 30 * time.Second
+)
+
+// Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
+type Policy struct {
+	Timeout     time.Duration
+	MaxAttempts int
+	FirstDelay  time.Duration
+	MaxDelay    time.Duration
+}
+
+// delay doubles with each failure. Its upper half is random, so that runs that failed together do
+// not return together.
+func (p Policy) delay(failures uint32) time.Duration {
+	return jitter(time.Duration(min(float64(p.FirstDelay)*math.Pow(2, float64(failures-1)), float64(min(p.MaxDelay, api.MaxDuration)))))
+}
+
+func jitter(d time.Duration) time.Duration { return d - rand.N(d/2+1) }
+
+// Attempt is what one execution of a step's code gave.
+type Attempt struct {
+	Result  []byte
+	Failure *api.Failure
+	// Permanent makes the failure the step's outcome.
+	Permanent bool
+	// Only a commit has these.
+	Conditions    []*api.Condition
+	Effects, Sent []*api.Effect
+}
+
+// Commit does a step whose result and effects are recorded together. After a conflict, code runs
+// again at once and is given the refusal.
+func (b *Branch) Commit(name string, policy Policy, code func(ctx context.Context, conflict *api.Error) Attempt) *api.Event {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
+	return b.take(s, func() *api.Event {
+		return s.persist(func(conflict *api.Error) *api.Command {
+			if conflict != nil && s.conflicts%maxConflicts == 0 {
+				message := fmt.Sprintf("%d conflicts in a row, the last: %s", maxConflicts, conflict.Message)
+				return s.judge(policy, Attempt{Failure: NewFailure(api.Failure_KIND_APPLICATION, message)})
+			}
+			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, conflict) }))
+		})
+	})
+}
+
+// Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
+func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) *api.Event {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
+	return b.take(s, func() *api.Event {
+		key := s.idempotencyKey()
+		return s.persist(func(*api.Error) *api.Command {
+			if !b.run.beginCall(name) {
+				return s.postponed()
+			}
+			defer b.run.endCall(name)
+			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
+		})
+	})
+}
+
+// persist sends attempts until one is recorded.
+func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Event {
+	var outcome *api.StepOutcome
+	switch {
+	case s.open.GetRemote():
+		outcome = s.await(s.run.News, remotePatience)
+	case s.open.GetWakeAtMs() != 0:
+		outcome = s.await(s.run.News, s.patienceUntil(s.open.WakeAtMs))
+	}
+	for {
+		refusal := outcome.GetRefusal()
+		if refusal.GetCode() == api.Code_CODE_CONFLICT {
+			s.conflicts++
+		} else if refusal != nil || outcome.GetEvent() != nil {
+			return s.settle(outcome)
+		}
+		s.leaveIfStopping()
+		if s.Canceled() && !s.compensating {
+			return s.record(s.failed(NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")))
+		}
+		cmd := attempt(refusal)
+		s.run.crashPoint(s, beforeRecord)
+		outcome = s.send(cmd)
+	}
+}
+
+// try runs the step's code once.
+func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
+	r := s.run
+	if !r.lease.check(r.ctx) {
+		r.leave(nil)
+	}
+	s.observe(Starting, nil)
+	ctx, cancel := context.WithTimeout(r.ctx, policy.Timeout)
+	defer cancel()
+	// A workflow that recovered from this panic would go on past a step that has no record.
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.caught(cause)
+			r.leave(nil)
+		}
+	}()
+	attempt := code(ctx)
+	r.leaveIfStopped()
+	return attempt
+}
+
+// judge gives the command that records an attempt: as the step's outcome, or as one more failure.
+func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
+	cmd := s.command()
+	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
+	case attempt.Failure == nil:
+		cmd.Step.Result, cmd.Conditions, cmd.Effects, cmd.Step.Sent = attempt.Result, attempt.Conditions, attempt.Effects, attempt.Sent
+	case attempt.Permanent || last:
+		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
+	default:
+		s.failures++
+		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: Millis(policy.delay(s.failures))}
+	}
+	return cmd
+}
+
+func (s *step) postponed() *api.Command {
+	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs)))
+	cmd := s.command()
+	cmd.Step.Retry = &api.Retry{
+		Error:   "the worker has too many calls in progress",
+		AfterMs: Millis(jitter(min(max(due/2, minPostpone), maxPostpone))),
+	}
+	return cmd
+}
+
+func (r *run) beginCall(name string) bool {
+	if !r.worker.calls.take(name) {
+		return false
+	}
+	if r.calling.Add(1) == 1 {
+		r.lease.credit.add(1)
+	}
+	return true
+}
+
+func (r *run) endCall(name string) {
+	if r.calling.Add(-1) == 0 {
+		r.lease.credit.add(-1)
+	}
+	r.worker.calls.give(name)
+}
+
+// idempotencyKey must never change, or a call that is retried across an upgrade would apply twice.
+func (s *step) idempotencyKey() string {
+	text := make([]byte, 0, 256)
+	for _, part := range [...]string{s.run.worker.Namespace, s.RunID(), s.place.Branch} {
+		text = append(append(text, part...), 0)
+	}
+	text = binary.BigEndian.AppendUint32(text, s.place.Number)
+	sum := sha256.Sum256(append(text, s.run.Incarnation...))
+	return hex.EncodeToString(sum[:16])
+}

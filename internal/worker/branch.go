@@ -1,0 +1,222 @@
+package worker
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"keelson.dev/keelson/api"
+)
+
+// Branch is one line of a run's steps: the main line, or one arm of a parallel step. Its steps
+// follow one another, so their numbers are the same at every replay.
+//
+// A step returns the event that records it. If the run stops first, the step never returns: it
+// ends its goroutine. A step that is asked of a busy branch is not recorded, and its event has
+// only a failure.
+type Branch struct {
+	run   *run
+	path  string
+	track *track
+	next  uint32
+	// markers are the version markers before the next step, once one has been asked for.
+	markers *track
+	// joined says that the history has the end of a parallel step that this branch lies in.
+	joined       bool
+	compensating bool
+	// lastMs is the time of the latest event.
+	lastMs int64
+	// busy is the step in progress, or ended.
+	busy atomic.Pointer[step]
+}
+
+var ended = new(step)
+
+// RunID is the id of the branch's run.
+func (b *Branch) RunID() string { return b.run.Hold.RunId }
+
+// Canceled tells whether the run is known to have been canceled. It can differ at a replay.
+func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
+
+// BeginCompensating makes all further steps compensations, which a cancel does not stop.
+func (b *Branch) BeginCompensating() { b.compensating = true }
+
+// Mismatch pauses the run, because its code does not fit its history. It does not return.
+func (b *Branch) Mismatch(what string) {
+	b.run.leave(b.run.mismatch(what))
+}
+
+// Misuse says why the branch cannot be used now, or is nil.
+func (b *Branch) Misuse(what string) *api.Failure {
+	if busy := b.busy.Load(); busy != nil {
+		return misuse(what, busy)
+	}
+	return nil
+}
+
+func misuse(what string, busy *step) *api.Failure {
+	problem := fmt.Sprintf("was started inside the step %q: a step's code cannot use its Run, so move it before or after", busy.name)
+	if busy == ended {
+		problem = "was given the Run of a branch that has ended: use the Run that was passed to the calling function"
+	} else if busy.kind == api.StepKind_STEP_KIND_JOIN {
+		problem = fmt.Sprintf("was given the Run from outside the parallel step %q: use the Run that was passed to the branch", busy.name)
+	}
+	return refused(api.Errorf(api.Code_CODE_INVALID, "%s %s", what, problem))
+}
+
+// take does one step: it returns the recorded event if there is one, and otherwise what live gives.
+func (b *Branch) take(s *step, live func() *api.Event) *api.Event {
+	return b.occupy(s, func() *api.Event {
+		b.assign(s)
+		if event := b.replay(s); event != nil {
+			return event
+		}
+		return live()
+	})
+}
+
+func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
+	b.run.leaveIfStopped()
+	for !b.busy.CompareAndSwap(nil, s) {
+		if failure := b.Misuse("the step " + strconv.Quote(s.name)); failure != nil {
+			return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}
+		}
+	}
+	s.Branch = b
+	event := do()
+	b.lastMs = max(b.lastMs, event.TimeMs)
+	b.busy.Store(nil)
+	return event
+}
+
+// assign gives the step the next place, which the history must not have given to another.
+func (b *Branch) assign(s *step) {
+	s.place.Branch, s.place.Number = b.path, b.next
+	b.next, b.markers = b.next+1, nil
+	next := b.track.next()
+	if next != nil && (s.identity != identity{next.GetKind(), next.GetName()} || s.place.Number != next.GetPlace().GetNumber()) {
+		b.Mismatch(b.track.describeNext() + ", code asked for " + s.identity.String())
+	}
+}
+
+// replay gives the step's recorded event, or nil once the step may go live.
+func (b *Branch) replay(s *step) *api.Event {
+	t := b.track
+	if len(t.events) > 0 {
+		event := t.events[0]
+		t.events = t.events[1:]
+		b.run.matched()
+		s.observeReplayed(event)
+		return event
+	}
+	if t.open != nil {
+		s.open, t.open = t.open, nil
+		s.failures = s.open.Attempts
+		b.run.matched()
+	}
+	s.goLive()
+	return nil
+}
+
+// end closes a branch whose code has returned.
+func (b *Branch) end() {
+	b.run.leaveIfStopped()
+	if busy := b.busy.Swap(ended); busy != nil {
+		panic(fmt.Sprintf("the workflow's code returned during the step %q: to do steps at the same time, use Parallel", busy.name))
+	}
+	if left := b.track.describeNext(); left != "" {
+		b.Mismatch(left + ", but the code has ended")
+	}
+}
+
+// Parallel runs n branches at once, and records a join when all have returned.
+func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *api.Event {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_JOIN, name}}
+	return b.occupy(s, func() *api.Event {
+		b.assign(s)
+		b.fork(s, n, code)
+		if event := b.replay(s); event != nil {
+			return event
+		}
+		return s.record(s.command())
+	})
+}
+
+func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
+	r, joined, running := b.run, b.joined || b.track.next() != nil, n
+	r.mu.Lock()
+	r.live += max(n-1, 0)
+	r.mu.Unlock()
+
+	var arms sync.WaitGroup
+	for i := range n {
+		path := PlaceName(&s.place) + "." + strconv.Itoa(i) + "/"
+		arm := &Branch{run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs}
+		arms.Go(func() {
+			defer func() {
+				if cause := recover(); cause != nil || arm.busy.Load() != ended {
+					r.caught(cause)
+				}
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				// The last arm passes its life back to the branch that forked.
+				if running--; running > 0 {
+					r.live--
+					r.reviewLocked()
+				}
+			}()
+			code(i, arm)
+			arm.end()
+		})
+	}
+	arms.Wait()
+	r.leaveIfStopped()
+}
+
+// markerSuffix ends the branch that holds the version markers before a step: those before step 4
+// are in "4.v/". They take no number from the steps, so adding or dropping one changes no
+// idempotency key.
+const markerSuffix = ".v/"
+
+// Version gives the marker of this name before the next step. If the run has not passed this point
+// yet, it records one with the result latest. Otherwise the event is empty.
+func (b *Branch) Version(name string, latest []byte) *api.Event {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_VERSION, name}}
+	return b.occupy(s, func() *api.Event {
+		s.place.Branch = b.path + decimal(b.next) + markerSuffix
+		if b.markers == nil {
+			b.markers = b.run.history.track(s.place.Branch)
+		}
+		markers := b.markers
+		if i := slices.IndexFunc(markers.events, func(e *api.Event) bool { return e.Name == name }); i >= 0 {
+			return markers.events[i]
+		}
+		if b.passed() || b.run.lease == nil {
+			return new(api.Event)
+		}
+		s.place.Number = uint32(len(markers.events))
+		s.goLive()
+		cmd := s.command()
+		cmd.Step.Result = latest
+		markers.events = append(markers.events, s.record(cmd))
+		return markers.events[s.place.Number]
+	})
+}
+
+// passed tells whether the history shows that an earlier activation went on from here.
+func (b *Branch) passed() bool {
+	if b.joined || b.track.next() != nil {
+		return true
+	}
+	for branch := range b.run.history.branches {
+		if here := b.path + decimal(b.next); strings.HasPrefix(branch, here+".") && branch != here+markerSuffix {
+			return true
+		}
+	}
+	return false
+}
+
+func decimal(n uint32) string { return strconv.FormatUint(uint64(n), 10) }

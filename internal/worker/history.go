@@ -1,0 +1,163 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+)
+
+// history is an activation's recorded and open steps, sorted by branch.
+type history struct {
+	main     track
+	branches map[string]*track
+	// unmatched counts the steps that the code has not yet asked for. It leaves out version
+	// markers, so that code can drop a marker that live runs have recorded.
+	unmatched int
+}
+
+// track is one branch's part of a history. It is used only by that branch's goroutine.
+type track struct {
+	// events are those not yet matched, by number.
+	events []*api.Event
+	open   *api.OpenStep
+}
+
+func (h *history) load(activation *api.Activation) {
+	h.main.events = make([]*api.Event, 0, len(activation.History))
+	for _, event := range activation.History {
+		t := h.add(event.Place.GetBranch())
+		t.events = append(t.events, event)
+		if event.Kind != api.StepKind_STEP_KIND_VERSION {
+			h.unmatched++
+		}
+	}
+	for _, open := range activation.OpenSteps {
+		h.add(open.Place.GetBranch()).open = open
+		h.unmatched++
+	}
+	h.main.sort()
+	for _, t := range h.branches {
+		t.sort()
+	}
+}
+
+func (h *history) add(branch string) *track {
+	if branch == "" {
+		return &h.main
+	}
+	if h.branches == nil {
+		h.branches = map[string]*track{}
+	}
+	if h.branches[branch] == nil {
+		h.branches[branch] = new(track)
+	}
+	return h.branches[branch]
+}
+
+// track gives a branch's steps, which may be none.
+func (h *history) track(branch string) *track {
+	if t := h.branches[branch]; t != nil {
+		return t
+	}
+	return new(track)
+}
+
+// firstUnmatched describes a step that the code has passed by. No branch may be running.
+func (h *history) firstUnmatched() string {
+	for _, branch := range slices.Sorted(maps.Keys(h.branches)) {
+		if next := h.branches[branch].describeNext(); next != "" && !strings.HasSuffix(branch, markerSuffix) {
+			return next
+		}
+	}
+	return h.main.describeNext()
+}
+
+func (t *track) sort() {
+	slices.SortFunc(t.events, func(a, b *api.Event) int { return int(a.Place.GetNumber()) - int(b.Place.GetNumber()) })
+}
+
+// recorded is what events and open steps have in common.
+type recorded interface {
+	GetPlace() *api.Place
+	GetName() string
+	GetKind() api.StepKind
+}
+
+// next is the first step that has not been matched, or nil.
+func (t *track) next() recorded {
+	switch {
+	case len(t.events) > 0:
+		return t.events[0]
+	case t.open != nil:
+		return t.open
+	}
+	return nil
+}
+
+func (t *track) describeNext() string {
+	next := t.next()
+	if next == nil {
+		return ""
+	}
+	return fmt.Sprintf("step %s: history has %s", PlaceName(next.GetPlace()), identity{next.GetKind(), next.GetName()})
+}
+
+// identity is what must be the same in the code and in the history.
+type identity struct {
+	kind api.StepKind
+	name string
+}
+
+func (i identity) String() string {
+	return fmt.Sprintf("%s %q", KindName(i.kind), i.name)
+}
+
+// KindName is a step's kind as people see it, such as "commit".
+func KindName(kind api.StepKind) string {
+	return kindNames[kind]
+}
+
+var kindNames = func() map[api.StepKind]string {
+	names := map[api.StepKind]string{api.StepKind_STEP_KIND_UNSPECIFIED: "take"}
+	for kind := api.StepKind_STEP_KIND_COMMIT; kind <= api.StepKind_STEP_KIND_JOIN; kind++ {
+		names[kind] = strings.ToLower(strings.TrimPrefix(kind.String(), "STEP_KIND_"))
+	}
+	return names
+}()
+
+// PlaceName is a place as people see it, such as "2" or "4.1/0".
+func PlaceName(place *api.Place) string {
+	return place.GetBranch() + decimal(place.GetNumber())
+}
+
+// Replay runs a workflow's code against a history, and says where they part, if they do. It starts
+// no step's code, and needs no cluster.
+func Replay(handlers map[string]Handler, h *api.HistoryResult) error {
+	info := h.GetRun()
+	if handlers[info.GetWorkflow()] == nil {
+		return fmt.Errorf("the history is of the workflow %q, which this worker does not handle", info.GetWorkflow())
+	}
+	r := newRun(context.Background(), &worker{Config: Config{Handlers: handlers}}, nil, &api.Activation{
+		Hold: &api.Hold{RunId: info.RunId}, Workflow: info.Workflow, Incarnation: h.Incarnation, Input: h.Input,
+		History: h.Events, OpenSteps: info.OpenSteps, CancelRequested: info.CancelRequested, CreatedAtMs: info.CreatedAtMs,
+	})
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer func() { r.caught(recover()) }()
+		r.play()
+	}()
+	<-done
+	if failure := r.failure(); failure != nil {
+		return errors.New(strings.TrimSuffix(failure.Message, pausedAdvice))
+	}
+	if r.parting.GetFinish() == nil && info.Status.Ended() && info.Status != api.RunStatus_RUN_STATUS_TERMINATED {
+		return fmt.Errorf("run %s/%s: history has ended, code asked for %s", info.Workflow, info.RunId, r.asked)
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package worker
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// lease is a worker's hold on runs of one partition.
+//
+//   - No step's code starts unless the partition is sure to count the lease as live. The worker
+//     counts from just before it first sent the last renewal that was granted, on its monotonic
+//     clock, which is earlier than the partition can have begun to count.
+//   - While a lease lives, nobody else can take its runs. So each run that was claimed under it is
+//     finished or yielded, and if the worker cannot be sure of that, it ends the lease.
+//   - The lease ends here before the partition is told so.
+type lease struct {
+	*worker
+	slot uint32
+	id   uint64
+	// ctx ends with the lease, and takes its runs along.
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	opened time.Time
+	// good is how long after opened the lease is sure to be live.
+	good atomic.Int64
+	// renewed is closed and replaced at each renewal.
+	renewed atomic.Pointer[chan struct{}]
+
+	credit credit
+	runs   runCount
+}
+
+// holdLease opens a lease and works under it. It returns why the lease ended.
+func (w *worker) holdLease(ctx context.Context, slot uint32) error {
+	l := &lease{worker: w, slot: slot, opened: time.Now()}
+	l.credit.init(w.MaxRuns)
+	l.renewed.Store(new(make(chan struct{})))
+	id, err := l.renew(ctx, &api.Renew{Worker: w.Name, Workflows: slices.Sorted(maps.Keys(w.Handlers))})
+	if err != nil {
+		return err
+	}
+	l.id = id
+	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
+
+	var loops sync.WaitGroup
+	loops.Go(func() { l.end(l.keepRenewing()) })
+	for range parkedClaims {
+		loops.Go(l.keepClaiming)
+	}
+	select {
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+		l.runs.awaitNone(stopGrace)
+		l.end(ctx.Err())
+	}
+	l.giveUp()
+	loops.Wait()
+	if w.isStopping() {
+		l.runs.awaitNone(stopGrace)
+	}
+	return context.Cause(l.ctx)
+}
+
+func (l *lease) do(ctx context.Context, effect *api.Effect, wait time.Duration) (*api.Result, error) {
+	reply, err := l.Driver.Do(ctx, &api.Command{
+		Namespace: l.Namespace, Slot: l.slot, WaitMs: uint32(Millis(wait)), Effects: []*api.Effect{effect},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Results[0], nil
+}
+
+func (l *lease) renew(ctx context.Context, renew *api.Renew) (id uint64, err error) {
+	renew.LeaseMs = Millis(leaseTime)
+	sent := time.Since(l.opened)
+	result, err := l.do(ctx, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
+	if err != nil {
+		return 0, err
+	}
+	l.good.Store(int64(sent + leaseTime - leaseSlack))
+	close(*l.renewed.Swap(new(make(chan struct{}))))
+	return result.GetRenew().GetLease(), nil
+}
+
+// leaseSlack covers clocks that run at different rates, and log time's rounding.
+const leaseSlack = 50 * time.Millisecond
+
+func (l *lease) keepRenewing() error {
+	for {
+		sleep(l.ctx, l.left()-(leaseTime-renewEvery))
+		if _, err := l.renew(l.ctx, &api.Renew{Lease: l.id}); err != nil {
+			return err
+		}
+	}
+}
+
+// giveUp frees the lease's runs at once. If it fails, they are freed when the lease expires.
+func (l *lease) giveUp() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(l.ctx), stopGrace)
+	defer cancel()
+	_, _ = l.do(ctx, &api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Lease: l.id, GiveUp: true}}}, 0)
+}
+
+func (l *lease) left() time.Duration {
+	return time.Duration(l.good.Load()) - time.Since(l.opened)
+}
+
+// check returns true at a moment when the lease is sure to be live, or false once it or ctx has ended.
+func (l *lease) check(ctx context.Context) bool {
+	for ctx.Err() == nil && l.ctx.Err() == nil {
+		renewed := *l.renewed.Load()
+		if l.left() > 0 {
+			return true
+		}
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (l *lease) keepClaiming() {
+	for {
+		limit := l.credit.reserve(l.ctx)
+		if limit == 0 || l.isStopping() {
+			return
+		}
+		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
+		result, err := l.do(l.ctx, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, api.MaxWait)
+		if err != nil {
+			l.end(err) // The claim may have taken runs that this worker will never hear of.
+			return
+		}
+		activations := result.GetClaim().GetRuns()
+		l.credit.add(limit - len(activations))
+		l.runs.add(len(activations))
+		for _, activation := range activations {
+			go l.execute(activation)
+		}
+	}
+}
+
+// execute is the goroutine of a run's main line.
+func (l *lease) execute(activation *api.Activation) {
+	r := newRun(l.ctx, l.worker, l, activation)
+	defer func() {
+		r.caught(recover())
+		l.release(r)
+		l.credit.add(1)
+		l.runs.add(-1)
+	}()
+	r.play()
+}
+
+// release tells the partition how the worker's hold on a run has ended.
+func (l *lease) release(r *run) {
+	if r.parting == nil || l.ctx.Err() != nil {
+		return
+	}
+	if failure := r.failure(); failure != nil {
+		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "cause", failure.Message)
+	}
+	_, err := l.do(l.ctx, r.parting, 0)
+	if finish := r.parting.GetFinish(); finish != nil && err != nil && isFinal(driver.Refusal(err)) {
+		finish.Outcome = &api.Finish_Failure{Failure: refused(driver.Refusal(err))}
+		_, err = l.do(l.ctx, r.parting, 0)
+	}
+	if err != nil && !isGone(driver.Refusal(err)) {
+		l.end(err)
+	}
+}
+
+// isGone tells whether a refusal means that the worker does not hold the run.
+func isGone(refusal *api.Error) bool {
+	return refusal.Code == api.Code_CODE_LEASE_LOST || refusal.Code == api.Code_CODE_NOT_FOUND
+}
+
+// isFinal tells whether a request was not applied, for a reason that lies in the request itself.
+func isFinal(refusal *api.Error) bool {
+	return !refusal.OutcomeUnknown && !refusal.Code.Retryable() && refusal.Code != api.Code_CODE_TOO_OLD
+}

@@ -1,0 +1,231 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"keelson.dev/keelson/api"
+)
+
+// run is one activation of a workflow: its code runs from the top, with a goroutine for each branch.
+//
+//  1. Replay. Steps that are in the history return what was recorded. A branch that comes to a new
+//     step stalls until all of the history has been matched, so code that does not fit applies nothing.
+//  2. Live steps, until the run stops: its code ends or panics, every branch waits, or the hold is lost.
+//     The first reason counts, and decides the parting.
+//  3. Unwinding. Each branch leaves through runtime.Goexit, which user code cannot recover from.
+//  4. When the main line's goroutine, which is the last, has unwound, it sends the parting.
+type run struct {
+	*api.Activation
+	worker *worker
+	// lease is nil when a history is only being checked against the code.
+	lease *lease
+	// ctx ends when the run stops.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	main     Branch
+	history  history
+	canceled atomic.Bool
+	// calling counts the outside calls in progress.
+	calling atomic.Int32
+
+	mu      sync.Mutex
+	stopped bool
+	// parting is the Yield or Finish to send, or nil if the partition has already taken the run back.
+	parting *api.Effect
+	// live counts the branches that have neither ended nor forked. Of those, stalled wait for the
+	// replay to end, and idle have nothing to do that is worth staying in memory for.
+	live, stalled int
+	idle          map[*Branch]uint64
+	// replayed is made by the first branch that stalls.
+	replayed chan struct{}
+	// asked is the last step that the code asked for and the history has no outcome of.
+	asked identity
+}
+
+func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation) *run {
+	r := &run{Activation: activation, worker: w, lease: l, live: 1}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.history.load(activation)
+	r.main = Branch{run: r, track: &r.history.main}
+	r.canceled.Store(activation.CancelRequested)
+	return r
+}
+
+// play runs the workflow's code. Its caller must defer r.caught(recover()).
+func (r *run) play() {
+	r.observeTake()
+	finish := r.worker.Handlers[r.Workflow](&r.main, r.Input)
+	r.main.end()
+	if r.history.unmatched > 0 {
+		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
+	}
+	r.finish(finish)
+}
+
+// stop ends the activation, unless it has already ended.
+func (r *run) stop(parting *api.Effect) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stopLocked(parting)
+}
+
+func (r *run) stopLocked(parting *api.Effect) {
+	if !r.stopped {
+		r.stopped, r.parting = true, parting
+		r.cancel()
+	}
+}
+
+// leave stops the run and unwinds the calling branch.
+func (r *run) leave(parting *api.Effect) {
+	r.stop(parting)
+	runtime.Goexit()
+}
+
+func (r *run) leaveIfStopped() {
+	if r.ctx.Err() != nil {
+		r.leave(nil)
+	}
+}
+
+func (r *run) finish(finish *api.Finish) {
+	finish.Hold = r.Hold
+	r.stop(&api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
+}
+
+func (r *run) yield(yield *api.Yield) *api.Effect {
+	yield.Hold = r.Hold
+	return &api.Effect{Kind: &api.Effect_Yield{Yield: yield}}
+}
+
+func (r *run) handBack() *api.Effect {
+	return r.yield(&api.Yield{Reason: &api.Yield_HandBack{HandBack: true}})
+}
+
+const pausedAdvice = "; the run is paused: deploy code that matches its history, and resume it"
+
+func (r *run) mismatch(what string) *api.Effect {
+	message := fmt.Sprintf("run %s/%s, %s%s", r.Workflow, r.Hold.RunId, what, pausedAdvice)
+	return r.yield(&api.Yield{Reason: &api.Yield_Pause{Pause: NewFailure(api.Failure_KIND_MISMATCH, message)}})
+}
+
+// caught stops the run if a branch is unwinding for a reason of its own.
+func (r *run) caught(cause any) {
+	if r.ctx.Err() != nil {
+		r.stop(nil)
+		return
+	}
+	if cause == nil {
+		cause = "the workflow's code ended its goroutine"
+	}
+	failure := NewFailure(api.Failure_KIND_PANIC, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
+	r.stop(r.yield(&api.Yield{Reason: &api.Yield_Panic{Panic: failure}}))
+}
+
+// failure is the panic or mismatch that stopped the run, if one did.
+func (r *run) failure() *api.Failure {
+	if pause := r.parting.GetYield().GetPause(); pause != nil {
+		return pause
+	}
+	return r.parting.GetYield().GetPanic()
+}
+
+// matched notes that the code has asked for one more step of the history.
+func (r *run) matched() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.history.unmatched--; r.history.unmatched == 0 && r.replayed != nil {
+		close(r.replayed)
+	}
+}
+
+// awaitReplay holds back a step that is not recorded until the whole history has been matched.
+func (r *run) awaitReplay(s *step) {
+	r.mu.Lock()
+	r.asked = s.identity
+	if r.history.unmatched > 0 {
+		if r.replayed == nil {
+			r.replayed = make(chan struct{})
+		}
+		r.stalled++
+		r.reviewLocked()
+		r.mu.Unlock()
+		select {
+		case <-r.replayed:
+		case <-r.ctx.Done():
+		}
+		r.mu.Lock()
+		r.stalled--
+	}
+	r.mu.Unlock()
+	r.leaveIfStopped()
+	if r.lease == nil {
+		r.leave(r.handBack())
+	}
+}
+
+// rest marks a branch as idle, having taken news into account.
+func (r *run) rest(b *Branch, news uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.idle == nil {
+		r.idle = map[*Branch]uint64{}
+	}
+	r.idle[b] = news
+	r.reviewLocked()
+}
+
+func (r *run) wake(b *Branch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.idle, b)
+}
+
+func (r *run) alone() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.live == 1
+}
+
+// reviewLocked stops the run if no branch can move it on.
+func (r *run) reviewLocked() {
+	switch {
+	case r.stopped:
+	case r.stalled == r.live && r.history.unmatched > 0:
+		r.stopLocked(r.mismatch(r.history.firstUnmatched() + ", code asked for " + r.asked.String()))
+	case len(r.idle) < r.live:
+	case r.worker.isStopping():
+		r.stopLocked(r.handBack())
+	default:
+		least := uint64(math.MaxUint64)
+		for _, news := range r.idle {
+			least = min(least, news)
+		}
+		r.stopLocked(r.yield(&api.Yield{Reason: &api.Yield_Waiting{Waiting: least}}))
+	}
+}
+
+// NewFailure makes a failure whose message can be stored.
+func NewFailure(kind api.Failure_Kind, message string) *api.Failure {
+	return &api.Failure{Kind: kind, Message: storable(message)}
+}
+
+func storable(text string) string {
+	text = strings.ToValidUTF8(text, "?")
+	return strings.ToValidUTF8(text[:min(len(text), api.MaxTextBytes)], "")
+}
+
+// refused is the failure of a step or run that Keelson would not accept. Its details are the refusal.
+func refused(refusal *api.Error) *api.Failure {
+	failure := NewFailure(api.Failure_KIND_REFUSED, refusal.Message)
+	failure.Details = api.Encode(&api.Error{Code: refusal.Code})
+	return failure
+}

@@ -1,0 +1,192 @@
+package worker
+
+import (
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// step is a step in progress. Its place is written once, so whatever happens to the worker, the
+// step either has one recorded outcome or none, and only a recorded outcome reaches the code.
+type step struct {
+	*Branch
+	identity
+	place api.Place
+	// open is set if an earlier activation left the step open.
+	open  *api.OpenStep
+	ready time.Time
+	// failures counts failed attempts, also those of earlier activations.
+	failures uint32
+	// conflicts counts the lost attempts of this activation.
+	conflicts int
+}
+
+// Record does a step whose result is known at once: a value, or the start of a child.
+func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*api.Effect) *api.Event {
+	s := &step{identity: identity{kind, name}}
+	return b.take(s, func() *api.Event {
+		cmd := s.command()
+		cmd.Step.Result, cmd.Step.Sent = result, sent
+		return s.record(cmd)
+	})
+}
+
+// Wait does a step that ends with a signal, a timer or a child.
+func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_WAIT, name}}
+	return b.take(s, func() *api.Event {
+		if s.open != nil {
+			return s.settle(s.await(b.run.News, s.patienceUntil(s.open.WakeAtMs)))
+		}
+		cmd := s.command()
+		cmd.Step.Wait = wait
+		return s.record(cmd)
+	})
+}
+
+func (s *step) goLive() {
+	s.run.awaitReplay(s)
+	s.ready = time.Now()
+	s.leaveIfStopping()
+}
+
+// leaveIfStopping hands the run back, once its other branches have finished their steps too.
+func (s *step) leaveIfStopping() {
+	if r := s.run; r.worker.isStopping() {
+		r.rest(s.Branch, 0)
+		<-r.ctx.Done()
+		r.leave(nil)
+	}
+}
+
+func (s *step) command() *api.Command {
+	both := new(struct {
+		cmd  api.Command
+		step api.Step
+	})
+	cmd, step := &both.cmd, &both.step
+	cmd.Namespace, cmd.Step = s.run.worker.Namespace, step
+	step.Hold, step.Place, step.Name, step.Kind, step.Compensating = s.run.Hold, &s.place, s.name, s.kind, s.compensating
+	return cmd
+}
+
+// record sends a step that needs no second attempt, and returns its event.
+func (s *step) record(cmd *api.Command) *api.Event {
+	return s.settle(s.send(cmd))
+}
+
+// settle gives the event of an outcome, which for a refusal it has to record first.
+func (s *step) settle(outcome *api.StepOutcome) *api.Event {
+	if refusal := outcome.Refusal; refusal != nil {
+		if outcome = s.send(s.failed(refused(refusal))); outcome.Refusal != nil {
+			s.abandon(outcome.Refusal)
+		}
+	}
+	s.observe(Acknowledged, outcome.Event)
+	s.run.crashPoint(s, afterRecord)
+	return outcome.Event
+}
+
+func (s *step) failed(failure *api.Failure) *api.Command {
+	cmd := s.command()
+	cmd.Step.Failure = failure
+	if s.kind == api.StepKind_STEP_KIND_WAIT {
+		cmd.Step.Wait = &api.Wait{ForMs: new(int64)}
+	}
+	return cmd
+}
+
+// abandon leaves a run in which not even the step's failure can be recorded.
+func (s *step) abandon(refusal *api.Error) {
+	if isGone(refusal) {
+		s.run.leave(nil)
+	}
+	failure := refused(api.Errorf(refusal.Code, "step %s, %s, cannot be recorded: %s", PlaceName(&s.place), s.identity, refusal.Message))
+	s.run.finish(&api.Finish{Outcome: &api.Finish_Failure{Failure: failure}})
+	s.run.leave(nil)
+}
+
+// send returns an outcome with an event, a refusal or a retry_now.
+func (s *step) send(cmd *api.Command) *api.StepOutcome {
+	r := s.run
+	patience := s.patienceFor(cmd.Step)
+	cmd.Step.Yield = patience == 0 && r.alone()
+	reply, err := r.worker.Driver.Do(r.ctx, cmd)
+	if err != nil {
+		r.leaveIfStopped()
+		if refusal := driver.Refusal(err); isFinal(refusal) {
+			return &api.StepOutcome{Refusal: refusal}
+		}
+		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
+	}
+	if outcome := reply.GetStep(); s.decided(outcome) {
+		return outcome
+	}
+	return s.await(reply.GetStep().GetNews(), patience)
+}
+
+func (s *step) decided(outcome *api.StepOutcome) bool {
+	if outcome.GetYielded() {
+		s.run.leave(nil)
+	}
+	if outcome.GetCancelRequested() {
+		s.run.canceled.Store(true)
+	}
+	return outcome.GetEvent() != nil || outcome.GetRefusal() != nil || outcome.GetRetryNow()
+}
+
+// await polls for the outcome of an open step. Once its patience is used up the branch is idle, and
+// the poll goes on only while another branch keeps the run in memory.
+func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
+	r := s.run
+	for until := time.Now().Add(patience); ; patience = time.Until(until) {
+		if patience <= 0 {
+			r.rest(s.Branch, news)
+			r.leaveIfStopped()
+			patience = api.MaxWait
+		}
+		reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{
+			Namespace: r.worker.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(Millis(patience)),
+			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place}},
+		})
+		r.wake(s.Branch)
+		r.leaveIfStopped()
+		if err != nil {
+			r.leave(r.handBack()) // Even "lease lost" is only a hint here.
+		}
+		if s.decided(reply.GetStep()) {
+			return reply.GetStep()
+		}
+		news = max(news, reply.GetStep().GetNews())
+	}
+}
+
+// patienceFor is how long the run should stay in memory if the step is left open.
+func (s *step) patienceFor(step *api.Step) time.Duration {
+	switch wait := step.Wait; {
+	case step.Retry != nil:
+		return s.patienceOver(step.Retry.AfterMs)
+	case wait == nil:
+		return remotePatience
+	case wait.ForMs != nil:
+		return s.patienceOver(*wait.ForMs)
+	default:
+		return s.patienceUntil(wait.GetUntilMs())
+	}
+}
+
+// patienceUntil compares log time with the worker's clock, which is good enough to guess by.
+func (s *step) patienceUntil(atMs int64) time.Duration {
+	if atMs == 0 {
+		return 0
+	}
+	return s.patienceOver(atMs - time.Now().UnixMilli())
+}
+
+func (s *step) patienceOver(ms int64) time.Duration {
+	if ms > shortWait.Milliseconds() || !s.run.lease.credit.plenty() || s.run.worker.Harness != nil {
+		return 0
+	}
+	return 2 * shortWait
+}

@@ -1,0 +1,129 @@
+// Package worker runs workflows: it keeps a lease on each partition, claims runs under it, replays
+// their histories and records their further steps. It deals in bytes and protocol messages, and
+// package keelson puts the types on top.
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+const (
+	// leaseTime is how long the runs of a dead or frozen worker stay with it.
+	leaseTime  = 3 * time.Second
+	renewEvery = time.Second
+	// parkedClaims is more than one, so that a claim still waits at the leader while another's
+	// answer is on its way. Only a waiting claim can share an entry with the push that feeds it.
+	parkedClaims = 2
+	// claimLimit bounds the runs of one claim, so that a backlog is shared between workers.
+	claimLimit = 128
+	// shortWait is the longest timer or back-off that a run sits out in memory.
+	shortWait = 250 * time.Millisecond
+	// remotePatience is how long a run stays in memory for a step in another partition.
+	remotePatience = time.Second
+	// stopGrace is how long a stopping worker waits for each of: steps in progress, the cluster to
+	// take its lease back, and code that has been told to stop.
+	stopGrace = time.Second
+)
+
+// Handler is a workflow's code. The engine fills in the Hold of what it returns.
+type Handler func(main *Branch, input []byte) *api.Finish
+
+// Config has no defaults, and only Observe and Harness may be nil.
+type Config struct {
+	Driver    *driver.Driver
+	Namespace string
+	Name      string
+	Handlers  map[string]Handler
+	Sources   []*api.Claim_Source
+	// MaxRuns bounds the runs in memory for each partition, apart from those in an outside call.
+	MaxRuns int
+	// MaxCalls bounds the outside calls in progress.
+	MaxCalls int
+	Observe  func(Observation)
+	Logger   *slog.Logger
+	Harness  *Harness
+}
+
+type worker struct {
+	Config
+	calls callSlots
+	// stopping is closed once no further step may start.
+	stopping <-chan struct{}
+}
+
+// Run serves workflows until ctx ends, and then hands its runs over. It fails only if the cluster
+// will never accept this worker, or the driver is closed.
+func Run(ctx context.Context, config Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	w := &worker{Config: config, stopping: ctx.Done()}
+	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
+
+	var partitions sync.WaitGroup
+	var failure error
+	var failed sync.Once
+	served := map[uint32]bool{}
+	for ctx.Err() == nil {
+		for _, partition := range w.Driver.Layout().DataPartitions() {
+			if served[partition.Id] {
+				continue
+			}
+			served[partition.Id] = true
+			partitions.Go(func() {
+				if err := w.serve(ctx, partition); err != nil {
+					failed.Do(func() { failure = err })
+					stop()
+				}
+			})
+		}
+		sleep(ctx, renewEvery)
+	}
+	partitions.Wait()
+	return failure
+}
+
+// serve holds one lease after another on a partition.
+func (w *worker) serve(ctx context.Context, partition *api.Partition) error {
+	for {
+		err := w.holdLease(ctx, partition.Slot)
+		if ctx.Err() != nil {
+			return nil
+		}
+		code := driver.Refusal(err).GetCode()
+		if code == api.Code_CODE_INVALID || code == api.Code_CODE_TOO_LARGE || errors.Is(err, driver.ErrClosed) {
+			return err
+		}
+		w.Logger.Warn("keelson: the worker's lease has ended, and its runs will be claimed anew", "partition", partition.Id, "cause", err)
+		if code != api.Code_CODE_LEASE_LOST {
+			sleep(ctx, renewEvery)
+		}
+	}
+}
+
+func (w *worker) isStopping() bool {
+	select {
+	case <-w.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// Millis rounds up, so that no timer fires early.
+func Millis(d time.Duration) int64 {
+	return int64((min(max(d, 0), api.MaxDuration) + time.Millisecond - 1) / time.Millisecond)
+}
