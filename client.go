@@ -20,6 +20,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/worker"
 )
 
 // Options say where to connect. The zero value finds `keelson dev` on this machine.
@@ -36,6 +37,7 @@ type Options struct {
 type Client struct {
 	driver    *driver.Driver
 	namespace string
+	harness   *worker.Harness // nil outside keelsontest
 }
 
 // Connect returns once it has reached a node. It keeps trying until ctx ends, or for ten seconds
@@ -46,7 +48,7 @@ func Connect(ctx context.Context, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, publicError(err)
 	}
-	return &Client{driver: d, namespace: cmp.Or(opts.Namespace, api.DefaultNamespace)}, nil
+	return &Client{driver: d, namespace: cmp.Or(opts.Namespace, api.DefaultNamespace), harness: worker.HarnessOf(ctx)}, nil
 }
 
 // Close ends the connection. Calls that are under way fail.

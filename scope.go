@@ -152,6 +152,10 @@ func recordedResult(record *api.EffectRecord) *api.Result {
 		return &api.Result{Kind: &api.Result_Push{Push: &api.PushResult{JobId: record.Jobs[0].GetId()}}}
 	case "pop":
 		return &api.Result{Kind: &api.Result_Pop{Pop: &api.PopResult{Jobs: record.Jobs}}}
+	case "start":
+		return &api.Result{Kind: &api.Result_Start{Start: &api.StartResult{Created: record.Number == 1}}}
+	case "signal":
+		return &api.Result{Kind: &api.Result_Signal{Signal: &api.SignalResult{Accepted: record.Number == 1}}}
 	}
 	return nil
 }

@@ -26,6 +26,9 @@ const (
 	// to a key that holds no number. The payload is the encoded Effect.
 	UndeliveredQueue = "keelson.undelivered"
 
+	// MarkerSuffix ends the branch that holds the version markers before a step. See Place.
+	MarkerSuffix = ".v/"
+
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.
 	CallsPath = "/keelson.v1/calls"
 )

@@ -286,6 +286,7 @@ func (Control_Action) EnumDescriptor() ([]byte, []int) {
 type Place struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the main line. Branch 1 of the parallel step at number 4 is "4.1/", and so on inward.
+	// The version markers before step 4 are in "4.v/", so that they take no number from the steps.
 	Branch string `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Counts from 0 in each branch.
 	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`

@@ -318,8 +318,10 @@ type Activation struct {
 	// Rises whenever something happens to the run that its holder did not do. See Yield.
 	News uint64 `protobuf:"varint,8,opt,name=news,proto3" json:"news,omitempty"`
 	// Panics in a row, for the back-off.
-	Panics        uint32 `protobuf:"varint,9,opt,name=panics,proto3" json:"panics,omitempty"`
-	CreatedAtMs   int64  `protobuf:"varint,10,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	Panics      uint32 `protobuf:"varint,9,opt,name=panics,proto3" json:"panics,omitempty"`
+	CreatedAtMs int64  `protobuf:"varint,10,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	// No worker has held the run before.
+	First         bool `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *Activation) GetCreatedAtMs() int64 {
 		return x.CreatedAtMs
 	}
 	return 0
+}
+
+func (x *Activation) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
 }
 
 // Event is one recorded step.
@@ -537,7 +546,7 @@ type EffectRecord struct {
 	Sent bool `protobuf:"varint,3,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The key's new version, or the first offset appended.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	// What an add left.
+	// What an add left. 1 for a start that created its run, and for a signal that was accepted.
 	Number int64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// What a pop took. For a push, only the id.
 	Jobs          []*Job `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -689,9 +698,11 @@ func (x *Wait) GetForMs() int64 {
 
 // Retry notes a failed attempt, and leaves the step open until the next may begin.
 type Retry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	AfterMs       int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Error   string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	AfterMs int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	// The worker only puts the step off, which does not count as an attempt.
+	Postponed     bool `protobuf:"varint,3,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +749,13 @@ func (x *Retry) GetAfterMs() int64 {
 		return x.AfterMs
 	}
 	return 0
+}
+
+func (x *Retry) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
+	}
+	return false
 }
 
 // StepOutcome has an event, a refusal or a retry_now, or else the step is still open.
@@ -1309,7 +1327,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe3\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf9\x02\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1323,7 +1341,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04news\x18\b \x01(\x04R\x04news\x12\x16\n" +
 	"\x06panics\x18\t \x01(\rR\x06panics\x12\"\n" +
 	"\rcreated_at_ms\x18\n" +
-	" \x01(\x03R\vcreatedAtMs\"\xa6\x02\n" +
+	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
+	"\x05first\x18\v \x01(\bR\x05first\"\xa6\x02\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1347,10 +1366,11 @@ const file_api_workers_proto_rawDesc = "" +
 	"\buntil_ms\x18\x03 \x01(\x03H\x00R\auntilMs\x88\x01\x01\x12\x1a\n" +
 	"\x06for_ms\x18\x04 \x01(\x03H\x01R\x05forMs\x88\x01\x01B\v\n" +
 	"\t_until_msB\t\n" +
-	"\a_for_ms\"8\n" +
+	"\a_for_ms\"V\n" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\"\xd9\x01\n" +
+	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xd9\x01\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +

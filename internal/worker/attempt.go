@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// maxConflicts is how many conflicts in a row make a failed attempt, so that a step that can
-	// never win backs off and shows why.
-	maxConflicts = 100
-	// A call that finds no slot is put off by half as long as it has been due, within these bounds.
+	// maxConflicts is after how many conflicts in a row a step is put off, so that the losers on
+	// a busy key leave the worker's memory and show why.
+	maxConflicts = 32
+	// A step is put off by half as long as it has been due, within these bounds.
 	minPostpone = 500 * time.Millisecond
 	maxPostpone = 30 * time.Second
 )
@@ -49,17 +49,19 @@ type Attempt struct {
 	Effects, Sent []*api.Effect
 }
 
-// Commit does a step whose result and effects are recorded together. After a conflict, code runs
-// again at once and is given the refusal.
-func (b *Branch) Commit(name string, policy Policy, code func(ctx context.Context, conflict *api.Error) Attempt) *api.Event {
+// Commit does a step whose result and effects are recorded together. After a conflict it calls
+// lost, which may pause, and then code again.
+func (b *Branch) Commit(name string, policy Policy, code func(context.Context) Attempt, lost func(context.Context, *api.Error)) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
 	return b.take(s, func() *api.Event {
 		return s.persist(func(conflict *api.Error) *api.Command {
-			if conflict != nil && s.conflicts%maxConflicts == 0 {
-				message := fmt.Sprintf("%d conflicts in a row, the last: %s", maxConflicts, conflict.Message)
-				return s.judge(policy, Attempt{Failure: NewFailure(api.Failure_KIND_APPLICATION, message)})
+			if conflict != nil {
+				if s.conflicts%maxConflicts == 0 {
+					return s.postponed(fmt.Sprintf("%d conflicts in a row, the last: %s", maxConflicts, conflict.Message))
+				}
+				lost(b.run.ctx, conflict)
 			}
-			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, conflict) }))
+			return s.judge(policy, s.try(policy, code))
 		})
 	})
 }
@@ -71,7 +73,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 		key := s.idempotencyKey()
 		return s.persist(func(*api.Error) *api.Command {
 			if !b.run.beginCall(name) {
-				return s.postponed()
+				return s.postponed("the worker has too many calls in progress")
 			}
 			defer b.run.endCall(name)
 			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
@@ -141,13 +143,11 @@ func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 	return cmd
 }
 
-func (s *step) postponed() *api.Command {
+func (s *step) postponed(why string) *api.Command {
 	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs)))
 	cmd := s.command()
-	cmd.Step.Retry = &api.Retry{
-		Error:   "the worker has too many calls in progress",
-		AfterMs: Millis(jitter(min(max(due/2, minPostpone), maxPostpone))),
-	}
+	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
+	cmd.Step.Retry = &api.Retry{Error: storable(why), AfterMs: Millis(delay), Postponed: true}
 	return cmd
 }
 

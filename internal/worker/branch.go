@@ -176,17 +176,13 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 	r.leaveIfStopped()
 }
 
-// markerSuffix ends the branch that holds the version markers before a step: those before step 4
-// are in "4.v/". They take no number from the steps, so adding or dropping one changes no
-// idempotency key.
-const markerSuffix = ".v/"
-
 // Version gives the marker of this name before the next step. If the run has not passed this point
-// yet, it records one with the result latest. Otherwise the event is empty.
+// yet, it records one with the result latest. Otherwise the event is empty. Markers take no number
+// from the steps, so adding or dropping one changes no idempotency key.
 func (b *Branch) Version(name string, latest []byte) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_VERSION, name}}
 	return b.occupy(s, func() *api.Event {
-		s.place.Branch = b.path + decimal(b.next) + markerSuffix
+		s.place.Branch = b.path + decimal(b.next) + api.MarkerSuffix
 		if b.markers == nil {
 			b.markers = b.run.history.track(s.place.Branch)
 		}
@@ -212,7 +208,7 @@ func (b *Branch) passed() bool {
 		return true
 	}
 	for branch := range b.run.history.branches {
-		if here := b.path + decimal(b.next); strings.HasPrefix(branch, here+".") && branch != here+markerSuffix {
+		if here := b.path + decimal(b.next); strings.HasPrefix(branch, here+".") && branch != here+api.MarkerSuffix {
 			return true
 		}
 	}

@@ -70,7 +70,7 @@ func (h *history) track(branch string) *track {
 // firstUnmatched describes a step that the code has passed by. No branch may be running.
 func (h *history) firstUnmatched() string {
 	for _, branch := range slices.Sorted(maps.Keys(h.branches)) {
-		if next := h.branches[branch].describeNext(); next != "" && !strings.HasSuffix(branch, markerSuffix) {
+		if next := h.branches[branch].describeNext(); next != "" && !strings.HasSuffix(branch, api.MarkerSuffix) {
 			return next
 		}
 	}

@@ -34,10 +34,10 @@ func (r *run) observeTake() {
 		return
 	}
 	phase := Found
-	if r.history.unmatched > 0 {
-		phase = Replayed
-	} else if r.Hold.Epoch == 1 {
+	if r.First {
 		phase = Acknowledged
+	} else if r.history.unmatched > 0 {
+		phase = Replayed
 	}
 	r.worker.Observe(Observation{Phase: phase, Run: r.Activation, Name: "take", Ready: time.Now(), Attempts: 1})
 }

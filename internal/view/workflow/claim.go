@@ -147,10 +147,11 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 }
 
 func (c *claim) hold(r *run) {
+	first := !r.Begun
 	r.Lease, r.Epoch, r.Wanted, r.Begun = c.lease, c.tx.Next(), false, true
 	r.forgetRefusals()
 	r.save()
-	c.result.Runs = append(c.result.Runs, &api.Activation{Hold: &api.Hold{RunId: r.id, Epoch: r.Epoch}})
+	c.result.Runs = append(c.result.Runs, &api.Activation{Hold: &api.Hold{RunId: r.id, Epoch: r.Epoch}, First: first})
 }
 
 // Complete fills in a claim's activations from the present state. It leaves out a run that has

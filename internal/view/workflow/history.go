@@ -188,5 +188,8 @@ func effectRecord(effect *api.Effect, result *api.Result) *api.EffectRecord {
 	case *api.Result_Pop:
 		record.Jobs = kind.Pop.Jobs
 	}
+	if result.GetStart().GetCreated() || result.GetSignal().GetAccepted() {
+		record.Number = 1
+	}
 	return record
 }

@@ -45,7 +45,10 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		r.record(event)
 	case step.Retry != nil:
 		open := r.open(step).Step
-		open.Attempts, open.LastError, open.WakeAtMs = open.Attempts+1, step.Retry.Error, tx.After(step.Retry.AfterMs)
+		open.LastError, open.WakeAtMs = step.Retry.Error, tx.After(step.Retry.AfterMs)
+		if !step.Retry.Postponed {
+			open.Attempts++
+		}
 	case step.Wait != nil && step.Failure == nil:
 		event = r.wait(step)
 	default:
@@ -81,8 +84,8 @@ func (r *run) checkJoin(step *api.Step) *api.Error {
 		}
 	}
 	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
-		inner := innerPrefix(step.Place)
-		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) }) {
+		inner, markers := innerPrefix(step.Place), placeName(step.Place)+api.MarkerSuffix
+		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) && b.Name != markers }) {
 			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
 				step.Name, r.id, placeName(step.Place))
 		}

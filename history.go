@@ -1,0 +1,92 @@
+package keelson
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// History is all that a run has recorded since it last continued as new. As JSON it is the same as
+// the HTTP API's, so it can be saved, and checked against new code with [Worker.Replay].
+type History struct {
+	Run   RunInfo
+	Input []byte
+	// Steps are in the order in which they were recorded.
+	Steps []StepRecord
+
+	record *api.HistoryResult
+}
+
+// StepRecord is one recorded step.
+type StepRecord struct {
+	Place, Name  string
+	Kind         StepKind
+	Time         time.Time
+	Result       []byte
+	Err          error
+	Effects      []EffectRecord
+	Compensating bool
+}
+
+// EffectRecord says what one write of a step did.
+type EffectRecord struct {
+	// Kind is such as "put", "append" or "push", and Name is that of the key, stream, queue, job or run.
+	Kind, Name string
+	// Sent means that it went through the outbox.
+	Sent bool
+	// Position is the key's new version, or the first offset appended.
+	Position uint64
+	// Number is what an add left.
+	Number int64
+	// JobIDs are those pushed or popped.
+	JobIDs []string
+}
+
+// History fails with ErrNotFound as DescribeRun does.
+func (c *Client) History(ctx context.Context, id string) (*History, error) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id}}})
+	if err != nil {
+		return nil, err
+	}
+	return historyOf(reply.GetHistory()), nil
+}
+
+func historyOf(record *api.HistoryResult) *History {
+	h := &History{Run: runInfoOf(record.Run), Input: record.Input, record: record}
+	for _, e := range record.Events {
+		step := StepRecord{
+			Place: worker.PlaceName(e.Place), Name: e.Name, Kind: StepKind(worker.KindName(e.Kind)), Time: timeOf(e.TimeMs),
+			Result: e.Result, Err: decodeFailure(e.Failure), Compensating: e.Compensating,
+		}
+		for _, r := range e.Effects {
+			effect := EffectRecord{Kind: r.Kind, Name: r.Name, Sent: r.Sent, Position: r.Position, Number: r.Number}
+			for _, job := range r.Jobs {
+				effect.JobIDs = append(effect.JobIDs, job.Id)
+			}
+			step.Effects = append(step.Effects, effect)
+		}
+		h.Steps = append(h.Steps, step)
+	}
+	return h
+}
+
+// MarshalJSON exports the history as it was fetched.
+func (h History) MarshalJSON() ([]byte, error) { return protojson.Marshal(h.record) }
+
+// UnmarshalJSON reads an exported history.
+func (h *History) UnmarshalJSON(data []byte) error {
+	record := new(api.HistoryResult)
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, record); err != nil {
+		return err
+	}
+	if record.Run == nil {
+		return errors.New(`the JSON is not a run's history: it has no "run"`)
+	}
+	*h = *historyOf(record)
+	return nil
+}

@@ -1,0 +1,80 @@
+package keelson
+
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/worker"
+)
+
+// StepKind is what sort of step something is.
+type StepKind string
+
+const (
+	// StepTake is a worker's claim of a run. It is in no history.
+	StepTake    StepKind = "take"
+	StepCommit  StepKind = "commit"
+	StepCall    StepKind = "call"
+	StepWait    StepKind = "wait"
+	StepValue   StepKind = "value"
+	StepVersion StepKind = "version"
+	StepChild   StepKind = "child"
+	StepJoin    StepKind = "join"
+)
+
+// StepPhase is what a [StepEvent] tells of.
+type StepPhase int
+
+const (
+	// StepStarting comes before each execution of a Commit's or Call's code, once the worker has
+	// made sure of its lease.
+	StepStarting = StepPhase(worker.Starting)
+	// StepAcknowledged means that the worker has been told of the step's record, or has claimed a
+	// new run. It comes at most once for a step, among all workers.
+	StepAcknowledged = StepPhase(worker.Acknowledged)
+	// StepFound means that the step is the last of its branch in a history that is being replayed.
+	// That is how a wait that ended while no worker held the run is first seen. But after a crash,
+	// or if another branch woke the run, a worker may have seen the step before.
+	StepFound = StepPhase(worker.Found)
+	// StepReplayed means that the history goes on past the step, so a worker has seen it before.
+	StepReplayed = StepPhase(worker.Replayed)
+)
+
+// StepEvent is what [WorkerOptions.Observe] hears. Every recorded step is seen at least once as
+// StepAcknowledged or StepFound, unless its run is terminated first.
+type StepEvent struct {
+	Phase    StepPhase
+	Workflow string
+	RunID    string
+	// Input is the run's encoded input. It must not be changed.
+	Input []byte
+	// Place is where the step stands in its run, such as "2" or "4.1/0". A take has none.
+	Place string
+	Name  string
+	Kind  StepKind
+	// Ready is when the workflow's code came to the step, in this worker.
+	Ready time.Time
+	// Attempts is one more than the failed attempts so far, and Conflicts counts the reruns of a
+	// Commit in this worker. For a step that comes from the history they are 1 and 0.
+	Attempts, Conflicts int
+	// Recorded is the cluster's time of the step's record, or of the run's start for a take.
+	Recorded time.Time
+	// Err is the step's recorded error.
+	Err error
+}
+
+func observer(observe func(StepEvent)) func(worker.Observation) {
+	if observe == nil {
+		return nil
+	}
+	return func(o worker.Observation) {
+		event := StepEvent{
+			Phase: StepPhase(o.Phase), Workflow: o.Run.Workflow, RunID: o.Run.Hold.RunId, Input: o.Run.Input,
+			Name: o.Name, Kind: StepKind(worker.KindName(o.Kind)), Ready: o.Ready, Attempts: o.Attempts, Conflicts: o.Conflicts,
+			Recorded: timeOf(o.Run.CreatedAtMs), Err: decodeFailure(o.Event.GetFailure()),
+		}
+		if o.Place != nil {
+			event.Place, event.Recorded = worker.PlaceName(o.Place), timeOf(o.Event.GetTimeMs())
+		}
+		observe(event)
+	}
+}

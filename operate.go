@@ -1,0 +1,176 @@
+package keelson
+
+import (
+	"context"
+	"iter"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// RunStatus is where a run stands.
+type RunStatus string
+
+const (
+	// RunReady means that it needs a worker.
+	RunReady   RunStatus = "ready"
+	RunRunning RunStatus = "running"
+	// RunWaiting is for a signal, a timer, a retry, a child or a step in another partition.
+	RunWaiting    RunStatus = "waiting"
+	RunPaused     RunStatus = "paused"
+	RunCompleted  RunStatus = "completed"
+	RunFailed     RunStatus = "failed"
+	RunCanceled   RunStatus = "canceled"
+	RunTerminated RunStatus = "terminated"
+)
+
+const runStatusPrefix = "RUN_STATUS_"
+
+// RunInfo says what a run is doing, or why it is not.
+type RunInfo struct {
+	ID, Workflow       string
+	Status             RunStatus
+	CreatedAt, EndedAt time.Time
+	// Err is why the run ended, is paused, or is backing off after a panic.
+	Err error
+	// OpenSteps are what it waits for.
+	OpenSteps []OpenStep
+	// WakeAt is when a delayed start, or the back-off after a panic, is over.
+	WakeAt time.Time
+	// Steps counts those recorded since it last continued as new, which it has done Generation times.
+	Steps, Generation int
+	CancelRequested   bool
+	// Worker is the name of the one that holds it.
+	Worker string
+	// Served tells whether any live worker handles its workflow.
+	Served   bool
+	ParentID string
+}
+
+// OpenStep is a step that has begun and has no outcome yet.
+type OpenStep struct {
+	Place, Name string
+	Kind        StepKind
+	// Signal or ChildID is what it waits for, if anything but the time.
+	Signal, ChildID string
+	// WakeAt is when its timer fires, or its next attempt may begin.
+	WakeAt time.Time
+	// Attempts counts those that have failed.
+	Attempts  int
+	LastError string
+	// Remote means that its effects are on their way to another partition.
+	Remote bool
+}
+
+func runInfoOf(r *api.RunInfo) RunInfo {
+	info := RunInfo{
+		ID: r.RunId, Workflow: r.Workflow, Status: RunStatus(strings.ToLower(strings.TrimPrefix(r.Status.String(), runStatusPrefix))),
+		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
+		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
+		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId,
+	}
+	for _, s := range r.OpenSteps {
+		info.OpenSteps = append(info.OpenSteps, OpenStep{
+			Place: worker.PlaceName(s.Place), Name: s.Name, Kind: StepKind(worker.KindName(s.Kind)), Signal: s.Signal, ChildID: s.ChildRunId,
+			WakeAt: timeOf(s.WakeAtMs), Attempts: int(s.Attempts), LastError: s.LastError, Remote: s.Remote,
+		})
+	}
+	return info
+}
+
+// DescribeRun fails with ErrNotFound for a run that has not started, or whose retention is over.
+func (c *Client) DescribeRun(ctx context.Context, id string) (RunInfo, error) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return runInfoOf(reply.GetRun()), nil
+}
+
+// RunFilter chooses runs. The zero value is all of them.
+type RunFilter struct {
+	Workflow                    string
+	Status                      RunStatus
+	CreatedAfter, CreatedBefore time.Time
+	// Failing keeps only runs that are retrying a step, or backing off after a panic.
+	Failing bool
+}
+
+// Runs yields runs from all partitions, the newest first. An error is the last thing yielded.
+func (c *Client) Runs(ctx context.Context, filter RunFilter) iter.Seq2[RunInfo, error] {
+	return func(yield func(RunInfo, error) bool) {
+		status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
+		if !known && filter.Status != "" {
+			yield(RunInfo{}, invalidf("%q is not a run's status", filter.Status))
+			return
+		}
+		for run, err := range c.driver.Runs(ctx, c.namespace, &api.ListRuns{
+			Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
+			CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
+		}) {
+			if err != nil {
+				yield(RunInfo{}, publicError(err))
+				return
+			}
+			if !yield(runInfoOf(run), nil) {
+				return
+			}
+		}
+	}
+}
+
+// CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its
+// compensations. A Call in progress finishes its attempt first.
+func (c *Client) CancelRun(ctx context.Context, id, reason string) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL, Reason: reason})
+}
+
+// TerminateRun ends the run without any more of its code, so without its compensations.
+func (c *Client) TerminateRun(ctx context.Context, id, reason string) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_TERMINATE, Reason: reason})
+}
+
+// PauseRun takes the run from its worker. It keeps its signals and timers, but takes no step.
+func (c *Client) PauseRun(ctx context.Context, id, reason string) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason})
+}
+
+// ResumeRun undoes a pause, also one for a mismatch, and cuts short the back-off after a panic.
+func (c *Client) ResumeRun(ctx context.Context, id string) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME})
+}
+
+func (c *Client) control(ctx context.Context, control *api.Control) error {
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Control{Control: control}}, nil).err
+}
+
+// ForkRun starts a run with the input of a paused or ended one, and its history before a step of
+// the main line, counted from 0. newID must have the route of id. The fork's Calls get new keys.
+func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep uint32) error {
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: &api.Fork{RunId: id, NewRunId: newID, FromStep: fromStep}}}, nil).err
+}
+
+// Schedule is what [Workflow.Schedule] has set up.
+type Schedule struct {
+	Name, Cron, Workflow string
+	NextAt               time.Time
+}
+
+// Schedules yields all schedules in name order. An error is the last thing yielded.
+func (c *Client) Schedules(ctx context.Context) iter.Seq2[Schedule, error] {
+	return func(yield func(Schedule, error) bool) {
+		for entry, err := range c.driver.Schedules(ctx, c.namespace, &api.ListSchedules{}) {
+			s := entry.GetSchedule()
+			if !yield(Schedule{s.GetName(), s.GetCron(), s.GetWorkflow(), timeOf(entry.GetNextAtMs())}, publicError(err)) {
+				return
+			}
+		}
+	}
+}
+
+// Unschedule removes a schedule, if it is there. The runs that it has started go on.
+func (c *Client) Unschedule(ctx context.Context, name string) error {
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: name}}}, nil).err
+}

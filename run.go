@@ -1,0 +1,140 @@
+package keelson
+
+import (
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// Run is what a workflow's code takes its steps with.
+//
+// That code is run again from the top whenever the run moves to a worker, and each step that has
+// been recorded then returns its record. So between steps it must depend only on the input and on
+// what steps have returned: use [Run.Now], [Run.Rand] and [Parallel] in place of the clock, random
+// numbers and goroutines, and do not let a map's order decide anything.
+//
+// When a run leaves the worker's memory, the step that it is in ends its goroutine. Deferred
+// functions run then, and a step in one does nothing, so undo with [Run.Compensate] instead.
+type Run struct {
+	branch *worker.Branch
+	client *Client
+	undo   []func(*Run) error
+}
+
+// ID is the run's id.
+func (r *Run) ID() string { return r.branch.RunID() }
+
+// Now is a step that records the cluster's time.
+func (r *Run) Now() time.Time {
+	return timeOf(r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "now", nil)).TimeMs)
+}
+
+// Rand is a step that records a random seed. The generator gives the same numbers at every replay,
+// as long as it stays in one branch and out of steps' code.
+func (r *Run) Rand() *rand.Rand {
+	var seed [32]byte
+	crand.Read(seed[:])
+	copy(seed[:], r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "rand", seed[:])).Result)
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+// Version lets code change under live runs. The first time that a run comes here, it records latest
+// and keeps to it. A run that had passed this point before the call was added gets 0.
+//
+//	if run.Version("insurance", 1) >= 1 {
+//		// the new steps
+//	}
+//
+// The call can be removed again once no live run needs an older version.
+func (r *Run) Version(name string, latest int) int {
+	event := r.must(r.branch.Version(name, strconv.AppendInt(nil, int64(latest), 10)))
+	version, _ := strconv.Atoi(string(event.Result))
+	if version > latest {
+		r.branch.Mismatch(fmt.Sprintf("version %q: history has %d, code knows only %d", name, version, latest))
+	}
+	return version
+}
+
+// must is for steps that can fail only through misuse.
+func (r *Run) must(event *api.Event) *api.Event {
+	if event.Failure != nil {
+		panic(decodeFailure(event.Failure))
+	}
+	return event
+}
+
+// Compensate registers steps that undo earlier ones. If the workflow returns an error, which it
+// does when it passes on [ErrCanceled], its compensations run, the last first. A cancel does not
+// stop their steps. One that fails does not stop the others, and its error joins the run's.
+//
+// A Call that is canceled or gives up may still have had its effect, so register its compensation
+// before it.
+func (r *Run) Compensate(undo func(run *Run) error) {
+	if failure := r.branch.Misuse("Compensate"); failure != nil {
+		panic(decodeFailure(failure))
+	}
+	r.undo = append(r.undo, undo)
+}
+
+func (r *Run) compensate(cause error) error {
+	r.branch.BeginCompensating()
+	for len(r.undo) > 0 {
+		last := len(r.undo) - 1
+		undo := r.undo[last]
+		r.undo = r.undo[:last]
+		if err := undo(r); err != nil {
+			cause = errors.Join(cause, fmt.Errorf("compensation: %w", err))
+		}
+	}
+	return cause
+}
+
+// Parallel runs the branches at the same time, each with a Run of its own, and returns once all
+// have returned. Their errors are joined, and their compensations registered, in the order of the
+// arguments. Branches must share nothing that they change: give each its own variable for a result.
+func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
+	if len(branches) > api.MaxBranches {
+		return publicError(api.Errorf(api.Code_CODE_TOO_LARGE,
+			"the parallel step %q has %d branches, and the limit is %d: do them in batches", name, len(branches), api.MaxBranches))
+	}
+	arms, errs := make([]Run, len(branches)), make([]error, len(branches))
+	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
+		arms[i] = Run{branch: arm, client: run.client}
+		errs[i] = branches[i](&arms[i])
+	})
+	if join.Failure != nil { // the Run was misused, and no branch has run
+		return decodeFailure(join.Failure)
+	}
+	for _, arm := range arms {
+		run.undo = append(run.undo, arm.undo...)
+	}
+	return errors.Join(errs...)
+}
+
+// Sleep is a step that ends after d, by the cluster's clock. It fails only with [ErrCanceled].
+func Sleep(run *Run, name string, d time.Duration) error {
+	return sleep(run, name, &api.Wait{ForMs: new(worker.Millis(d))})
+}
+
+// SleepUntil is a Sleep that ends at t.
+func SleepUntil(run *Run, name string, t time.Time) error {
+	return sleep(run, name, &api.Wait{UntilMs: deadlineMs(t)})
+}
+
+func sleep(run *Run, name string, wait *api.Wait) error {
+	if failure := run.branch.Wait(name, wait).Failure; failure.GetKind() != api.Failure_KIND_TIMEOUT {
+		return decodeFailure(failure)
+	}
+	return nil
+}
+
+// deadlineMs rounds up, so that no timer fires early.
+func deadlineMs(t time.Time) *int64 {
+	return new(max(t.Add(time.Millisecond-1).UnixMilli(), 1))
+}

@@ -1,0 +1,106 @@
+package keelson
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// StepOptions say how a [Commit] or a [Call] is tried. By default an error leads to another
+// attempt, without end, and the run shows the last error meanwhile. See [Permanent].
+type StepOptions struct {
+	// Timeout ends the context of each attempt. The default is 30 seconds.
+	Timeout time.Duration
+	// MaxAttempts makes the error of that attempt the step's outcome. Attempts that were cut short by
+	// a crash or a conflict are not counted.
+	MaxAttempts int
+	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
+	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.
+	FirstDelay, MaxDelay time.Duration
+}
+
+func policyOf(options []StepOptions) worker.Policy {
+	var opts StepOptions
+	if len(options) > 0 {
+		opts = options[len(options)-1]
+	}
+	first := cmp.Or(max(opts.FirstDelay, 0), 100*time.Millisecond)
+	return worker.Policy{
+		Timeout:     cmp.Or(max(opts.Timeout, 0), 30*time.Second),
+		MaxAttempts: opts.MaxAttempts,
+		FirstDelay:  first,
+		MaxDelay:    cmp.Or(max(opts.MaxDelay, 0), max(first, time.Minute)),
+	}
+}
+
+// Commit is a step whose result and writes are recorded in one log entry, so they apply exactly
+// once. The names that fn uses must share a route, which need not be the run's: see [Tx].
+//
+// fn runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but
+// use tx, and hand everything back through its result. That may be the [Result] of one of its
+// writes. If fn fails, or Keelson refuses a write, none of the writes applies.
+func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...StepOptions) (T, error) {
+	var tx *Tx
+	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context) worker.Attempt {
+		if tx == nil {
+			tx = newTx(ctx, run.client, true)
+		}
+		tx.hints.ctx = ctx
+		var result []byte
+		cmd, err := tx.run(func(tx *Tx) (err error) {
+			result, err = encoded(fn(tx))
+			return err
+		})
+		attempt := attemptOf(result, err)
+		attempt.Conditions, attempt.Effects, attempt.Sent = cmd.GetConditions(), cmd.GetEffects(), tx.sent
+		return attempt
+	}, func(ctx context.Context, conflict *api.Error) {
+		if tx != nil {
+			tx.hints.ctx = ctx
+			tx.lost(conflict)
+		}
+	})
+	return outcomeOf[T](run, event)
+}
+
+// Call is a step that acts outside of Keelson. fn may run again until its result is recorded, even
+// after it has succeeded, but always with the same key. No other step of any run has that key, so
+// pass it on as the idempotency key of the service that you call.
+//
+// ctx ends at the attempt's time-out, and when the worker loses the run.
+func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), opts ...StepOptions) (T, error) {
+	return outcomeOf[T](run, run.branch.Call(name, policyOf(opts), func(ctx context.Context, key string) worker.Attempt {
+		return attemptOf(encoded(fn(ctx, key)))
+	}))
+}
+
+func encoded[T any](value T, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	return encode(value)
+}
+
+func attemptOf(result []byte, err error) worker.Attempt {
+	if err != nil {
+		return worker.Attempt{Failure: encodeFailure(err), Permanent: isPermanent(err)}
+	}
+	return worker.Attempt{Result: result}
+}
+
+// outcomeOf decodes a step's record, also the first time, so that a replay can see no difference.
+func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
+	if event.Failure != nil {
+		return value, decodeFailure(event.Failure)
+	}
+	if value, err = decode[T](event.Result); err != nil {
+		run.branch.Mismatch(fmt.Sprintf("step %s: the result of %q in its history does not fit the code: %v",
+			worker.PlaceName(event.Place), event.Name, err))
+	}
+	bindResult(&value, event.Effects)
+	return value, nil
+}

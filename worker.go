@@ -1,0 +1,92 @@
+package keelson
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// WorkerOptions tune a Worker. The zero value suits most.
+type WorkerOptions struct {
+	// Name is shown with the runs that the worker holds. The default is host/pid.
+	Name string
+	// MaxRuns bounds the runs that the worker has in memory from each partition, apart from those in
+	// a [Call]. A run that waits for long is in no worker's memory. The default is 2048.
+	MaxRuns int
+	// MaxCalls bounds the Calls in progress. Those of one step name get at most half, so a service
+	// that hangs holds up no other. A call that finds no room is put off. The default is 8192.
+	MaxCalls int
+	// Observe, if set, hears of every step, for metrics and tracing. It is called from many
+	// goroutines, and the step's run waits for it.
+	Observe func(StepEvent)
+	// Logger hears of panics, paused runs and lost leases. The default is [slog.Default].
+	Logger *slog.Logger
+}
+
+// Worker executes workflows in this process. Give it their code with [Workflow.Handle], then call
+// Run. Any number of workers can serve the same workflows, and if one dies or freezes, the others
+// take over its runs within five seconds.
+type Worker struct {
+	client  *Client
+	config  worker.Config
+	started atomic.Bool
+}
+
+// NewWorker makes a worker that uses the client's connection and namespace. One that is only for
+// [Worker.Replay] needs no client.
+func NewWorker(client *Client, opts WorkerOptions) *Worker {
+	host, _ := os.Hostname()
+	return &Worker{client: client, config: worker.Config{
+		Name:     cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
+		Handlers: map[string]worker.Handler{},
+		MaxRuns:  cmp.Or(opts.MaxRuns, 2048),
+		MaxCalls: cmp.Or(opts.MaxCalls, 8192),
+		Observe:  observer(opts.Observe),
+		Logger:   cmp.Or(opts.Logger, slog.Default()),
+	}}
+}
+
+func (w *Worker) handle(workflow, queue string, handler worker.Handler) {
+	if w.started.Load() {
+		panic(fmt.Sprintf("keelson: the workflow %q was given to a worker that has already run: call Handle first", workflow))
+	}
+	if w.config.Handlers[workflow] != nil {
+		panic(fmt.Sprintf("keelson: the worker already handles a workflow named %q", workflow))
+	}
+	w.config.Handlers[workflow] = handler
+	w.config.Sources = append(w.config.Sources, &api.Claim_Source{Workflow: workflow, Queue: queue})
+}
+
+// Run executes workflows until ctx ends, and rides out any failure of the cluster. It then gives
+// steps in progress a second to finish, hands its runs to other workers, and returns nil. It returns
+// an error if the worker can never work, or if its Client is closed.
+func (w *Worker) Run(ctx context.Context) error {
+	w.started.Store(true)
+	config := w.config
+	switch {
+	case w.client == nil:
+		return errors.New("the worker has no client")
+	case len(config.Handlers) == 0:
+		return errors.New("the worker has no workflows: call Handle before Run")
+	case config.MaxRuns < 0 || config.MaxCalls < 0:
+		return fmt.Errorf("MaxRuns is %d and MaxCalls is %d, and neither may be negative", config.MaxRuns, config.MaxCalls)
+	}
+	config.Driver, config.Namespace, config.Harness = w.client.driver, w.client.namespace, w.client.harness
+	return publicError(worker.Run(ctx, config))
+}
+
+// Replay checks that the worker's code still matches a history, which is how to test a change
+// against live runs before deploying it. It starts no step's code, and needs no cluster.
+func (w *Worker) Replay(history *History) error {
+	if history.record == nil {
+		return errors.New("the history is empty: get one from Client.History, or decode one from JSON")
+	}
+	return worker.Replay(w.config.Handlers, history.record)
+}

@@ -1,0 +1,170 @@
+package keelson
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// Workflow is a handle on a durable function from In to Out, shared by those who start it and the
+// workers that execute it. Each execution is a run, with an id that is a name like any other: its
+// route decides where its history lives. [Run] says what the function may do.
+type Workflow[In, Out any] struct{ name string }
+
+// NewWorkflow declares a workflow. There is nothing to register with the cluster.
+func NewWorkflow[In, Out any](name string) Workflow[In, Out] { return Workflow[In, Out]{name} }
+
+// Handle has a worker execute the workflow's runs with fn. It must come before [Worker.Run].
+//
+// If fn returns an error, the run's compensations are done, and it fails for good. If fn panics, the
+// run backs off and is tried again, so that a fix can be deployed.
+func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, error)) {
+	wf.HandleQueue(w, Queue[In]{}, fn)
+}
+
+// HandleQueue is Handle, and also turns each job of a queue into a run with the job's payload as
+// its input. The pop, the ack and the start are one log entry. [PushOptions.RunID] names the run.
+func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error)) {
+	w.handle(wf.name, jobs.name, func(main *worker.Branch, input []byte) *api.Finish {
+		run := &Run{branch: main, client: w.client}
+		in, err := decode[In](input)
+		if err != nil {
+			return run.finish(nil, fmt.Errorf("the input of workflow %q: %w", wf.name, err))
+		}
+		return run.finish(encoded(fn(run, in)))
+	})
+}
+
+func (r *Run) finish(result []byte, err error) *api.Finish {
+	next, again := errors.AsType[continuation](err)
+	if again {
+		result, err = next.input, nil
+	}
+	if len(result) > api.MaxValueBytes {
+		err = publicError(api.Errorf(api.Code_CODE_TOO_LARGE, "the run's result or next input has %d bytes, "+
+			"and the limit is %d: keep it in keys or a stream", len(result), api.MaxValueBytes))
+	}
+	switch {
+	case err != nil:
+		failure := encodeFailure(r.compensate(err))
+		if r.branch.Canceled() && errors.Is(err, ErrCanceled) {
+			failure.Kind = api.Failure_KIND_CANCELED
+		}
+		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
+	case again:
+		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}}
+	}
+	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
+}
+
+// ContinueAsNew makes the error that a run of this workflow returns to begin again with a new input
+// and an empty history. The run keeps its id and its unread signals, drops its compensations without
+// doing them, and gets new idempotency keys.
+func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
+	data, err := encode(input)
+	if err != nil {
+		return err
+	}
+	return continuation{data}
+}
+
+type continuation struct{ input []byte }
+
+func (continuation) Error() string { return "the run continues as new" }
+
+// StartOptions say when a run may begin. The zero value is at once.
+type StartOptions struct {
+	Delay time.Duration
+	// Ready runs of one workflow take turns by FairnessKey, so that one tenant cannot starve the rest.
+	FairnessKey string
+}
+
+// Start begins a run, unless one with this id exists, so it is safe to repeat. The result tells
+// whether it did.
+func (wf Workflow[In, Out]) Start(s Scope, id string, input In, opts StartOptions) Result[bool] {
+	return Result[bool]{s.apply(wf.start(id, input, opts))}
+}
+
+func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.Effect, error) {
+	data, err := encode(input)
+	start := &api.Start{RunId: id, Workflow: wf.name, Input: data, DelayMs: millis(opts.Delay), FairnessKey: opts.FairnessKey}
+	return &api.Effect{Kind: &api.Effect_Start{Start: start}}, err
+}
+
+// Execute is Start and then Await.
+func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In) (out Out, err error) {
+	if err := wf.Start(c.With(ctx), id, input, StartOptions{}).Err(); err != nil {
+		return out, err
+	}
+	return wf.Await(ctx, c, id)
+}
+
+// Await returns a run's result, or its error as a [*Failure], once it has ended. It also waits for
+// a run that has not started yet. If ctx ends first, the run goes on.
+func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string) (out Out, err error) {
+	info, err := c.awaitRun(ctx, id)
+	switch {
+	case err != nil:
+		return out, err
+	case info.Workflow != wf.name:
+		return out, invalidf("run %q is of the workflow %q, not %q", id, info.Workflow, wf.name)
+	case info.Failure != nil:
+		return out, decodeFailure(info.Failure)
+	}
+	return decode[Out](info.Result)
+}
+
+func (c *Client) awaitRun(ctx context.Context, id string) (*api.RunInfo, error) {
+	if c.harness != nil {
+		var done func()
+		ctx, done = c.harness.Awaiting(ctx, id)
+		defer done()
+	}
+	for {
+		reply, err := c.ask(ctx, &api.Query{WaitMs: uint32(api.MaxWait.Milliseconds()),
+			Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
+		if err != nil && !errors.Is(err, ErrNotFound) || reply.GetRun().GetStatus().Ended() {
+			return reply.GetRun(), err
+		}
+	}
+}
+
+// Schedule starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5" or
+// "@hourly". It replaces any schedule of the same name.
+func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron string, input In) error {
+	if cron == "" {
+		return invalidf("the schedule %q has no cron expression: to remove it, use Unschedule", name)
+	}
+	data, err := encode(input)
+	schedule := &api.Schedule{Name: name, Cron: cron, Workflow: wf.name, Input: data}
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err).err
+}
+
+// Child is a run that another has started.
+type Child[Out any] struct {
+	name, id string
+	err      error
+}
+
+// StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
+// parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
+func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, opts StartOptions) (Child[Out], error) {
+	start, err := wf.start(id, input, opts)
+	if err == nil {
+		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start).Failure)
+	}
+	return Child[Out]{name, id, err}, err
+}
+
+// Wait is a step that ends with the child's result or error. If the parent is canceled while it
+// waits here, so is the child.
+func (c Child[Out]) Wait(run *Run) (out Out, err error) {
+	if c.err != nil {
+		return out, c.err
+	}
+	return outcomeOf[Out](run, run.branch.Wait(c.name, &api.Wait{ChildRunId: c.id}))
+}
