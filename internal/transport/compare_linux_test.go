@@ -44,34 +44,6 @@ func thisTransport(ask, answer func(*Conn, ...Message) error) rival {
 	}
 }
 
-// sendWithoutYield is Send without the yield in gather.
-func sendWithoutYield(c *Conn, msgs ...Message) error {
-	c.mu.Lock()
-	mustWrite, err := c.enqueue(msgs)
-	c.mu.Unlock()
-	if mustWrite {
-		go func() { c.drain(c.next(nil, nil), 0) }()
-	}
-	return err
-}
-
-// sendPaced is Send with a pause after each write, in which the next batch grows.
-func sendPaced(c *Conn, msgs ...Message) error {
-	c.mu.Lock()
-	mustWrite, err := c.enqueue(msgs)
-	c.mu.Unlock()
-	if mustWrite {
-		go func() {
-			for batch := c.next(nil, nil); batch != nil; {
-				_, err := c.socket.Write(batch)
-				time.Sleep(200 * time.Microsecond)
-				batch = c.next(batch, err)
-			}
-		}()
-	}
-	return err
-}
-
 // rawCodec spares connect the cost of protobuf, which thisTransport does not pay either.
 type rawCodec struct{}
 
@@ -168,14 +140,13 @@ func BenchmarkRivals(b *testing.B) {
 		{"pacing-only", noNetwork},
 		{"send+send", thisTransport((*Conn).Send, (*Conn).Send)},
 		{"send+now", thisTransport((*Conn).Send, (*Conn).SendNow)},
-		{"noyield+now", thisTransport(sendWithoutYield, (*Conn).SendNow)},
-		{"paced+now", thisTransport(sendPaced, (*Conn).SendNow)},
 		{"now+now", thisTransport((*Conn).SendNow, (*Conn).SendNow)},
 		{"connect-stream", connectStream},
 		{"connect-unary", connectUnary},
 	} {
 		b.Run("busy/"+r.name, func(b *testing.B) { race(b, r.connect, 2000, 10*time.Millisecond) })
 		b.Run("medium/"+r.name, func(b *testing.B) { race(b, r.connect, 200, 10*time.Millisecond) })
+		b.Run("eager/"+r.name, func(b *testing.B) { race(b, r.connect, 16, 50*time.Microsecond) })
 		b.Run("light/"+r.name, func(b *testing.B) { race(b, r.connect, 1, 2*time.Millisecond) })
 	}
 }

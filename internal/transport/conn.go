@@ -42,24 +42,27 @@ var (
 
 // Conn is an ordered, two-way stream of messages. Its owner must call Close.
 //
-// Senders encode into one shared buffer. The first to find nobody writing sees
-// to it that the buffer is written, along with all that others add meanwhile.
-// So batches grow with load, no timer ever holds a message back, and an idle
-// Conn has no goroutine of its own.
+// Senders encode into one shared buffer, out, and one writer at a time claims
+// all of it. Whenever out is not empty, some goroutine is writing or gathering,
+// and will look at it again before it stops. So batches grow with load, a
+// message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
 	socket   net.Conn
 	tryWrite func([]byte) int // writes what the socket takes without waiting
 	in       reader           // belongs to the goroutine that calls Receive
 
-	mu       sync.Mutex
-	out      []byte        // encoded, and not yet taken by the writer
-	spare    []byte        // the buffer that was written last, to be the next out
-	queued   int           // bytes of messages in out or being written
-	writing  bool          // some goroutine has the duty to empty out
-	sent     bool          // a message was queued since the last beat
-	progress chan struct{} // if not nil, closed when queued falls or err is set
-	pinger   *time.Timer   // nil in a Pipe
-	err      error         // why nothing more can be sent
+	mu        sync.Mutex
+	out       []byte        // encoded, and not yet claimed
+	spare     []byte        // the buffer that was written last, to be the next out
+	queued    int           // bytes of messages in out or being written
+	calls     int           // how many sends are in out
+	hurry     bool          // one of them was a SendNow
+	writing   bool          // a batch or a ping is on its way to the socket
+	gathering bool          // gather is running
+	sent      bool          // a message was queued since the last beat
+	progress  chan struct{} // if not nil, closed when queued falls or err is set
+	pinger    *time.Timer   // nil in a Pipe
+	err       error         // why nothing more can be sent
 }
 
 // Pipe returns the two ends of a connection within this process. They need no pings.

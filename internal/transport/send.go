@@ -4,12 +4,20 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
+	"time"
 )
 
-// maxReusedBytes bounds a send buffer that is kept for the next batch.
-const maxReusedBytes = 2 << 20
+const (
+	// crowd is how many calls in one batch show that a connection is busy.
+	crowd = 4
+	// gatherTime is how long a busy connection lets its next batch grow.
+	gatherTime = 200 * time.Microsecond
+	// fullBatchBytes is a batch that would gain little from growing.
+	fullBatchBytes = 64 << 10
+	// maxReusedBytes bounds a send buffer that is kept for the next batch.
+	maxReusedBytes = 2 << 20
+)
 
 // Message is what vtprotobuf generates. One that encodes to nothing is a ping.
 type Message interface {
@@ -18,15 +26,13 @@ type Message interface {
 }
 
 // Send queues all of msgs or, with an error, none. It never blocks, and has
-// encoded them when it returns. It suits many goroutines that share a Conn.
+// encoded them when it returns. It suits many goroutines that share a Conn:
+// while they keep it busy, their messages wait up to gatherTime for company.
 func (c *Conn) Send(msgs ...Message) error {
 	c.mu.Lock()
-	mustWrite, err := c.enqueue(msgs)
-	c.mu.Unlock()
-	if mustWrite {
-		go c.gather()
-	}
-	return err
+	defer c.mu.Unlock()
+	defer c.ensureWriter()
+	return c.enqueue(msgs)
 }
 
 // SendWait is Send, but waits for room rather than fail with ErrFull. It leaves
@@ -37,31 +43,30 @@ func (c *Conn) SendWait(ctx context.Context, msgs ...Message) error {
 	if err := c.awaitBelow(ctx, MaxQueuedBytes/2); err != nil {
 		return err
 	}
-	mustWrite, err := c.enqueue(msgs)
-	if mustWrite {
-		go c.gather()
-	}
-	return err
+	defer c.ensureWriter()
+	return c.enqueue(msgs)
 }
 
-// SendNow is Send for a loop that has made its own batch. It never blocks
-// either, but when it can it makes the system call itself, and wakes nobody.
+// SendNow is Send for a loop that has made its own batch, which never waits for
+// company. When it can, it makes the system call itself and wakes nobody.
 func (c *Conn) SendNow(msgs ...Message) error {
 	c.mu.Lock()
-	mustWrite, err := c.enqueue(msgs)
-	if !mustWrite {
+	if err := c.enqueue(msgs); err != nil {
 		c.mu.Unlock()
 		return err
 	}
-	batch := c.take()
+	c.hurry = true
+	batch := c.claim()
 	c.mu.Unlock()
-
+	if batch == nil {
+		return nil
+	}
 	written := c.tryWrite(batch)
 	if written == len(batch) {
-		batch, written = c.next(batch, nil), 0
+		batch, written = c.release(batch, nil), 0
 	}
 	if batch != nil {
-		go c.drain(batch, written)
+		go c.write(batch, written)
 	}
 	return nil
 }
@@ -73,24 +78,24 @@ func (c *Conn) Queued() int {
 	return c.queued
 }
 
-// enqueue reports whether the caller, who holds mu, has become the writer.
-func (c *Conn) enqueue(msgs []Message) (mustWrite bool, err error) {
+// enqueue adds to out. The caller holds mu.
+func (c *Conn) enqueue(msgs []Message) (err error) {
 	if c.err != nil || len(msgs) == 0 {
-		return false, c.err
+		return c.err
 	}
 	if c.queued >= MaxQueuedBytes {
-		return false, ErrFull
+		return ErrFull
 	}
 	out := c.out
 	for _, m := range msgs {
 		if out, err = appendMessage(out, m); err != nil {
-			return false, err
+			return err
 		}
 	}
 	c.queued += len(out) - len(c.out)
-	mustWrite = !c.writing
-	c.out, c.writing, c.sent = out, true, true
-	return mustWrite, nil
+	c.out, c.sent = out, true
+	c.calls++
+	return nil
 }
 
 func appendMessage(buf []byte, m Message) ([]byte, error) {
@@ -113,46 +118,70 @@ func tooLarge(size uint64) error {
 	return fmt.Errorf("%w: %d bytes, and the limit is %d; send it in parts", ErrTooLarge, size, MaxMessageBytes)
 }
 
-// gather lets the goroutines that are ready to run add their messages, and then writes.
-func (c *Conn) gather() {
-	runtime.Gosched()
-	c.drain(c.next(nil, nil), 0)
-}
-
-// drain writes the rest of a batch, and then others until there are none.
-func (c *Conn) drain(batch []byte, written int) {
-	for batch != nil {
-		_, err := c.socket.Write(batch[written:])
-		batch, written = c.next(batch, err), 0
+// ensureWriter sees to it that out will be written. The caller holds mu.
+func (c *Conn) ensureWriter() {
+	if len(c.out) > 0 && !c.writing && !c.gathering {
+		c.gathering = true
+		go c.gather()
 	}
 }
 
-// next accounts for a batch that the writer is done with, and returns the next
-// one. Nil ends the writer's duty. An error leaves the socket open, because the
-// peer's last messages may still be unread.
-func (c *Conn) next(done []byte, err error) []byte {
+// gather writes batches until there are none, or someone else is writing.
+func (c *Conn) gather() {
+	for {
+		c.mu.Lock()
+		// A Pipe has no system calls to save.
+		busy := c.pinger != nil && c.calls >= crowd && len(c.out) < fullBatchBytes
+		batch := c.claim()
+		c.gathering = batch != nil
+		c.mu.Unlock()
+		if batch == nil {
+			return
+		}
+		if c.write(batch, 0); busy {
+			time.Sleep(gatherTime)
+		}
+	}
+}
+
+// claim makes the caller, who holds mu, the writer of the batch that it
+// returns. That is nil if there is nothing to write, or already a writer.
+func (c *Conn) claim() (batch []byte) {
+	if c.writing || len(c.out) == 0 {
+		return nil
+	}
+	batch, c.out, c.spare = c.out, c.spare, nil
+	c.writing, c.hurry, c.calls = true, false, 0
+	return batch
+}
+
+// write sends the rest of a claimed batch, and any that cannot wait after it.
+func (c *Conn) write(batch []byte, written int) {
+	for batch != nil {
+		_, err := c.socket.Write(batch[written:])
+		batch, written = c.release(batch, err), 0
+	}
+}
+
+// release ends a writer's turn, but claims the next batch for it if that cannot
+// wait. An error leaves the socket open: the peer's last messages may be unread.
+func (c *Conn) release(done []byte, err error) (next []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
 		c.fail(err)
 	}
-	if done != nil {
-		c.queued -= len(done)
-		c.wake()
-		if cap(done) <= maxReusedBytes {
-			c.spare = done[:0]
-		}
+	c.writing = false
+	c.queued -= len(done)
+	c.wake()
+	if cap(done) <= maxReusedBytes {
+		c.spare = done[:0]
 	}
-	if len(c.out) == 0 {
-		c.writing = false
-		return nil
+	if c.hurry {
+		return c.claim()
 	}
-	return c.take()
-}
-
-func (c *Conn) take() (batch []byte) {
-	batch, c.out, c.spare = c.out, c.spare, nil
-	return batch
+	c.ensureWriter()
+	return nil
 }
 
 var pingBytes = []byte{0}
@@ -160,7 +189,7 @@ var pingBytes = []byte{0}
 // ping runs on every beat. An idle Conn also gives up its buffers here.
 func (c *Conn) ping() {
 	c.mu.Lock()
-	idle := c.err == nil && !c.sent && !c.writing
+	idle := c.err == nil && !c.sent && !c.writing && c.queued == 0
 	if idle {
 		c.out, c.spare, c.writing = nil, nil, true
 	}
@@ -170,7 +199,7 @@ func (c *Conn) ping() {
 	c.mu.Unlock()
 	if idle {
 		_, err := c.socket.Write(pingBytes)
-		c.drain(c.next(nil, err), 0)
+		c.write(c.release(nil, err), 0)
 	}
 }
 
