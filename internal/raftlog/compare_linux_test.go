@@ -112,8 +112,13 @@ func race(b *testing.B, open rival) {
 	data := make([]byte, rivalEntrySize)
 	_, _ = rand.Read(data)
 	var logs []func(uint64, []byte) error
-	for range rivalLogs {
-		logs = append(logs, open(b, b.TempDir()))
+	for n := range rivalLogs {
+		// Each log gets a different head start, so that they do not all change files at once.
+		write, lead := open(b, b.TempDir()), uint64(n*37)
+		for i := range lead {
+			must(b, write(i+1, data))
+		}
+		logs = append(logs, func(index uint64, data []byte) error { return write(lead+index, data) })
 	}
 	took := make([]time.Duration, rivalLogs*b.N)
 	b.ResetTimer()

@@ -137,16 +137,28 @@ func TestOpenWritesTheLastWriteAgain(t *testing.T) {
 	}
 }
 
-// A real disk differs from one in memory in two ways: I/O is direct, and the
-// folder is tidied while Writes go on.
+// On a real disk I/O is direct, and the folder is tidied while Writes go on.
+// Here the loop also stages and reads while they run.
 func TestOnARealDisk(t *testing.T) {
-	dir, h := t.TempDir(), &history{rng: rand.New(rand.NewPCG(1, 0))}
+	dir, rng := t.TempDir(), rand.New(rand.NewPCG(1, 0))
+	var m model
 	for range 5 {
 		l, err := Open(vfs.Default, dir, tiny)
 		must(t, err)
-		must(t, h.durable.compare(l))
-		must(t, h.run(l, 40))
-		must(t, h.durable.compare(l))
+		for range 40 {
+			m.vote(l)
+			w, result := l.Take(), make(chan error)
+			go func() { result <- w.Run() }()
+			must(t, m.compare(l))
+			m.change(l, rng.IntN)
+			must(t, m.compare(l))
+			must(t, <-result)
+			l.Done(w)
+			m.writes++
+		}
+		m.vote(l)
+		must(t, flush(l))
+		m.writes++
 		must(t, l.Close())
 	}
 }

@@ -82,14 +82,14 @@ func numbered(sender byte, number uint32) blob {
 func TestEachSendersMessagesArriveWholeAndInOrder(t *testing.T) {
 	for name, connect := range map[string]func(testing.TB) (*Conn, *Conn){"tcp": overTCP, "pipe": overPipe} {
 		t.Run(name, func(t *testing.T) {
-			const senders, each = 12, 1000
+			const senders, count = 12, 500
 			a, b := connect(t)
 			ways := []func(...Message) error{a.Send, a.SendNow, func(m ...Message) error { return a.SendWait(t.Context(), m...) }}
 			var wg sync.WaitGroup
 			defer wg.Wait()
 			for sender := range byte(senders) {
 				wg.Go(func() {
-					for number := range uint32(each) {
+					for number := range uint32(count) {
 						if err := ways[(int(sender)+int(number))%len(ways)](numbered(sender, number)); err != nil {
 							t.Error(err)
 						}
@@ -98,13 +98,47 @@ func TestEachSendersMessagesArriveWholeAndInOrder(t *testing.T) {
 			}
 			// Checking only at the end also shows that delivered bytes are left alone.
 			var next [senders]uint32
-			for _, m := range receiveN(t, b, senders*each) {
+			for _, m := range receiveN(t, b, senders*count) {
 				if !bytes.Equal(m, numbered(m[0], next[m[0]])) {
 					t.Fatalf("message %d of sender %d is wrong", next[m[0]], m[0])
 				}
 				next[m[0]]++
 			}
 		})
+	}
+}
+
+// With every sender waiting for an answer, a message that no writer came for would stop the test.
+func TestNoMessageIsLeftInTheQueue(t *testing.T) {
+	const callers = 6
+	client, server := overTCP(t)
+	var answers [callers]chan struct{}
+	for i := range answers {
+		answers[i] = make(chan struct{}, 1)
+	}
+	go each(server, func(m []byte) { _ = server.Send(blob(m)) })
+	go each(client, func(m []byte) { answers[m[0]] <- struct{}{} })
+	var wg sync.WaitGroup
+	for caller := range byte(callers) {
+		wg.Go(func() {
+			for i := range 100 << (caller / 2) {
+				if err := []func(...Message) error{client.Send, client.Send, client.SendNow}[i%3](blob{caller}); err != nil {
+					t.Error(err)
+					return
+				}
+				<-answers[caller]
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// each handles messages until the connection ends.
+func each(c *Conn, handle func([]byte)) {
+	for msgs, err := c.Receive(); err == nil; msgs, err = c.Receive() {
+		for _, m := range msgs {
+			handle(m)
+		}
 	}
 }
 

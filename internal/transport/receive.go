@@ -33,6 +33,9 @@ func (c *Conn) Receive() ([][]byte, error) {
 		if err == nil {
 			err = c.in.err
 		}
+		if errors.Is(err, io.EOF) && len(c.in.buf) > 0 {
+			err = io.ErrUnexpectedEOF
+		}
 		if err != nil {
 			return nil, c.abort(err)
 		}
@@ -54,8 +57,6 @@ func (c *Conn) read() error {
 		c.in.buf = c.in.buf[:len(c.in.buf)+n]
 		c.in.crowded = n == len(space)
 		switch {
-		case errors.Is(err, io.EOF) && len(c.in.buf) > n:
-			return io.ErrUnexpectedEOF
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return err
 		case n > 0:

@@ -21,8 +21,8 @@ type recording struct {
 func (r *recording) Read(buf []byte) (int, error) {
 	r.largestRead = max(r.largestRead, len(buf))
 	n := copy(buf, r.stream[:min(r.piece, len(r.stream))])
-	if r.stream = r.stream[n:]; n == 0 {
-		return 0, io.EOF
+	if r.stream = r.stream[n:]; len(r.stream) == 0 {
+		return n, io.EOF // as TLS does
 	}
 	return n, nil
 }
@@ -87,11 +87,7 @@ func FuzzFraming(f *testing.F) {
 
 func BenchmarkRoundTrip(b *testing.B) {
 	client, server := overTCP(b)
-	go func() {
-		for msgs, err := server.Receive(); err == nil; msgs, err = server.Receive() {
-			_ = server.SendNow(blob(msgs[0]))
-		}
-	}()
+	go each(server, func(m []byte) { _ = server.SendNow(blob(m)) })
 	var request Message = make(blob, 100)
 	for b.Loop() {
 		wantErr(b, client.SendNow(request), nil)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// crowd is how many calls in one batch show that a connection is busy.
-	crowd = 4
+	crowd = 2
 	// gatherTime is how long a busy connection lets its next batch grow.
 	gatherTime = 200 * time.Microsecond
 	// fullBatchBytes is a batch that would gain little from growing.
@@ -128,6 +128,8 @@ func (c *Conn) ensureWriter() {
 
 // gather writes batches until there are none, or someone else is writing.
 func (c *Conn) gather() {
+	var timer napper
+	defer timer.close()
 	for {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
@@ -139,7 +141,7 @@ func (c *Conn) gather() {
 			return
 		}
 		if c.write(batch, 0); busy {
-			time.Sleep(gatherTime)
+			timer.nap(gatherTime)
 		}
 	}
 }
