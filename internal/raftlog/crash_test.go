@@ -110,9 +110,19 @@ func TestErrorAtEveryStep(t *testing.T) {
 			t.Fatalf("a full disk at step %d was reported as %v", failAt, err)
 		}
 		l, h = h.recover(t, mem)
+		h.checkDurable(t, l, mem)
+	}
+}
+
+// checkDurable cuts the power after each of some small Writes. They reach into
+// the next segment, and so lean on all that Open found.
+func (h *history) checkDurable(t *testing.T, l *Log, mem *vfs.MemFS) {
+	for range tiny.SegmentBytes/blockSize + 2 {
 		h.recover(t, mem.CrashClone(vfs.CrashCloneCfg{}))
-		must(t, h.run(l, 5))
-		h.recover(t, mem.CrashClone(vfs.CrashCloneCfg{}))
+		h.durable.vote(l)
+		must(t, flush(l))
+		h.durable.writes++
+		h.running = h.durable
 	}
 }
 
