@@ -1,7 +1,7 @@
 .PHONY: build test lint generate help
 
 build: ## Write the programs to bin/
-	go build -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/... ./internal/lab/faultynode
 
 test: ## Run every test
 	go test ./...

@@ -88,15 +88,19 @@ func (c *Cluster) addNode(dir, name string) error {
 	if err != nil {
 		return err
 	}
-	c.Nodes = append(c.Nodes, &Node{
+	n := &Node{
 		Process: &process.Process{Name: name, Log: filepath.Join(dir, name+".log")},
 		Addr:    port.Addr,
 		Dir:     filepath.Join(dir, name),
 		Admin:   apiconnect.NewClusterClient(c.http, "http://"+port.Addr),
 		cluster: c,
 		port:    port,
-	})
-	return nil
+	}
+	c.Nodes = append(c.Nodes, n)
+	if c.faulty {
+		n.control, err = process.ReservePort()
+	}
+	return err
 }
 
 // Close kills every node. Its error tells of nodes that had ended by themselves.

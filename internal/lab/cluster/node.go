@@ -2,15 +2,18 @@ package cluster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
+	"sync"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/lab/fault"
 	"keelson.dev/keelson/internal/lab/process"
 )
 
-// Node is one node through all of its restarts. Kill, Pause, Resume and Usage are those of its process.
+// Node is one node through all of its restarts. Pause, Resume and Usage are those of its process.
 type Node struct {
 	*process.Process
 	Addr  string
@@ -19,21 +22,46 @@ type Node struct {
 
 	cluster *Cluster
 	port    *process.Port
+	control *process.Port // nil unless the node is faulty
+
+	mu      sync.Mutex
+	imposed []*fault.Conditions // they hold across restarts
+	hits    fault.Hits
 }
 
 // Start brings back a node that is down. It returns once the node answers, which is before it has caught up.
 func (n *Node) Start(ctx context.Context) error {
-	args := []string{"node", "--dir", n.Dir, "--listen", n.Addr}
-	if n.cluster.Layout != nil {
-		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
-	}
-	if err := n.Process.Start(n.cluster.program, args...); err != nil {
+	if err := n.spawn(); err != nil {
 		return err
 	}
 	return n.cluster.await(ctx, func() error {
 		_, err := n.Status(ctx)
 		return err
 	})
+}
+
+func (n *Node) spawn() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	args := []string{"--dir", n.Dir, "--listen", n.Addr, "--witness-dir", n.witnessDir()}
+	if n.cluster.Layout != nil {
+		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
+	}
+	if n.control == nil {
+		return n.Process.Start(n.cluster.program, append([]string{"node"}, args...)...)
+	}
+	conditions, _ := json.Marshal(n.conditions()) // it has nothing that JSON cannot hold
+	return n.Process.Start(n.cluster.program, append(args, "--control", n.control.Addr, "--conditions", string(conditions))...)
+}
+
+// Kill sends SIGKILL, and returns once the process is gone. Writes that were not synced survive.
+func (n *Node) Kill() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.imposed) > 0 {
+		_ = n.sendConditions(context.Background()) // only to hear of the hits, which would die with it
+	}
+	return n.Process.Kill()
 }
 
 // Status asks the node about itself.
@@ -51,7 +79,9 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 }
 
 func (n *Node) close() error {
-	defer n.port.Release()
-	_ = n.Kill() // it may be down already
-	return nil
+	_ = n.Process.Kill() // it may be down already
+	if n.port.Release(); n.control != nil {
+		n.control.Release()
+	}
+	return n.Reboot()
 }

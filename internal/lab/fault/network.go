@@ -93,17 +93,21 @@ func (l listener) Accept() (net.Conn, error) {
 // or forwarded by a peer.
 var carriesCalls = regexp.MustCompile(`^GET (` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower)) `)
 
+const maxOpeningBytes = 64
+
 type acceptedConn struct {
 	net.Conn
-	in           *Injector
-	heard, calls atomic.Bool
-	sent         gap
+	in      *Injector
+	opening []byte // the first bytes received, up to maxOpeningBytes
+	calls   atomic.Bool
+	sent    gap
 }
 
 func (c *acceptedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if n > 0 && !c.heard.Swap(true) {
-		c.calls.Store(carriesCalls.Match(b[:n]))
+	if room := maxOpeningBytes - len(c.opening); room > 0 {
+		c.opening = append(c.opening, b[:min(n, room)]...)
+		c.calls.Store(carriesCalls.Match(c.opening))
 	}
 	return n, err
 }

@@ -108,7 +108,7 @@ func (p *Process) Kill() error {
 	return err
 }
 
-// Pause freezes the process. Its sockets stay open.
+// Pause returns once the process is frozen. Its sockets stay open.
 func (p *Process) Pause() error { return p.setPaused(true, syscall.SIGSTOP) }
 
 // Resume undoes Pause.
@@ -121,7 +121,11 @@ func (p *Process) setPaused(paused bool, signal syscall.Signal) error {
 		return fmt.Errorf("signal %q to %s: running is %t, and paused is %t", signal, p.Name, p.life != nil, p.paused)
 	}
 	p.paused = paused
-	return p.life.Signal(signal)
+	if err := p.life.Signal(signal); err != nil || !paused {
+		return err
+	}
+	awaitFrozen(p.life.Pid)
+	return nil
 }
 
 // Up tells whether the process is running and not paused.

@@ -4,8 +4,10 @@ package process
 
 import "syscall"
 
-// Only Linux ends a child with its parent, and tells what a running child has used.
+// Only Linux ends a child with its parent, and tells what a running child is doing and has used.
 
 func dieWithParent() *syscall.SysProcAttr { return nil }
+
+func awaitFrozen(int) {}
 
 func readUsage(int) Usage { return Usage{} }

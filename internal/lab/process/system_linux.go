@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +14,20 @@ const clockTick = 10 * time.Millisecond
 
 func dieWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
+// awaitFrozen waits until no thread is running or inside the disk's code. A signal alone does not.
+func awaitFrozen(pid int) {
+	threads, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/stat")
+	for _, thread := range threads {
+		for {
+			text, _ := os.ReadFile(thread)
+			if _, state, _ := strings.Cut(string(text), ") "); state == "" || !strings.Contains("RSD", state[:1]) {
+				break
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 // readUsage gives zeros for a process that has just ended.

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/internal/lab/fault"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+// The faults in this file need Options.Faulty.
+
+// orderTimeout bounds an order to a faulty node, which for a power loss has to wait for the disk.
+const orderTimeout = 30 * time.Second
+
+// ErrMissed means that a fault harmed nothing.
+var ErrMissed = errors.New("the fault missed its target")
+
+// Heal ends a fault. It does so even if it fails with ErrMissed.
+type Heal func(ctx context.Context) error
+
+// Impose adds to what is wrong with a node, also through its restarts, until it is healed.
+func (n *Node) Impose(ctx context.Context, conditions fault.Conditions) (Heal, error) {
+	return impose(ctx, map[*Node]fault.Conditions{n: conditions})
+}
+
+// Partition cuts every link between two groups of nodes, both ways. Other nodes, and clients, still
+// reach all of them.
+func (c *Cluster) Partition(ctx context.Context, these, those []*Node) (Heal, error) {
+	plan := map[*Node]fault.Conditions{}
+	planCut(plan, these, those)
+	planCut(plan, those, these)
+	return impose(ctx, plan)
+}
+
+// Cut loses what some nodes send to others, but not what comes back.
+func (c *Cluster) Cut(ctx context.Context, from, to []*Node) (Heal, error) {
+	plan := map[*Node]fault.Conditions{}
+	planCut(plan, from, to)
+	return impose(ctx, plan)
+}
+
+func planCut(plan map[*Node]fault.Conditions, from, to []*Node) {
+	for _, sender := range from {
+		for _, receiver := range to {
+			if sender != receiver {
+				plan[sender] = plan[sender].And(fault.Conditions{DropTo: []string{receiver.Addr}})
+				plan[receiver] = plan[receiver].And(fault.Conditions{DropFrom: []string{sender.Addr}})
+			}
+		}
+	}
+}
+
+// share is one node's part in a fault.
+type share struct {
+	node       *Node
+	conditions fault.Conditions
+	hits       int64
+}
+
+func impose(ctx context.Context, plan map[*Node]fault.Conditions) (Heal, error) {
+	var shares []*share
+	for n, conditions := range plan {
+		shares = append(shares, &share{node: n, conditions: conditions})
+	}
+	heal := func(ctx context.Context) error {
+		err := process.Each(shares, func(s *share) error { return s.end(ctx) })
+		if err == nil && !slices.ContainsFunc(shares, func(s *share) bool { return s.hits > 0 }) {
+			return ErrMissed
+		}
+		return err
+	}
+	return heal, process.Each(shares, func(s *share) error { return s.begin(ctx) })
+}
+
+func (s *share) begin(ctx context.Context) error {
+	n := s.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.imposed = append(n.imposed, &s.conditions)
+	err := n.sendConditions(ctx)
+	s.hits = -n.hits.Of(s.conditions)
+	return err
+}
+
+func (s *share) end(ctx context.Context) error {
+	n := s.node
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.imposed = slices.DeleteFunc(n.imposed, func(c *fault.Conditions) bool { return c == &s.conditions })
+	err := n.sendConditions(ctx)
+	s.hits += n.hits.Of(s.conditions)
+	return err
+}
+
+// Resume undoes Pause.
+func (n *Node) Resume() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.Process.Resume(); err != nil || n.control == nil {
+		return err
+	}
+	return n.sendConditions(context.Background())
+}
+
+func (n *Node) conditions() (all fault.Conditions) {
+	for _, c := range n.imposed {
+		all = all.And(*c)
+	}
+	return all
+}
+
+// sendConditions leaves a node that is down or paused to learn them when it comes back. The caller holds mu.
+func (n *Node) sendConditions(ctx context.Context) error {
+	if n.control != nil && !n.Up() {
+		return nil
+	}
+	var hits fault.Hits
+	err := n.order(ctx, fault.SetPath, n.conditions(), &hits)
+	n.hits = n.hits.Plus(hits)
+	return err
+}
+
+// PowerOff kills the node, drops all that it has not synced, and reboots its machine. It tells how
+// many changes to the disk were dropped, which for an idle node is none.
+func (n *Node) PowerOff(ctx context.Context) (dropped int, err error) {
+	if !n.Up() {
+		return 0, fmt.Errorf("cut the power of %s: it is down or paused", n.Name)
+	}
+	if err := n.order(ctx, fault.PowerOffPath, nil, &dropped); err != nil {
+		return 0, err
+	}
+	return dropped, errors.Join(n.Kill(), n.Reboot())
+}
+
+func (n *Node) order(ctx context.Context, path string, order, answer any) error {
+	if n.control == nil {
+		return fmt.Errorf("%s takes no orders: start the cluster with Options.Faulty", n.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	body, _ := json.Marshal(order) // it has nothing that JSON cannot hold
+	var response *http.Response
+	// The node may be just starting.
+	err := n.cluster.await(ctx, func() error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.control.Addr+path, bytes.NewReader(body))
+		if err == nil {
+			response, err = n.cluster.http.Do(request)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("order %s to %s: %w", path, n.Name, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("order %s to %s: %s", path, n.Name, reason)
+	}
+	return json.NewDecoder(response.Body).Decode(answer)
+}

@@ -1,0 +1,46 @@
+// Faultynode is `keelson node` with a disk, a network and a clock that fail on order. It is for the
+// lab only: whoever reaches its control address can destroy its data.
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+
+	"keelson.dev/keelson/internal/cli"
+	"keelson.dev/keelson/internal/lab/fault"
+	"keelson.dev/keelson/internal/node"
+)
+
+func main() {
+	var control, conditions string
+	cmd := cli.NodeCommand(func(cfg *node.Config) error { return makeFaulty(cfg, control, conditions) })
+	cmd.Use, cmd.SilenceUsage = "faultynode", true
+	cmd.Flags().StringVar(&control, "control", "127.0.0.1:0", "the address on which to take orders")
+	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
+	if cmd.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func makeFaulty(cfg *node.Config, control, conditions string) error {
+	var first fault.Conditions
+	if err := json.Unmarshal([]byte(conditions), &first); err != nil {
+		return fmt.Errorf("--conditions: %w", err)
+	}
+	in := new(fault.Injector)
+	in.Set(first)
+	disk, err := in.NewDisk(cfg.Dir + ".trash")
+	if err != nil {
+		return err
+	}
+	orders, err := net.Listen("tcp", control)
+	if err != nil {
+		return err
+	}
+	go http.Serve(orders, fault.Handler(in, disk))
+	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener = disk, in.Now, in.Dial, in.Listen(cfg.Listener)
+	return nil
+}
