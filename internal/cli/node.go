@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -39,6 +40,9 @@ If its address turns out to be part of a cluster, it rebuilds its replicas from 
 			}
 			if cfg.Logger, err = newLogger(level); err != nil {
 				return err
+			}
+			view.OnBug = func(cause any, stack []byte) {
+				cfg.Logger.Error("a request met a bug in a view, and was refused", "cause", cause, "stack", string(stack))
 			}
 			if cfg.Listener, err = listenFor(&cfg, listen); err != nil {
 				return err

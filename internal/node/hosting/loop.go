@@ -136,7 +136,6 @@ func (l *loop) Go(work, done func()) {
 }
 
 func (l *loop) Leading(leading bool) {
-	l.logger.Info("leadership changed", "leading", leading)
 	l.change(func() {
 		l.leading = leading
 		for link := range l.leaderLinks {

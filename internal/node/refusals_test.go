@@ -1,0 +1,211 @@
+package node_test
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/transport"
+)
+
+func mustMention(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Fatalf("got %v; want an error that says %q", err, words)
+	}
+}
+
+func listen(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return listener
+}
+
+func startAlone(t *testing.T) *node.Node {
+	t.Helper()
+	n, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listen(t)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func admin(addr string) apiconnect.ClusterClient {
+	return apiconnect.NewClusterClient(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, "http://"+addr)
+}
+
+func TestAFolderHasOneNodeWithOneAddress(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	_, err := node.Start(node.Config{Dir: cluster.Dir(0), Listener: listen(t)})
+	mustMention(t, err, "in use by another process")
+
+	cluster.Stop(0)
+	_, err = node.Start(node.Config{Dir: cluster.Dir(0), Listener: listen(t)})
+	mustMention(t, err, "knows as "+cluster.Addrs[0])
+	cluster.Restart(0)
+	connect(t, cluster.Addrs[0]).put("key", "value")
+}
+
+func TestAnEmptyNodeFoundsNothingByItself(t *testing.T) {
+	t.Parallel()
+	_, err := transport.Dial(t.Context(), startAlone(t).Addr(), api.CallsPath, nil)
+	mustMention(t, err, "keelson cluster init")
+}
+
+func TestFoundingTouchesNoNodeUnlessAllAreEmpty(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	a, b := startAlone(t), startAlone(t)
+	_, err := a.Init(t.Context(), &api.Init{Addrs: []string{a.Addr(), b.Addr(), cluster.Addrs[0]}})
+	mustMention(t, err, "already belongs to cluster "+cluster.Layout.ClusterId)
+	if a.Layout() != nil || b.Layout() != nil {
+		t.Fatal("a node was founded all the same")
+	}
+	if _, err := a.Init(t.Context(), &api.Init{Addrs: []string{a.Addr(), b.Addr()}, Partitions: 2}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	_, err := transport.Dial(t.Context(), cluster.Addrs[0], node.LinksPath+"1/peer", http.Header{
+		"Keelson-Cluster": {"another"}, "Keelson-From": {"2"}, "Keelson-To": {"1"},
+	})
+	mustMention(t, err, "this is node 1 of cluster "+cluster.Layout.ClusterId+", not node 1 of cluster another")
+}
+
+func TestADamagedIdentityIsLearnedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	connect(t, cluster.Addrs...).put("key", "kept")
+	cluster.Stop(1)
+	if err := os.WriteFile(filepath.Join(cluster.Dir(1), "identity"), []byte("scrambled"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Restart(1)
+	connect(t, cluster.Addrs[1]).expect(linearizable, "key", "kept")
+}
+
+// rawClient speaks the batched protocol without a driver's good manners.
+type rawClient struct {
+	t       *testing.T
+	conn    *transport.Conn
+	arrived [][]byte
+}
+
+func dialRaw(t *testing.T, addr string) *rawClient {
+	t.Helper()
+	conn, err := transport.Dial(t.Context(), addr, api.CallsPath, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	c := &rawClient{t: t, conn: conn}
+	if c.next().Layout == nil {
+		t.Fatal("the first message has no layout")
+	}
+	return c
+}
+
+func (c *rawClient) next() *api.Answer {
+	c.t.Helper()
+	var err error
+	if len(c.arrived) == 0 {
+		if c.arrived, err = c.conn.Receive(); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	answer := new(api.Answer)
+	if err := answer.UnmarshalVT(c.arrived[0]); err != nil {
+		c.t.Fatal(err)
+	}
+	c.arrived = c.arrived[1:]
+	return answer
+}
+
+func (c *rawClient) ask(message transport.Message) *api.Reply {
+	c.t.Helper()
+	reply := new(api.Reply)
+	if err := errors.Join(c.conn.Send(message), reply.UnmarshalVT(c.next().Reply)); err != nil {
+		c.t.Fatal(err)
+	}
+	return reply
+}
+
+func TestMalformedCallsAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 2})
+	good := connect(t, cluster.Addrs...)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		good.put(key, "kept")
+	}
+	slot := api.NameSlot(api.DefaultNamespace, "a")
+	get := func(namespace, key string) []byte {
+		q := &api.Query{Namespace: namespace, Kind: &api.Query_Get{Get: &api.Get{Key: key}}}
+		q.Address()
+		return api.Encode(q)
+	}
+	c := dialRaw(t, cluster.Addrs[0])
+	for name, test := range map[string]struct {
+		call *api.Call
+		want api.Code
+	}{
+		"no body":           {&api.Call{}, api.Code_CODE_INVALID},
+		"two bodies":        {&api.Call{Command: []byte{1}, Query: []byte{1}}, api.Code_CODE_INVALID},
+		"a relay batch":     {&api.Call{Relay: []byte{1}}, api.Code_CODE_INVALID},
+		"garbage":           {&api.Call{Slot: slot, Command: []byte{0xff, 0xff, 0xff}}, api.Code_CODE_INVALID},
+		"no such slot":      {&api.Call{Slot: 1 << 31, Query: get("default", "a")}, api.Code_CODE_INVALID},
+		"too large":         {&api.Call{Command: make([]byte, api.MaxCommandBytes+1)}, api.Code_CODE_TOO_LARGE},
+		"a zero in a name":  {&api.Call{Slot: slot, Query: get("default", "a\x00")}, api.Code_CODE_INVALID},
+		"another partition": {&api.Call{Slot: (slot + api.Slots/2) % api.Slots, Query: get("default", "a")}, api.Code_CODE_MOVED},
+		"the directory":     {&api.Call{Slot: api.DirectorySlot, Query: get(api.DirectoryNamespace, "layout")}, api.Code_CODE_INVALID},
+		"it in disguise":    {&api.Call{Slot: slot, Query: get(api.DirectoryNamespace, "layout")}, api.Code_CODE_MOVED},
+	} {
+		test.call.Tag = 1
+		if err := c.ask(test.call).Error; err.GetCode() != test.want || err.OutcomeUnknown {
+			t.Errorf("%s: got %v; want %s, not applied", name, err, test.want.Name())
+		}
+	}
+
+	mustMention(t, c.ask(&api.Layout{ClusterId: "not a call"}).Error, "not a Call")
+	if _, err := c.conn.Receive(); err == nil {
+		t.Error("the connection outlived a message that is not a call")
+	}
+	good.expect(linearizable, "a", "kept")
+}
+
+func TestSettingsReachEveryNodeAndSurviveARestart(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 4})
+	_, err := admin(cluster.Addrs[0]).Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(-1))})
+	mustMention(t, err, "watch window")
+
+	far := dialRaw(t, cluster.Addrs[3])
+	if _, err := admin(cluster.Addrs[0]).Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(5000))}); err != nil {
+		t.Fatal(err)
+	}
+	if got := far.next().Layout.GetSettings().GetWatchWindowMs(); got != 5000 {
+		t.Fatalf("a client was told of a watch window of %d ms", got)
+	}
+	for i := range cluster.Addrs {
+		cluster.Stop(i)
+	}
+	cluster.Restart(3)
+	if layout, err := admin(cluster.Addrs[3]).GetLayout(t.Context(), &api.Empty{}); layout.GetSettings().GetWatchWindowMs() != 5000 {
+		t.Fatalf("with the directory down, the node has the layout %v, %v", layout, err)
+	}
+}

@@ -1,0 +1,127 @@
+// Package rules holds the repository to what ARCHITECTURE.md says about it.
+package rules
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "keelson.dev/keelson"
+
+// floors lists folders from the top down. A package may import from its own floor and from those
+// below. The SDK, at ".", stands for itself and not for the folders under it.
+var floors = [][]string{
+	{"cmd"},
+	{"internal/cli", "internal/lab", "internal/dev"},
+	{"examples"},
+	{"keelsontest"},
+	{"internal/node"},
+	{"internal/directory"},
+	{"internal/partition"},
+	{"internal/replica"},
+	{"internal/view"},
+	{"internal/raftlog", "internal/store", "internal/witness"},
+	{"."},
+	{"internal/worker"},
+	{"internal/driver"},
+	{"internal/transport"},
+	{"api"},
+}
+
+func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }
+
+func floorOf(dir string) int {
+	return slices.IndexFunc(floors, func(folders []string) bool {
+		return slices.ContainsFunc(folders, func(folder string) bool { return within(dir, folder) })
+	})
+}
+
+// eachSource visits the code that is neither a test nor generated.
+func eachSource(t *testing.T, visit func(name string, file *ast.File, imports []string)) {
+	t.Helper()
+	root, visited := os.DirFS("../.."), 0
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, name)
+		if err != nil {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.ParseComments)
+		if err != nil || ast.IsGenerated(file) {
+			return err
+		}
+		var imports []string
+		for _, spec := range file.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			imports = append(imports, imported)
+		}
+		visited++
+		visit(name, file, imports)
+		return nil
+	})
+	if err != nil || visited == 0 {
+		t.Fatalf("read %d files: %v", visited, err)
+	}
+}
+
+func TestImportsPointDown(t *testing.T) {
+	eachSource(t, func(name string, _ *ast.File, imports []string) {
+		dir := path.Dir(name)
+		if floorOf(dir) < 0 {
+			t.Errorf("%s is on no floor", dir)
+		}
+		for _, imported := range imports {
+			if !within(imported, module) {
+				continue
+			}
+			target := path.Clean("." + strings.TrimPrefix(imported, module))
+			switch {
+			case floorOf(target) < floorOf(dir):
+				t.Errorf("%s imports %s, which is above it", name, target)
+			case within(dir, "examples") && (within(target, "internal") || within(target, "api")):
+				t.Errorf("%s imports %s, and examples use only the public SDK", name, target)
+			case within(dir, "internal/replica") && (within(target, "internal/view") || within(target, "api")):
+				t.Errorf("%s imports %s, and a replica knows nothing of what entries mean", name, target)
+			}
+		}
+	})
+}
+
+// The core must do the same in a simulator as in a node, and a view the same on every replica.
+func TestTheCoreHasNoWorldOfItsOwn(t *testing.T) {
+	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker", "Tick"}
+	eachSource(t, func(name string, file *ast.File, imports []string) {
+		banned := []string{"os", "net", "sync", "syscall"}
+		switch {
+		case within(name, "internal/view"):
+			banned = append(banned, "math/rand", "crypto/rand", "log")
+		case !within(name, "internal/replica") && !within(name, "internal/partition"):
+			return
+		}
+		for _, imported := range imports {
+			if slices.ContainsFunc(banned, func(b string) bool { return within(imported, b) }) {
+				t.Errorf("%s imports %s", name, imported)
+			}
+		}
+		for node := range ast.Preorder(file) {
+			switch node := node.(type) {
+			case *ast.GoStmt:
+				t.Errorf("%s starts a goroutine", name)
+			case *ast.SelectorExpr:
+				if pkg, ok := node.X.(*ast.Ident); ok && pkg.Name == "time" && slices.Contains(clocks, node.Sel.Name) {
+					t.Errorf("%s uses time.%s", name, node.Sel.Name)
+				}
+			}
+		}
+	})
+}
