@@ -33,7 +33,7 @@ var floors = [][]string{
 	{"internal/worker"},
 	{"internal/driver"},
 	{"internal/transport"},
-	{"api"},
+	{"api", "workloads"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }
