@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 // Encoder is a type that brings its own stored form in place of JSON, for speed or size. It is
@@ -57,17 +59,7 @@ func decode[T any](data []byte) (value T, err error) {
 	return value, nil
 }
 
-// millis rounds away from zero, since 0 often means "never" or "the default".
-func millis(d time.Duration) int64 {
-	ms := d.Milliseconds()
-	switch rest := d % time.Millisecond; {
-	case rest > 0:
-		ms++
-	case rest < 0:
-		ms--
-	}
-	return ms
-}
+func millis(d time.Duration) int64 { return api.Millis(d) }
 
 // timeOf gives the zero time for 0.
 func timeOf(ms int64) time.Time {

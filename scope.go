@@ -3,7 +3,6 @@ package keelson
 import (
 	"context"
 	"encoding/json"
-	"errors"
 
 	"keelson.dev/keelson/api"
 )
@@ -52,9 +51,6 @@ func (d Direct) readKey(key string) (*api.KeyValue, error) {
 func (d Direct) readEnd(stream string) (uint64, error) {
 	reply, err := d.client.ask(d.ctx, &api.Query{Consistency: d.consistency,
 		Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: stream}}})
-	if errors.Is(err, ErrNotFound) {
-		return 0, nil
-	}
 	return reply.GetStream().GetEnd(), err
 }
 

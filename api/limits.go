@@ -76,3 +76,15 @@ func PageLimit(limit uint32) int {
 	}
 	return int(min(limit, MaxPage))
 }
+
+// Millis is a duration as messages carry it. It rounds away from zero, since 0 often means "never" or "the default".
+func Millis(d time.Duration) int64 {
+	ms := d.Milliseconds()
+	switch rest := d % time.Millisecond; {
+	case rest > 0:
+		ms++
+	case rest < 0:
+		ms--
+	}
+	return ms
+}

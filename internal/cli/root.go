@@ -1,4 +1,4 @@
-// Package cli is the keelson command: a file for each noun.
+// Package cli is the keelson command: a noun, then a verb. Each noun has a file.
 package cli
 
 import (
@@ -8,40 +8,75 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
-const defaultAddr = "localhost:7420"
+// Exit codes. A script that gets exitFailed knows that its request was not applied.
+const (
+	exitFailed  = 1
+	exitUnknown = 3
+)
 
-// globals are the flags that every client command has.
+const defaultTimeout = 15 * time.Second
+
+// globals are the flags that all commands share.
 type globals struct {
-	addr string
-	json bool
+	addr, namespace string
+	json            bool
+	timeout         time.Duration
 }
 
-// Main runs the command line, and returns its exit code.
+// Main runs the command that os.Args names, and returns the exit code. The command's context ends
+// at the first Ctrl-C or SIGTERM, and a second ends the process.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := newRoot().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "keelson:", err)
-		return 1
+	context.AfterFunc(ctx, stop)
+	err := newRoot().ExecuteContext(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	fmt.Fprintln(os.Stderr, "keelson:", err)
+	if driver.Refusal(err).GetOutcomeUnknown() {
+		return exitUnknown
+	}
+	return exitFailed
 }
 
 func newRoot() *cobra.Command {
 	g := new(globals)
 	root := &cobra.Command{
-		Use:           "keelson",
-		Short:         "Keys, streams, work queues and durable workflows on one replicated log",
+		Use:   "keelson",
+		Short: "Keys, streams, work queues and durable workflows, over one connection",
+		Long: `Keys, streams, work queues and durable workflows, over one connection.
+
+The exit code is 1 for a request that was not applied, and 3 for one whose outcome is unknown.`,
+		Example: `  keelson dev &
+  keelson kv put greeting hello
+  keelson kv get greeting`,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&g.addr, "addr", cmp.Or(os.Getenv("KEELSON_ADDR"), defaultAddr), "nodes to connect to, separated by commas ($KEELSON_ADDR)")
-	flags.BoolVar(&g.json, "json", false, "print JSON, for scripts")
-	root.AddCommand(devCommand(), nodeCommand(), clusterCommand(g))
+	flags.StringVar(&g.addr, "addr", cmp.Or(os.Getenv("KEELSON_ADDR"), api.DefaultAddr), "nodes to connect to, with commas between them ($KEELSON_ADDR)")
+	flags.StringVarP(&g.namespace, "namespace", "n", cmp.Or(os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace), "the namespace of all names ($KEELSON_NAMESPACE)")
+	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line")
+	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
+	root.AddCommand(
+		devCommand(), nodeCommand(), clusterCommand(g),
+		g.kvCommand(),
+	)
 	return root
+}
+
+// noun groups verbs. A verb that it does not have is an error, and not a request for help.
+func noun(use, short string, verbs ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
+	cmd.AddCommand(verbs...)
+	return cmd
 }

@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -18,6 +19,14 @@ type item interface{ SizeVT() int }
 type page[T item] struct {
 	items []T
 	more  bool
+}
+
+// next is the item after which the next page begins, or nil if there is none.
+func (p page[T]) next() (last T) {
+	if p.more {
+		last = p.items[len(p.items)-1]
+	}
+	return last
 }
 
 // lister describes one list, from some point on.
@@ -62,8 +71,8 @@ func (l lister[T]) merge(pages []page[T]) (merged page[T]) {
 	var horizon T
 	for _, p := range pages {
 		merged.items = append(merged.items, p.items...)
-		if p.more && (!merged.more || l.compare(p.items[len(p.items)-1], horizon) < 0) {
-			horizon, merged.more = p.items[len(p.items)-1], true
+		if p.more && (!merged.more || l.compare(p.next(), horizon) < 0) {
+			horizon, merged.more = p.next(), true
 		}
 	}
 	if merged.more {
@@ -101,7 +110,7 @@ func (l lister[T]) all(ctx context.Context, d *Driver) iter.Seq2[T, error] {
 // Scan is one page of keys, in name order.
 func (d *Driver) Scan(ctx context.Context, namespace string, consistency api.Consistency, scan *api.Scan) (*api.ScanResult, error) {
 	p, err := d.keys(namespace, consistency, scan).first(ctx, d)
-	return &api.ScanResult{Keys: p.items, More: p.more}, err
+	return &api.ScanResult{Keys: p.items, More: p.more, After: p.next().GetKey()}, err
 }
 
 // Keys is Scan, page after page.
@@ -115,8 +124,13 @@ func (d *Driver) keys(namespace string, consistency api.Consistency, scan *api.S
 		compare: func(a, b *api.KeyValue) int { return cmp.Compare(a.Key, b.Key) },
 		fetch: func(ctx context.Context, s span, after *api.KeyValue, limit uint32) (page[*api.KeyValue], error) {
 			part := &api.Scan{Prefix: scan.Prefix, After: cmp.Or(after.GetKey(), scan.After), Limit: limit}
-			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Consistency: consistency, Kind: &api.Query_Scan{Scan: part}})
-			return page[*api.KeyValue]{reply.GetScan().GetKeys(), reply.GetScan().GetMore()}, err
+			for {
+				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Consistency: consistency, Kind: &api.Query_Scan{Scan: part}})
+				got := reply.GetScan()
+				if part.After = got.GetAfter(); len(got.GetKeys()) > 0 || !got.GetMore() {
+					return page[*api.KeyValue]{got.GetKeys(), got.GetMore()}, err
+				}
+			}
 		},
 	}
 }
@@ -124,7 +138,7 @@ func (d *Driver) keys(namespace string, consistency api.Consistency, scan *api.S
 // ListDead is one page of a queue's dead letters, by number.
 func (d *Driver) ListDead(ctx context.Context, namespace string, list *api.ListDead) (*api.ListDeadResult, error) {
 	p, err := d.deadLetters(namespace, list).first(ctx, d)
-	return &api.ListDeadResult{Jobs: p.items, More: p.more}, err
+	return &api.ListDeadResult{Jobs: p.items, More: p.more, After: p.next().GetId()}, err
 }
 
 // DeadLetters is ListDead, page after page.
@@ -142,8 +156,13 @@ func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.J
 		compare: func(a, b *api.Job) int { return cmp.Compare(number(a), number(b)) },
 		fetch: func(ctx context.Context, s span, after *api.Job, limit uint32) (page[*api.Job], error) {
 			part := &api.ListDead{Queue: list.Queue, After: cmp.Or(after.GetId(), list.After), Limit: limit}
-			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
-			return page[*api.Job]{reply.GetListDead().GetJobs(), reply.GetListDead().GetMore()}, err
+			for {
+				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
+				got := reply.GetListDead()
+				if part.After = got.GetAfter(); len(got.GetJobs()) > 0 || !got.GetMore() {
+					return page[*api.Job]{got.GetJobs(), got.GetMore()}, err
+				}
+			}
 		},
 	}
 }
@@ -173,10 +192,22 @@ func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[sch
 	}
 }
 
-// ListRuns is one page of runs, newest first. A next page is the runs created before its last.
-func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (runs []*api.RunInfo, more bool, err error) {
-	p, err := d.runs(namespace, list).first(ctx, d)
-	return p.items, p.more, err
+// ListRuns is one page of runs, newest first. Its page token is the time at which its last was created.
+func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
+	var after *api.RunInfo
+	if len(list.Page) > 0 {
+		ms, n := binary.Varint(list.Page)
+		if n != len(list.Page) {
+			return nil, api.Errorf(api.Code_CODE_INVALID, "the page token is not from a list of runs")
+		}
+		after = &api.RunInfo{CreatedAtMs: ms}
+	}
+	p, err := d.runs(namespace, list).page(ctx, d, after)
+	result := &api.ListRunsResult{Runs: p.items}
+	if p.more {
+		result.NextPage = binary.AppendVarint(nil, p.next().CreatedAtMs)
+	}
+	return result, err
 }
 
 // Runs is ListRuns, page after page.
@@ -189,7 +220,7 @@ func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo]
 		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
 		compare: func(a, b *api.RunInfo) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) },
 		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {
-			return d.runsOf(ctx, namespace, s, &api.ListRuns{Workflow: list.Workflow, Status: list.Status, Limit: limit + 1,
+			return d.runsOf(ctx, namespace, s, &api.ListRuns{Workflow: list.Workflow, Status: list.Status, Failing: list.Failing, Limit: limit + 1,
 				CreatedAfterMs: list.CreatedAfterMs, CreatedBeforeMs: cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)})
 		},
 	}

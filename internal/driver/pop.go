@@ -25,9 +25,12 @@ const (
 // wait. Partitions with ready jobs take turns, and one that is down does not hold up the others.
 func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	namespace = cmp.Or(namespace, api.DefaultNamespace)
-	all := spanOf(namespace, "")
-	if pop.Route != "" || d.whole(all) {
-		return d.popParked(ctx, namespace, all.slot, pop, wait)
+	all, until := spanOf(namespace, ""), time.Now().Add(wait)
+	for pop.Route != "" || d.whole(all) {
+		jobs, err := d.popParked(ctx, namespace, all.slot, pop, wait)
+		if wait = time.Until(until); len(jobs) > 0 || err != nil || wait < time.Millisecond {
+			return jobs, err
+		}
 	}
 	// Nothing is sent until a job is ready, and a mistake should show before that.
 	if _, err := prepare(popCommand(namespace, all.slot, pop, 0)); err != nil {
@@ -48,16 +51,11 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 
 // popParked waits at the one leader that can have jobs, so that a push and its pop share an entry.
 func (d *Driver) popParked(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
-	for until := time.Now().Add(wait); ; {
-		park := min(time.Until(until), parkedPopWait)
-		if deadline, ok := ctx.Deadline(); ok {
-			park = min(park, max(time.Until(deadline)-answerTime, answerTime))
-		}
-		reply, err := d.Do(ctx, popCommand(namespace, slot, pop, park))
-		if jobs := poppedJobs(reply); err != nil || len(jobs) > 0 || time.Until(until) < time.Millisecond {
-			return jobs, err
-		}
+	if deadline, ok := ctx.Deadline(); ok {
+		wait = min(wait, max(time.Until(deadline)-answerTime, answerTime))
 	}
+	reply, err := d.Do(ctx, popCommand(namespace, slot, pop, min(wait, parkedPopWait)))
+	return poppedJobs(reply), err
 }
 
 // popNow asks every partition, and pops from a random one of those that have jobs.

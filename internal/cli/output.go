@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// cellBytes is how much of a value a table shows.
+	cellBytes = 80
+	// alignedRows bounds the rows that a table holds back to line them up.
+	alignedRows = 1000
+)
+
+// printJSON writes a message on one line.
+func printJSON(out io.Writer, m proto.Message) error {
+	data, err := protojson.Marshal(m)
+	if err != nil {
+		return err
+	}
+	var line bytes.Buffer
+	if err := json.Compact(&line, data); err != nil { // protojson varies its spaces on purpose
+		return err
+	}
+	_, err = fmt.Fprintln(out, &line)
+	return err
+}
+
+// print writes m for scripts, or a line for people. An empty format prints nothing for them.
+func (s *session) print(m proto.Message, format string, args ...any) error {
+	if s.json {
+		return printJSON(s.out, m)
+	}
+	if format == "" {
+		return nil
+	}
+	_, err := fmt.Fprintf(s.out, format+"\n", args...)
+	return err
+}
+
+// printFields writes m for scripts, or for people a label and a value on each line, without the empty ones.
+func (s *session) printFields(m proto.Message, fields ...[2]any) error {
+	if s.json {
+		return printJSON(s.out, m)
+	}
+	t := newTable(s.out)
+	for _, field := range fields {
+		if field[1] != "" {
+			t.row(fmt.Sprint(field[0], ":"), field[1])
+		}
+	}
+	return t.Flush()
+}
+
+// printList writes up to limit items, or all for 0: as JSON, or as a table of what cells gives.
+func printList[T proto.Message](s *session, items iter.Seq2[T, error], limit int, header []any, cells func(T) []any) error {
+	t, rows := newTable(s.out), 0
+	defer t.Flush()
+	if !s.json {
+		t.row(header...)
+	}
+	for item, err := range items {
+		if err != nil {
+			return err
+		}
+		if rows++; limit > 0 && rows > limit {
+			_ = t.Flush() // the note belongs below the table
+			s.cmd.PrintErrf("There are more than these %d: raise --limit, or set it to 0 for all.\n", limit)
+			break
+		}
+		if s.json {
+			err = printJSON(s.out, item)
+		} else if t.row(cells(item)...); rows%alignedRows == 0 {
+			err = t.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.Flush()
+}
+
+// listOf is a slice as printList takes it.
+func listOf[T any](items []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+// table lines up columns. Nothing is written before Flush.
+type table struct{ *tabwriter.Writer }
+
+func newTable(out io.Writer) table { return table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)} }
+
+func (t table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = fmt.Sprint(cell)
+	}
+	_, _ = fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t")) // Flush tells
+}
+
+// printable quotes data that could break a line or steer a terminal.
+func printable(data []byte) string {
+	if utf8.Valid(data) && !bytes.ContainsFunc(data, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return string(data)
+	}
+	return strconv.Quote(string(data))
+}
+
+// brief is printable, cut to fit in a table.
+func brief(data []byte) string {
+	if len(data) <= cellBytes {
+		return printable(data)
+	}
+	return fmt.Sprintf("%s... (%d bytes)", printable(data[:cellBytes]), len(data))
+}
+
+// stamp is a time for people, or "" for 0.
+func stamp(ms int64) string {
+	if ms == 0 {
+		return ""
+	}
+	return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z")
+}
