@@ -12,6 +12,8 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"keelson.dev/keelson/internal/lab/sim"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
@@ -232,7 +234,9 @@ type proc struct {
 	leading bool
 	term    uint64
 	mine    map[uint64]uint64 // the numbers of its proposals, by index
-	skewed  bool              // applies wrongly, as a bug would
+
+	skewed      bool // applies wrongly, as a bug would
+	holdFlushes bool // no flush finishes
 }
 
 type host struct {
@@ -241,8 +245,29 @@ type host struct {
 }
 
 func (h host) Go(work, done func()) {
-	h.p.working++
-	h.Host.Go(func() { work(); h.p.working-- }, done)
+	p, held := h.p, false
+	var finish func()
+	finish = func() {
+		if held && p.holdFlushes {
+			p.After(time.Millisecond, finish)
+		} else {
+			done()
+		}
+	}
+	p.working++
+	h.Host.Go(func() {
+		if p.holdFlushes {
+			p.OnDisk(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && !strings.Contains(op.Path, "/log/") {
+					held = true
+				}
+				return nil
+			})
+			defer p.OnDisk(nil)
+		}
+		work()
+		p.working--
+	}, finish)
 }
 
 func newProc(g *group, id uint32, process *sim.Process) *proc {

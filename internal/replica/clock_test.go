@@ -1,0 +1,88 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/replica"
+)
+
+// stamp writes once, and returns the entry's stamp and the true time at which it was made.
+func (g *group) stamp() (replica.Stamp, time.Duration) {
+	g.write(1)
+	last := g.history[len(g.history)-1]
+	return last.at, g.proposed[last.number]
+}
+
+// across returns how far each of the log's clocks fell behind while f ran.
+// That neither gains is checked for every entry of every test.
+func (g *group) across(f func()) (timeLag, steadyLoss time.Duration) {
+	before, began := g.stamp()
+	f()
+	after, ended := g.stamp()
+	return sim.Epoch.Add(ended).Sub(time.UnixMicro(after.Time)), ended - began - time.Duration(after.Steady-before.Steady)*time.Microsecond
+}
+
+func TestOneWrongClockNeitherDragsNorFreezesLogTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for wrong := uint32(1); wrong <= 3; wrong++ {
+			g := newGroup(t, 1, 3)
+			timeLag, steadyLoss := g.across(func() {
+				g.Node(wrong).Skew = skew
+				for range 3 {
+					g.Run(2 * time.Second)
+					leader := g.awaitLeader(g.ids...)
+					g.kill(leader)
+					g.write(1)
+					g.start(leader)
+				}
+			})
+			if timeLag > 100*time.Millisecond || steadyLoss > 100*time.Millisecond {
+				t.Errorf("node %d off by %v: time lags by %v, and steady time lost %v", wrong, skew, timeLag, steadyLoss)
+			}
+		}
+	}
+}
+
+func TestTotalOutageCountsTowardLeases(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		g := newGroup(t, 1, size)
+		timeLag, steadyLoss := g.across(func() {
+			g.powerCut(g.ids...)
+			g.Run(20 * time.Second)
+			g.start(g.ids...)
+		})
+		t.Logf("group of %d: time lags by %v, steady time lost %v", size, timeLag, steadyLoss)
+		if timeLag > 10*time.Millisecond || steadyLoss > 300*time.Millisecond {
+			t.Fail()
+		}
+	}
+}
+
+// With one clock slow and another away, log time trails by the outage. When it
+// jumps, leases granted meanwhile must not be cut short: not then, and not at
+// the start of the next term, when the jump looks just like another outage.
+func TestCatchingUpShortensNoLease(t *testing.T) {
+	for _, newTerm := range []bool{false, true} {
+		g := newGroup(t, 1, 3)
+		g.write(1)
+		g.kill(g.ids...)
+		g.Run(time.Minute)
+		g.Node(2).Skew = -time.Hour
+		g.start(1, 2)
+		if lag, _ := g.across(func() {}); lag < 50*time.Second {
+			t.Fatalf("log time lags by only %v, though a single clock says so", lag)
+		}
+		lag, _ := g.across(func() {
+			if newTerm {
+				g.kill(1, 2)
+			}
+			g.start(g.ids...)
+			g.Run(2 * time.Second)
+		})
+		if lag > 10*time.Millisecond {
+			t.Fatalf("log time still lags by %v", lag)
+		}
+	}
+}

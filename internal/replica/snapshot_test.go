@@ -1,0 +1,162 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+// leaveBehind stops node 3, and writes until the leader's log no longer reaches it.
+func (g *group) leaveBehind(writes int) {
+	g.t.Helper()
+	g.write(1)
+	last := g.status(1).LastIndex
+	g.kill(3)
+	g.Run(11 * time.Second)
+	if g.write(writes); g.status(1).FirstIndex <= last+1 {
+		g.t.Fatal("the log was not truncated")
+	}
+}
+
+func TestShortAbsenceNeedsNoSnapshot(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.KeepLogBytes = 4 << 20 })
+	g.write(1)
+	g.kill(3)
+	g.Run(time.Minute)
+	g.write(300)
+	g.start(3)
+	if g.settle(); g.procs[3].loads != 1 {
+		t.Fatal("it was sent a snapshot")
+	}
+}
+
+func TestLogAndScratchStayBounded(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(2000)
+	g.start(3)
+	g.settle()
+	g.Run(time.Second)
+	for _, id := range g.ids {
+		if s := g.status(id); s.LastIndex-s.FirstIndex > 200 || len(g.files(id, "scratch")) > 0 {
+			t.Errorf("node %d keeps entries %d to %d, and %v", id, s.FirstIndex, s.LastIndex, g.files(id, "scratch"))
+		}
+	}
+}
+
+// The leader writes far more than it keeps while the snapshot is on its way.
+func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.padding = 4 << 10
+	g.leaveBehind(400)
+	g.padding = 200
+	g.Node(3).WorkTime = sim.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+	stop := g.load(5 * time.Millisecond)
+	g.start(3)
+	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
+	target := g.acked
+	g.await("node 3 to catch up", func() bool { return g.procs[3].count > target+200 })
+	stop()
+	if g.settle(); g.procs[3].loads != 2 {
+		t.Fatalf("it took %d snapshots", g.procs[3].loads-1)
+	}
+}
+
+func TestSnapshotSurvivesAKillOfEitherEnd(t *testing.T) {
+	for _, victim := range []uint32{1, 3} {
+		g := newGroup(t, 1, 3, smallLog)
+		g.leaveBehind(300)
+		chunks := 0
+		g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+			if m.Chunk != nil {
+				chunks++
+			}
+			return false
+		})
+		g.start(3)
+		g.await("the second chunk", func() bool { return chunks == 2 })
+		g.kill(victim)
+		g.start(victim)
+		g.settle()
+		g.requireFounder(g.ids...)
+	}
+}
+
+// Node 3 crashes before its nth sync or rename, for every n, until it gets through unharmed.
+func TestCrashAtEveryStepOfAnInstall(t *testing.T) {
+	steps := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpRemoveAll}
+	for _, c := range []struct{ powerCut, empty bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			for n, crashed := 1, true; crashed; n++ {
+				g := newGroup(t, 1, 3, smallLog)
+				if g.leaveBehind(150); c.empty {
+					g.Node(3).SwapDisk(nil)
+				}
+				g.start(3)
+				left := n
+				g.procs[3].CrashAt(c.powerCut, func(op errorfs.Op) bool {
+					if slices.Contains(steps, op.Kind) {
+						left--
+					}
+					return left == 0
+				})
+				g.await("a crash or the end", func() bool { return g.procs[3] == nil || g.procs[3].count == g.acked && g.status(3).Serving })
+				if crashed = g.procs[3] == nil; !crashed {
+					t.Logf("%d steps", n-1)
+				}
+				g.start(3)
+				g.procs[3].OnDisk(nil)
+				if g.settle(); strings.Contains(g.trace.String(), "damaged") || !c.empty && !g.isFounder(3) {
+					t.Fatalf("a crash at step %d cost the disk", n)
+				}
+				g.kill(g.ids...)
+			}
+		})
+	}
+}
+
+func TestDamagedChunkIsFetchedAgain(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(300)
+	spoiled := 0
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if len(m.Chunk.GetData()) == 0 || g.Chance(0.5) {
+			return false
+		}
+		spoiled++
+		m.Chunk.Data[0]++
+		g.After(0, func() { g.procs[3].Do(func() { g.procs[3].r.Receive(from, m) }) })
+		return true
+	})
+	g.start(3)
+	g.settle()
+	if g.requireFounder(3); spoiled == 0 {
+		t.Fatal("no chunk was damaged")
+	}
+}
+
+func TestDamagedStateIsNeverOffered(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(300)
+	for _, file := range g.files(1, ".sst") {
+		if err := g.Node(1).FlipBit(file, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if m.Offer != nil && from == 1 && g.isFounder(1) {
+			t.Fatal("node 1 offered its damaged state")
+		}
+		return false
+	})
+	g.start(3)
+	g.settle()
+	g.requireFounder(2, 3)
+}
