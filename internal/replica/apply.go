@@ -107,7 +107,7 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 		return err
 	}
 	r.applied = here
-	r.clock.observe(at, r.host.Mono())
+	r.clock.observe(here, at, r.host.Mono())
 	switch k {
 	case kindProposal:
 		r.digests.stale = true

@@ -31,7 +31,12 @@ type stamp struct {
 // majority-th earliest is not behind it. journal/log-time.md has the argument.
 type clock struct {
 	last stamp // of the last applied entry
-	seen int64 // monotonic time at which it was applied, which is after it was made
+	seen int64 // a monotonic time after it was made
+
+	// The newest stamped entry to reach the log, and when. A new leader often
+	// applies its predecessor's last entry only after the election.
+	newest  position
+	arrived int64
 
 	// All of these are offsets from the leader's monotonic clock.
 	offset  stamp
@@ -52,7 +57,12 @@ type clockRound struct {
 	latest   []int64 // and if it read it as the question left
 }
 
-func (c *clock) observe(at stamp, mono time.Duration) { c.last, c.seen = at, mono.Microseconds() }
+func (c *clock) observe(entry position, at stamp, mono time.Duration) {
+	c.last, c.seen = at, mono.Microseconds()
+	if entry == c.newest {
+		c.seen = c.arrived
+	}
+}
 
 // takeOver continues from the last stamp. Of the time since, it counts what it
 // watched pass, or what the clocks prove to have passed if that is more.

@@ -10,7 +10,7 @@ const hurryTicks = 3
 // election starts campaigns sooner than Raft's time-out would. That is always
 // harmless: followers that still hear their leader ignore a pre-vote.
 type election struct {
-	leaderSeen int64 // the last tick at which a leader was known
+	leaderSeen int64 // the tick of the last heartbeat; Raft itself lets a learner believe in its leader for ever
 	hurrying   bool
 	turn       int64 // the tick of the next hurried campaign
 }
@@ -44,11 +44,12 @@ func (r *Replica) hurry(rank int) {
 
 func (r *Replica) tickElection() {
 	e := &r.election
-	if r.soft.Lead != raft.None {
-		e.leaderSeen, e.hurrying = r.ticks, false
+	if r.soft.RaftState == raft.StateLeader {
+		e.leaderSeen = r.ticks
 	}
-	if r.ticks-e.leaderSeen > 2*electionTicks {
-		e.hurrying = false // Raft's own time-out has taken over
+	// After two time-outs, Raft's own campaigns have taken over.
+	if r.soft.Lead != raft.None || r.ticks-e.leaderSeen > 2*electionTicks {
+		e.hurrying = false
 	}
 	if !e.hurrying || r.ticks < e.turn || !r.mayCampaign() {
 		return

@@ -196,11 +196,14 @@ func (g *group) load(gap time.Duration) (stop func()) {
 // settle waits until every node is a voter that has applied everything, and checks all their rows.
 func (g *group) settle() {
 	g.t.Helper()
+	all := func(ok func(*proc) bool) bool {
+		return !slices.ContainsFunc(g.ids, func(id uint32) bool { return g.procs[id] == nil || !ok(g.procs[id]) })
+	}
 	g.await("every replica to be whole", func() bool {
-		return g.leading(g.ids...) != 0 && !slices.ContainsFunc(g.ids, func(id uint32) bool {
-			p := g.procs[id]
-			return p == nil || p.r == nil || !p.r.Serving() || p.count != len(g.history) || !p.checkRows() || len(p.r.Status().Members) != len(g.ids)
-		})
+		return g.leading(g.ids...) != 0 &&
+			all(func(p *proc) bool { return p.r != nil && p.r.Serving() && p.count == len(g.history) }) &&
+			all(func(p *proc) bool { return len(p.r.Status().Members) == len(g.ids) }) &&
+			all((*proc).checkRows)
 	})
 }
 

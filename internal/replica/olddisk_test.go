@@ -126,7 +126,7 @@ func TestOldDiskDoesNotVoteTwiceInATerm(t *testing.T) {
 	g.write(1)
 	g.settle()
 	backup := g.Node(3).CopyDisk()
-	// Node 2 wins a term with node 3's vote. Node 1 hears nothing of it, and node 3 gets no entry.
+	// Node 3 votes for node 2 in term 3. Node 1 hears nothing of it.
 	g.kill(1)
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
 		return raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgVoteResp
@@ -140,7 +140,7 @@ func TestOldDiskDoesNotVoteTwiceInATerm(t *testing.T) {
 		return m.Raft != nil
 	})
 	g.start(1, 3)
-	g.await("node 3 to resume", func() bool { return g.status(3).Serving })
+	g.await("node 3 to resume", func() bool { return g.status(3).Role != replica.RoleUnproven })
 	vote := &replicapb.Raft{Type: uint32(raftpb.MsgVote), From: g.status(1).Member, To: g.status(3).Member, Term: 3, LogTerm: 2, Index: 100}
 	g.procs[3].Do(func() { g.procs[3].r.Receive(1, &replicapb.Message{Raft: vote}) })
 	if g.Run(time.Second); granted {

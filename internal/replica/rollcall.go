@@ -149,9 +149,9 @@ func (r *Replica) receiveReport(from NodeID, report *replicapb.Report) {
 		d.reports[from] = report
 	case removed:
 		r.startDoubt("the group has removed this member")
-	case d != nil && !report.Lost:
-		// The best log may have ended in entries that never committed and are now
-		// gone. Any full set of reports gives a sound floor, so the lowest will do.
+	case d != nil:
+		// The best log may have ended in entries that never committed, and be
+		// gone by now. Any full set of reports gives a sound floor, so the lowest will do.
 		d.reports[from] = report
 		if best := d.bestLog(); best.before(d.floor) {
 			d.floor = best

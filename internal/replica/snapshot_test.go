@@ -45,7 +45,7 @@ func TestLogAndScratchStayBounded(t *testing.T) {
 	g.settle()
 	g.Run(time.Second)
 	for _, id := range g.ids {
-		if s := g.status(id); s.LastIndex-s.FirstIndex > 200 || len(g.files(id, "scratch")) > 0 {
+		if s := g.status(id); s.LastIndex > s.FirstIndex+200 || len(g.files(id, "scratch")) > 0 {
 			t.Errorf("node %d keeps entries %d to %d, and %v", id, s.FirstIndex, s.LastIndex, g.files(id, "scratch"))
 		}
 	}

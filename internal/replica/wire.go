@@ -75,6 +75,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			r.startDoubt("the leader remembers more than this disk holds")
 			return
 		}
+		r.election.leaderSeen = r.ticks
 	}
 	if p := r.peer(w.From); p != nil {
 		p.heard = r.ticks

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -38,6 +39,12 @@ func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 	r.log.Stage(hard, m.Entries)
 	if len(m.Entries) > 0 {
 		r.writer.kept = min(r.writer.kept, m.Entries[0].GetIndex()-1)
+	}
+	for _, e := range slices.Backward(m.Entries) {
+		if len(e.Data) > 0 {
+			r.clock.newest, r.clock.arrived = position{e.GetTerm(), e.GetIndex()}, r.host.Mono().Microseconds()
+			break
+		}
 	}
 	r.writer.next = append(r.writer.next, m.Responses...)
 }
