@@ -128,7 +128,7 @@ func (h *history) checkDurable(t *testing.T, l *Log, mem *vfs.MemFS) {
 
 // After a failed sync Linux marks the pages clean, so a second sync alone would
 // succeed and save nothing.
-func TestOpenWritesTheLastWriteAgain(t *testing.T) {
+func TestOpenRepeatsWhatMayNotBeSynced(t *testing.T) {
 	mem := vfs.NewMem()
 	l := open(t, mem, Options{})
 	var m model
@@ -136,14 +136,15 @@ func TestOpenWritesTheLastWriteAgain(t *testing.T) {
 		m.append(l, m.last()+1, 10)
 		must(t, flush(l))
 	}
-	var rewritten, synced bool
+	var rewritten, synced, folderSynced bool
 	open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		rewritten = rewritten || op.Kind == errorfs.OpFileWriteAt && op.Offset == blockSize
 		synced = synced || rewritten && op.Kind == errorfs.OpFileSyncData
+		folderSynced = folderSynced || op.Kind == errorfs.OpOpenDir && op.Path == testDir
 		return nil
 	})), Options{})
-	if !synced {
-		t.Fatal("Open did not write and sync the last Write")
+	if !synced || !folderSynced {
+		t.Fatalf("last Write rewritten and synced: %v; folder synced: %v", synced, folderSynced)
 	}
 }
 
