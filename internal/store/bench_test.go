@@ -53,7 +53,7 @@ func BenchmarkPayloads(b *testing.B) {
 	l.flushEvery = 3 * bookingsInFlush
 	l.run(b, func(n uint64) {
 		payload := make([]byte, 10_000)
-		l.random.Read(payload)
+		_, _ = l.random.Read(payload)
 		l.Insert(l.key(records, scramble(n)%6000, n), payload)
 	})
 }

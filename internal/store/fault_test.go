@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -220,6 +221,34 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestDamageFoundByCompactionFailsTheNextFlush(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs, dir)
+	writeRound(s, 1)
+	mustFlush(t, s)
+	s.Close()
+	names, err := fs.List(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	path := fs.PathJoin(dir, slices.Min(names)) // table 1's file
+	data := readFile(t, fs, path)
+	data[10] ^= 1
+	replaceFile(t, fs, path, data)
+
+	s = open(t, fs, dir)
+	defer s.Close()
+	for round := 0; err == nil && round < 2*enoughToCompact; round++ {
+		writeRound(s, round)
+		err = flush(s)
+		awaitCompactions(s)
+	}
+	if !IsDamage(err) {
+		t.Errorf("got %v, want damage", err)
+	}
+}
+
 // damages returns broken copies of a file's data. Nil stands for no file.
 func damages(data []byte) map[string][]byte {
 	const places = 24
@@ -281,7 +310,7 @@ func readAll(fs vfs.FS, want state) (err error) {
 		}
 	}
 	if s.Digest() != want.digest || !maps.Equal(contents(s), want.rows) {
-		return fmt.Errorf("served wrong contents")
+		return errors.New("served wrong contents")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,21 +32,23 @@ func newGuardedFS(fs vfs.FS, g *guard) guardedFS {
 	return guardedFS{errorfs.Wrap(fs, fence), g}
 }
 
+// Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
+// a blob file, and is left inconsistent if it cannot write or switch its manifest.
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	switch {
-	case err != nil:
-		return nil, err
-	case strings.HasSuffix(name, blobSuffix):
-		// Pebble panics if it cannot finish a blob file.
-		return quietFile{f, fs.guard}, nil
-	case strings.HasPrefix(fs.PathBase(name), "MANIFEST-"):
-		// Pebble points to a new manifest before its name is durable.
-		if err := syncDir(fs.FS, fs.PathDir(name)); err != nil {
-			return nil, errors.Join(err, f.Close())
-		}
+	manifest := strings.Contains(fs.PathBase(name), "MANIFEST-") // or the marker that names one
+	if !manifest && !strings.HasSuffix(name, blobSuffix) {
+		return f, err
 	}
-	return f, nil
+	if err != nil {
+		fs.guard.fail(err)
+		return vfs.NewMem().Create("lost", category)
+	}
+	quiet := quietFile{f, fs.guard}
+	if manifest { // Pebble would point to it before its name is durable
+		return quiet, quiet.hide(syncDir(fs.FS, fs.PathDir(name)))
+	}
+	return quiet, nil
 }
 
 // Open checks a blob file's footer, because Pebble panics if it finds one missing or damaged. The
@@ -61,7 +64,8 @@ func (fs guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 		}
 		err = errors.Join(err, f.Close())
 	}
-	if IsDamage(err) {
+	// After a failure, a broken file may be one that was never written, which is not damage.
+	if err = cmp.Or(fs.guard.err(), err); IsDamage(err) {
 		err = fmt.Errorf("%w: %s: %s", errDamaged, name, err.Error())
 	}
 	return nil, err
@@ -84,8 +88,8 @@ func (fs guardedFS) OpenDir(name string) (vfs.File, error) {
 	return quietFile{dir, fs.guard}, nil
 }
 
-// quietFile tells its errors to the guard alone. Pebble learns of them when its next write to the
-// manifest is refused, so it never uses the file.
+// quietFile tells its errors to the guard alone. Pebble goes on as if all were well, but nothing more
+// reaches the disk. So whoever needs something to be durable must ask the guard afterwards.
 type quietFile struct {
 	vfs.File
 	guard *guard

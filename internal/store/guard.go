@@ -12,9 +12,9 @@ import (
 // guard turns Pebble's failures into one lasting error. Left alone, Pebble exits the process if it
 // cannot write its manifest or finds corruption, and retries a failed compaction in a tight loop.
 //
-// After the first failure the guard starts no compaction and lets nothing on disk change. Pebble
-// does not expect to outlive a failed manifest write, and would delete files that the manifest may
-// name. So the directory stays as a crash would have left it, which Open can always recover.
+// After the first failure the guard starts no compaction and lets nothing on disk change, or Pebble
+// would delete files that the manifest still names. So the directory stays as a crash would have
+// left it, which Open can recover.
 //
 // It is Pebble's Logger and its CompactionScheduler, which runs one compaction at a time. (Pebble's
 // own scheduler also wakes ten times a second, in every idle store.)
@@ -22,7 +22,9 @@ type guard struct {
 	log     *slog.Logger
 	failure atomic.Pointer[error]
 	failed  chan struct{} // closed once failure is set
-	db      pebble.DBForCompaction
+
+	offering sync.Mutex             // held across calls of db, which take mu
+	db       pebble.DBForCompaction // nil once it is closing
 
 	mu         sync.Mutex
 	changed    sync.Cond // at the end of a compaction
@@ -82,6 +84,12 @@ func (g *guard) Fatalf(format string, args ...any) {
 
 func (g *guard) Register(_ int, db pebble.DBForCompaction) { g.db = db }
 
+func (g *guard) Unregister() {
+	g.offering.Lock()
+	defer g.offering.Unlock()
+	g.db = nil
+}
+
 func (g *guard) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -96,7 +104,7 @@ func (g *guard) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 // Done offers the turn to the next compaction. Once refused, Pebble asks no more until it has
 // declined such an offer.
 func (g *guard) Done() {
-	for g.err() != nil || !g.db.Schedule(g) {
+	for !g.offer() {
 		if g.release() {
 			return
 		}
@@ -105,6 +113,12 @@ func (g *guard) Done() {
 	defer g.mu.Unlock()
 	g.turns++
 	g.changed.Broadcast()
+}
+
+func (g *guard) offer() (accepted bool) {
+	g.offering.Lock()
+	defer g.offering.Unlock()
+	return g.db != nil && g.err() == nil && g.db.Schedule(g)
 }
 
 // release ends the turn, unless Pebble has been refused since the last try.
@@ -116,7 +130,6 @@ func (g *guard) release() bool {
 	return !g.compacting
 }
 
-func (g *guard) Unregister()                                       {}
 func (g *guard) UpdateGetAllowedWithoutPermission()                {}
 func (g *guard) Started()                                          {}
 func (g *guard) MeasureCPU(pebble.CompactionGoroutineKind)         {}

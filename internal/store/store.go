@@ -94,16 +94,16 @@ func (s *Store) Close() error {
 
 // Get returns the key's value, which must not be changed and stays valid for ever.
 func (s *Store) Get(key []byte) (value []byte, ok bool) {
-	hash := xxhash.Sum64(key)
+	t, hash := s.table(key), xxhash.Sum64(key)
 	if value, ok, known := s.cache.get(hash, key); known {
 		return value, ok
 	}
-	t := s.table(key)
 	if value, ok, known := t.inMemory(key); known {
 		return value, ok
 	}
 	value, ok = t.files.get(key)
 	s.cache.add(hash, key, value, ok)
+	t.cached = true
 	return value, ok
 }
 
@@ -127,10 +127,12 @@ func (s *Store) write(key []byte, c change) {
 	if s.scanning {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
-	k, hash := string(key), xxhash.Sum64(key)
-	before, after := s.table(key).active.apply(k, c)
+	t, k, hash := s.table(key), string(key), xxhash.Sum64(key)
+	before, after := t.active.apply(k, c)
 	s.dirty += after.size(k) - before.size(k)
-	s.cache.update(hash, key, c.value, c.exists())
+	if t.cached {
+		s.cache.update(hash, key, c.value, c.exists())
+	}
 	if key[0] != localTable {
 		s.digest = fold(s.digest, hash, c.value, c.exists())
 	}

@@ -114,6 +114,23 @@ func TestQueueHeadIsFoundWithoutWalking(t *testing.T) {
 	}
 }
 
+func TestGrowingTableDoesNotPileUpFiles(t *testing.T) {
+	s := memory(t)
+	anchor := []byte{1, 0xFF, 0xFF, 0xFF, 0xFF}
+	s.Put(anchor, []byte("a row like any other"))
+	for n := range 5 * compactionDepth {
+		s.Insert(numbered(n), nil)
+		mustFlush(t, s)
+		awaitCompactions(s)
+	}
+	if files := s.disk.db.Metrics().Total().TablesCount; files > 2*(compactionDepth+1) {
+		t.Errorf("%d files for two tables", files)
+	}
+	if value, _ := s.Get(anchor); string(value) != "a row like any other" {
+		t.Errorf("the row at the anchor became %q", value)
+	}
+}
+
 func TestGapsAreBounded(t *testing.T) {
 	s, want := memory(t), rows{}
 	for n := range 4 * maxGaps {

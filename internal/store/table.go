@@ -24,6 +24,7 @@ type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
+	cached         bool // the row cache may hold some of its rows
 
 	// The state of the one scan in progress, kept here to spare it allocations.
 	overBase, overFiles merger

@@ -61,6 +61,7 @@ func pebbleOptions(d *disk, cache *pebble.Cache) *pebble.Options {
 	x.CompactionScheduler = d.guard
 	x.FileCacheShards = 1 // each has a goroutine
 	x.ReadSamplingMultiplier = -1
+	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
 	x.SpanPolicyFunc = splitAtTables
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
