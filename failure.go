@@ -22,6 +22,14 @@ var (
 	ErrRefused = errors.New("the step was refused")
 )
 
+// [RunInfo.Err] matches one of these while a run's code keeps it from going on.
+var (
+	// ErrPanic means that the run is backing off, and will be tried again.
+	ErrPanic = errors.New("the workflow's code panicked")
+	// ErrMismatch means that the run is paused, until matching code is deployed and it is resumed.
+	ErrMismatch = errors.New("the code does not match the run's history")
+)
+
 // Permanent marks an error from a step's code as final: it is recorded as the step's outcome, where
 // any other error leads to another attempt.
 func Permanent(err error) error {
@@ -103,6 +111,8 @@ var failureKinds = map[api.Failure_Kind]error{
 	api.Failure_KIND_CANCELED:   ErrCanceled,
 	api.Failure_KIND_TERMINATED: ErrTerminated,
 	api.Failure_KIND_REFUSED:    ErrRefused,
+	api.Failure_KIND_PANIC:      ErrPanic,
+	api.Failure_KIND_MISMATCH:   ErrMismatch,
 }
 
 // decodeFailure ignores details that it cannot read, which another SDK may have written.

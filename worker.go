@@ -62,6 +62,9 @@ func (w *Worker) handle(workflow, queue string, handler worker.Handler) {
 	}
 	w.config.Handlers[workflow] = handler
 	w.config.Sources = append(w.config.Sources, &api.Claim_Source{Workflow: workflow, Queue: queue})
+	if w.client != nil && w.client.harness != nil {
+		w.client.harness.Handling(workflow, queue)
+	}
 }
 
 // Run executes workflows until ctx ends, and rides out any failure of the cluster. It then gives

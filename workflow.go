@@ -120,9 +120,9 @@ func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string) (ou
 
 func (c *Client) awaitRun(ctx context.Context, id string) (*api.RunInfo, error) {
 	if c.harness != nil {
-		var done func()
-		ctx, done = c.harness.Awaiting(ctx, id)
-		defer done()
+		if err := c.harness.BeforeAwait(ctx, id); err != nil {
+			return nil, err
+		}
 	}
 	for {
 		reply, err := c.ask(ctx, &api.Query{WaitMs: uint32(api.MaxWait.Milliseconds()),

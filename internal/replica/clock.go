@@ -88,6 +88,10 @@ func (r *Replica) Now() Stamp {
 	if !r.leader.leading {
 		return Stamp{r.clock.last.time, r.clock.last.steady, r.applied.term}
 	}
+	if len(r.peers) == 0 { // its own clock is the majority, so a jump need not wait for a round
+		wall := r.host.Wall().UnixMicro()
+		r.clock.offset.time = max(r.clock.offset.time, wall-r.host.Mono().Microseconds())
+	}
 	now := r.host.Mono().Microseconds()
 	return Stamp{now + r.clock.offset.time, now + r.clock.offset.steady, r.term}
 }

@@ -8,9 +8,10 @@ import (
 // Harness is how package keelsontest reaches into a client and its workers, without the SDK
 // exporting anything for it. Under a harness no run waits in memory, so the clock can skip.
 type Harness struct {
-	// Awaiting is called when a client starts to wait for a run's end, and done when it stops. The
-	// wait goes on under the returned context.
-	Awaiting func(ctx context.Context, runID string) (_ context.Context, done func())
+	// Handling hears of each workflow that a worker is given, and of its queue if it has one.
+	Handling func(workflow, queue string)
+	// BeforeAwait is called before a client waits for a run's end. Its error ends the wait.
+	BeforeAwait func(ctx context.Context, runID string) error
 	// CrashAtEveryStep drops each run once after each step's code, and once after its record.
 	CrashAtEveryStep bool
 

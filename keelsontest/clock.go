@@ -1,0 +1,157 @@
+package keelsontest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson"
+)
+
+const (
+	// lookEvery is how often a busy node is asked whether it has come to rest.
+	lookEvery = 200 * time.Microsecond
+	// hopeless is the number of failed attempts at which a test stops skipping to the next.
+	hopeless = 1000
+	// A node does not tell when a delayed job is due. So while a workflow's queue has one, the clock
+	// skips by a second, or by this fraction of what it has skipped so far.
+	strideFraction = 100
+)
+
+// clock is the wall clock, plus all that has been skipped.
+type clock struct {
+	mu      sync.Mutex
+	skipped time.Duration
+}
+
+func (c *clock) now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Add(c.skipped).Round(0)
+}
+
+func (c *clock) skipTo(t time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// The node reads two clocks, one after the other, and must not come out just short of t.
+	c.skipped = max(c.skipped, time.Until(t)+time.Millisecond)
+}
+
+// scene is all that decides whether the clock may skip, and how far.
+type scene struct {
+	runs      []keelson.RunInfo
+	schedules []keelson.Schedule
+	delayed   uint64
+	busy      bool
+}
+
+// skip moves the clock from timer to timer, until a time has come or a run has ended.
+//
+// A scene takes several requests, and work can move from a queue to a run between them. So the node
+// is at rest only if two scenes in a row are the same.
+func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
+	e.startWorker()
+	began := e.Now()
+	for last := (scene{busy: true}); ; {
+		now := e.Now()
+		seen, err := e.look(ctx)
+		if err != nil || seen.hasEnded(runID) {
+			return err
+		}
+		if err := seen.stuck(); err != nil {
+			return err
+		}
+		atRest := !seen.busy && reflect.DeepEqual(seen, last)
+		last = seen
+		timer := seen.nextTimer(now.Add(max(time.Second, now.Sub(began)/strideFraction)))
+		switch next := earliest(timer, until); {
+		case !atRest || next.IsZero() || !timer.IsZero() && !timer.After(now):
+			time.Sleep(lookEvery)
+		case !next.After(now):
+			return nil
+		default:
+			e.clock.skipTo(next)
+			last.busy = true
+		}
+	}
+}
+
+func (e *Env) look(ctx context.Context) (s scene, err error) {
+	e.mu.Lock()
+	queues := maps.Clone(e.queues)
+	e.mu.Unlock()
+	for _, queue := range queues {
+		if queue == "" {
+			continue
+		}
+		jobs, err := keelson.NewQueue[[]byte](queue).Describe(ctx, e.Client)
+		if err != nil {
+			return s, err
+		}
+		s.busy, s.delayed = s.busy || jobs.Ready > 0, s.delayed+jobs.Waiting
+	}
+	for run, err := range e.Client.Runs(ctx, keelson.RunFilter{}) {
+		if err != nil {
+			return s, err
+		}
+		_, handled := queues[run.Workflow]
+		s.busy = s.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
+		s.runs = append(s.runs, run)
+	}
+	for schedule, err := range e.Client.Schedules(ctx) {
+		if err != nil {
+			return s, err
+		}
+		s.schedules = append(s.schedules, schedule)
+	}
+	return s, nil
+}
+
+func (s scene) hasEnded(runID string) bool {
+	return slices.ContainsFunc(s.runs, func(run keelson.RunInfo) bool { return run.ID == runID && !run.EndedAt.IsZero() })
+}
+
+// stuck tells of a run that only other code could move on.
+func (s scene) stuck() error {
+	for _, run := range s.runs {
+		if errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch) {
+			return fmt.Errorf("keelsontest: run %q is stuck: %w", run.ID, run.Err)
+		}
+		for _, step := range run.OpenSteps {
+			if step.Attempts >= hopeless {
+				return fmt.Errorf("keelsontest: step %q of run %q has failed %d times: %s", step.Name, run.ID, step.Attempts, step.LastError)
+			}
+		}
+	}
+	return nil
+}
+
+// nextTimer is zero if there is none. stride stands in for the time of a delayed job.
+func (s scene) nextTimer(stride time.Time) (next time.Time) {
+	if s.delayed > 0 {
+		next = stride
+	}
+	for _, run := range s.runs {
+		next = earliest(next, run.WakeAt)
+		for _, step := range run.OpenSteps {
+			next = earliest(next, step.WakeAt)
+		}
+	}
+	for _, schedule := range s.schedules {
+		next = earliest(next, schedule.NextAt)
+	}
+	return next
+}
+
+// earliest takes the zero time for never.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

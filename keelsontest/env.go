@@ -1,0 +1,140 @@
+// Package keelsontest tests workflows against a real Keelson node in the test's own process. The
+// node's disk is in memory, and its clock skips ahead, so a month's wait takes a millisecond or two.
+//
+//	env := keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: true})
+//	Booking.Handle(env.Worker, service.book)
+//	receipt, err := Booking.Execute(t.Context(), env.Client, "b1", order)
+package keelsontest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/worker"
+)
+
+// Options make a test harsher, or let it look on.
+type Options struct {
+	// CrashAtEveryStep has the worker lose each run twice at each step: after the step's code has
+	// run but before it is recorded, and again just after. So each Commit and Call is executed at
+	// least twice, and the workflow is replayed at every point in its history.
+	CrashAtEveryStep bool
+	// Worker's Logger is by default the test's output.
+	Worker keelson.WorkerOptions
+}
+
+// Env is a node, a client and a worker, which all stop when the test ends.
+//
+// The clock runs at its usual pace, and skips only while the test is blocked in Sleep, or in a
+// workflow's Execute or Await. It then jumps to the next timer whenever all runs are waiting. So no
+// timer gets ahead of a signal that the test has yet to send. Jobs' leases always count real time.
+//
+// Execute and Await fail, where a real cluster would let them wait for a fix, if any run panics,
+// stops matching its history, or has failed at one step a thousand times.
+type Env struct {
+	Client *keelson.Client
+	// Worker starts at the first Sleep, Execute or Await, so give it its workflows before that.
+	Worker *keelson.Worker
+
+	t     testing.TB
+	clock clock
+	start sync.Once
+	work  sync.WaitGroup
+
+	mu sync.Mutex
+	// queues has each workflow that any worker handles, with the queue that starts it, or "".
+	queues map[string]string
+}
+
+// New starts an Env with no data.
+func New(t testing.TB, opts Options) *Env {
+	t.Helper()
+	env := &Env{t: t, queues: map[string]string{}}
+	addr, err := env.startNode()
+	if err != nil {
+		t.Fatalf("keelsontest: start a node: %v", err)
+	}
+	harness := &worker.Harness{Handling: env.handling, BeforeAwait: env.skipToEnd, CrashAtEveryStep: opts.CrashAtEveryStep}
+	if env.Client, err = keelson.Connect(worker.WithHarness(t.Context(), harness), keelson.Options{Addr: addr}); err != nil {
+		t.Fatalf("keelsontest: connect: %v", err)
+	}
+	t.Cleanup(func() {
+		env.work.Wait()
+		env.Client.Close()
+	})
+	if opts.Worker.Logger == nil {
+		opts.Worker.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	env.Worker = keelson.NewWorker(env.Client, opts.Worker)
+	return env
+}
+
+func (e *Env) startNode() (addr string, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	n, err := node.Start(node.Config{Dir: "keelson", Listener: listener, FS: vfs.NewMem(), Now: e.clock.now})
+	if err != nil {
+		return "", err
+	}
+	e.t.Cleanup(func() { n.Close() })
+	if _, err := n.Init(e.t.Context(), &api.Init{Addrs: []string{n.Addr()}}); err != nil {
+		return "", err
+	}
+	// However far the clock skips, the test can still look at the runs that have ended.
+	once := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	_, err = apiconnect.NewClusterClient(once, "http://"+n.Addr()).Configure(e.t.Context(),
+		&api.Configure{RunRetentionMs: new(api.MaxDuration.Milliseconds())})
+	return n.Addr(), err
+}
+
+func (e *Env) handling(workflow, queue string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.queues[workflow] = queue
+}
+
+func (e *Env) startWorker() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.queues) == 0 {
+		return
+	}
+	e.start.Do(func() {
+		e.work.Go(func() {
+			if err := e.Worker.Run(e.t.Context()); err != nil {
+				e.t.Errorf("keelsontest: the worker stopped: %v", err)
+			}
+		})
+	})
+}
+
+// Now is the node's time.
+func (e *Env) Now() time.Time { return e.clock.now() }
+
+// Sleep lets d pass on the node's clock, firing the timers on the way in order. It returns when all
+// runs are waiting or have ended, so Sleep(0) lets them get as far as they can.
+func (e *Env) Sleep(d time.Duration) {
+	e.t.Helper()
+	for _, pass := range []time.Duration{0, d} { // timers that are about to be set count from now
+		if err := e.skip(e.t.Context(), e.Now().Add(pass), ""); err != nil {
+			e.t.Fatal(err)
+		}
+	}
+}
+
+func (e *Env) skipToEnd(ctx context.Context, runID string) error {
+	return e.skip(ctx, time.Time{}, runID)
+}
