@@ -91,6 +91,15 @@ func (d *Driver) Layout() *api.Layout { return d.routes.Load().layout }
 // Addr is the address of the node that the Driver is connected to, or last was.
 func (d *Driver) Addr() string { return d.link.Load().addr }
 
+// Indexes gives the highest log index that the Driver has seen in each partition.
+func (d *Driver) Indexes() map[uint32]uint64 {
+	routes, indexes := d.routes.Load(), map[uint32]uint64{}
+	for _, partition := range routes.layout.DataPartitions() {
+		indexes[partition.Id] = routes.lanes[partition.Id].index.Load()
+	}
+	return indexes
+}
+
 // Close ends the connection, and with it every request that is outstanding.
 func (d *Driver) Close() error {
 	d.end()

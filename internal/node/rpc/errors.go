@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// grpcCodes also decide the HTTP status.
+var grpcCodes = map[api.Code]connect.Code{
+	api.Code_CODE_INVALID:              connect.CodeInvalidArgument,
+	api.Code_CODE_TOO_LARGE:            connect.CodeInvalidArgument,
+	api.Code_CODE_CROSS_ROUTE:          connect.CodeInvalidArgument,
+	api.Code_CODE_NOT_FOUND:            connect.CodeNotFound,
+	api.Code_CODE_CONFLICT:             connect.CodeAborted,
+	api.Code_CODE_OUT_OF_BOUNDS:        connect.CodeFailedPrecondition,
+	api.Code_CODE_LEASE_LOST:           connect.CodeFailedPrecondition,
+	api.Code_CODE_TRUNCATED:            connect.CodeOutOfRange,
+	api.Code_CODE_IDEMPOTENCY_MISMATCH: connect.CodeAlreadyExists,
+	api.Code_CODE_WRONG_STATUS:         connect.CodeFailedPrecondition,
+	api.Code_CODE_TOO_OLD:              connect.CodeDeadlineExceeded,
+	api.Code_CODE_OVERLOADED:           connect.CodeResourceExhausted,
+	api.Code_CODE_UNAVAILABLE:          connect.CodeUnavailable,
+	api.Code_CODE_MOVED:                connect.CodeUnavailable,
+	api.Code_CODE_INTERNAL:             connect.CodeInternal,
+}
+
+// wireError gives an error that holds an *api.Error its gRPC code, details and headers.
+func wireError(err error) error {
+	refusal := driver.Refusal(err)
+	if refusal == nil {
+		return err
+	}
+	code, outcome := grpcCodes[refusal.Code], "not-applied"
+	if refusal.OutcomeUnknown {
+		// Proxies and gRPC libraries retry "unavailable" by themselves, which would not be safe.
+		code, outcome = connect.CodeDeadlineExceeded, "unknown"
+	}
+	wire := connect.NewError(code, refusal)
+	if detail, err := connect.NewErrorDetail(refusal); err == nil {
+		wire.AddDetail(detail)
+	}
+	wire.Meta().Set(CodeHeader, refusal.Code.Name())
+	wire.Meta().Set(OutcomeHeader, outcome)
+	return wire
+}
+
+// errorCodes is the interceptor that applies wireError.
+type errorCodes struct{}
+
+func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, wireError(err)
+	}
+}
+
+func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return wireError(next(ctx, conn))
+	}
+}
+
+func (errorCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// strictJSON refuses fields that it does not know. The usual codec drops them, and so would turn a
+// swap with a misspelled condition into a plain put.
+type strictJSON string
+
+func (name strictJSON) Name() string { return string(name) }
+
+func (strictJSON) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+
+func (strictJSON) Unmarshal(data []byte, m any) error {
+	return protojson.Unmarshal(data, m.(proto.Message))
+}

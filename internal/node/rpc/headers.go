@@ -1,0 +1,67 @@
+package rpc
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"keelson.dev/keelson/api"
+)
+
+// The headers that docs/http.md describes.
+const (
+	NamespaceHeader   = "Keelson-Namespace"
+	IdempotencyHeader = "Idempotency-Key"
+	// StaleHeader set to true lets a follower answer a read of one name.
+	StaleHeader = "Keelson-Stale"
+	// SessionHeader is "new" at first, and then whatever the last response said.
+	SessionHeader = "Keelson-Session"
+	// On a failure, CodeHeader is the stable code, and OutcomeHeader is "not-applied" or "unknown".
+	CodeHeader    = "Keelson-Code"
+	OutcomeHeader = "Keelson-Outcome"
+)
+
+// session is the highest log index that a caller may have seen in each partition. The caller
+// carries it, so its stale reads never go back, whichever node it calls next.
+type session map[uint32]uint64
+
+// readSession gives a nil session to a caller who keeps none.
+func readSession(header http.Header) (stale bool, s session, err error) {
+	if text := header.Get(StaleHeader); text != "" {
+		if stale, err = strconv.ParseBool(text); err != nil {
+			return false, nil, api.Errorf(api.Code_CODE_INVALID, "the header %s is %.40q, and must be true or false", StaleHeader, text)
+		}
+	}
+	text := header.Get(SessionHeader)
+	if text == "" {
+		return stale, nil, nil
+	}
+	s = session{}
+	if text == "new" {
+		return stale, s, nil
+	}
+	for pair := range strings.SplitSeq(text, ",") {
+		var partition uint32
+		var index uint64
+		if _, err := fmt.Sscanf(pair, "%d:%d", &partition, &index); err != nil {
+			return false, nil, api.Errorf(api.Code_CODE_INVALID, "the header %s is %.40q: send \"new\", or what the last response said", SessionHeader, text)
+		}
+		s[partition] = index
+	}
+	return stale, s, nil
+}
+
+// with is the header for the session, once it has also seen indexes.
+func (s session) with(indexes map[uint32]uint64) string {
+	for partition, index := range indexes {
+		s[partition] = max(s[partition], index)
+	}
+	pairs := make([]string, 0, len(s))
+	for _, partition := range slices.Sorted(maps.Keys(s)) {
+		pairs = append(pairs, fmt.Sprintf("%d:%d", partition, s[partition]))
+	}
+	return strings.Join(pairs, ",")
+}

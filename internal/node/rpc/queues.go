@@ -1,0 +1,55 @@
+package rpc
+
+import (
+	"context"
+
+	"keelson.dev/keelson/api"
+)
+
+type queues struct{}
+
+func (queues) Push(ctx context.Context, push *api.Push) (*api.PushResult, error) {
+	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_Push{Push: push}})
+	return result.GetPush(), err
+}
+
+func (queues) Pop(ctx context.Context, r *api.PopRequest) (*api.PopResult, error) {
+	c := callerOf(ctx)
+	if c.idempotencyKey != "" {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "a pop takes no idempotency key: a job whose answer is lost comes back when its lease ends")
+	}
+	jobs, err := c.Pop(ctx, c.namespace, &api.Pop{Queue: r.Queue, Limit: r.Limit, LeaseMs: r.LeaseMs, Route: r.Route}, waitFor(ctx, r.WaitMs))
+	return &api.PopResult{Jobs: jobs}, err
+}
+
+func (queues) Ack(ctx context.Context, ack *api.Ack) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Ack{Ack: ack}})
+}
+
+func (queues) Extend(ctx context.Context, extend *api.Extend) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Extend{Extend: extend}})
+}
+
+func (queues) Release(ctx context.Context, release *api.Release) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Release{Release: release}})
+}
+
+func (queues) Describe(ctx context.Context, describe *api.DescribeQueue) (*api.QueueInfo, error) {
+	c := callerOf(ctx)
+	return c.DescribeQueue(ctx, c.namespace, describe.Queue)
+}
+
+func (queues) ListDead(ctx context.Context, list *api.ListDead) (*api.ListDeadResult, error) {
+	c := callerOf(ctx)
+	return c.ListDead(ctx, c.namespace, list)
+}
+
+func (queues) Redrive(ctx context.Context, redrive *api.Redrive) (*api.RedriveResult, error) {
+	c := callerOf(ctx)
+	if c.idempotencyKey == "" {
+		return c.Redrive(ctx, c.namespace, redrive)
+	}
+	// This is refused unless it names one job.
+	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_Redrive{Redrive: redrive}})
+	return result.GetRedrive(), err
+}

@@ -1,0 +1,156 @@
+// Package rpc is the API for clients without an SDK: gRPC, and JSON over HTTP. Each call becomes
+// requests of the node's own driver, so it gets the same retries and guarantees as one from an SDK.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/driver"
+)
+
+const (
+	// maxRequestBytes leaves room for the largest command in JSON, where bytes grow by a third.
+	maxRequestBytes = 2 * api.MaxCommandBytes
+	// tryFor is how long a call is retried, on top of its wait, unless its caller set a deadline.
+	tryFor = 10 * time.Second
+	// answerTime is kept back from a caller's deadline, so that it hears whether its request applied.
+	answerTime = 50 * time.Millisecond
+)
+
+// Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
+func Register(mux *http.ServeMux, d func() (*driver.Driver, error)) {
+	options := []connect.HandlerOption{Options(), connect.WithInterceptors(callers(d))}
+	mux.Handle(apiconnect.NewKeysHandler(keys{}, options...))
+	mux.Handle(apiconnect.NewStreamsHandler(streams{}, options...))
+	mux.Handle(apiconnect.NewQueuesHandler(queues{}, options...))
+	mux.Handle(apiconnect.NewTransactionsHandler(transactions{}, options...))
+	mux.Handle(apiconnect.NewWorkflowsHandler(workflows{}, options...))
+
+	reflector := grpcreflect.NewStaticReflector(apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName,
+		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.ClusterName, grpchealth.HealthV1ServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, Options()))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, Options()))
+}
+
+// Options give any service a bound on its requests, strict JSON, and errors with proper codes.
+func Options() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithInterceptors(errorCodes{}),
+	)
+}
+
+// caller is what a call's headers say, and the driver that works for it.
+type caller struct {
+	*driver.Driver
+	namespace, idempotencyKey string
+	stale                     bool
+	session                   session
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+// callers is the interceptor that gives each call its caller.
+type callers func() (*driver.Driver, error)
+
+func (f callers) enter(ctx context.Context, header http.Header) (_ context.Context, err error) {
+	c := &caller{namespace: cmp.Or(header.Get(NamespaceHeader), api.DefaultNamespace), idempotencyKey: header.Get(IdempotencyHeader)}
+	if c.namespace == api.DirectoryNamespace {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", c.namespace)
+	}
+	if c.stale, c.session, err = readSession(header); err != nil {
+		return nil, err
+	}
+	c.Driver, err = f()
+	return context.WithValue(ctx, callerKey{}, c), err
+}
+
+func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		ctx, err := f.enter(ctx, request.Header())
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeFor(ctx, request.Any()))
+		defer cancel()
+		response, err := next(ctx, request)
+		if c := callerOf(ctx); c.session != nil {
+			info, _ := connect.CallInfoForHandlerContext(ctx)
+			info.ResponseHeader().Set(SessionHeader, c.session.with(c.Indexes()))
+		}
+		return response, err
+	}
+}
+
+func (f callers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		ctx, err := f.enter(ctx, conn.RequestHeader())
+		if err != nil {
+			return err
+		}
+		return next(ctx, conn)
+	}
+}
+
+func (callers) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// timeFor is how long the node works on a unary call.
+func timeFor(ctx context.Context, request any) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		left := time.Until(deadline)
+		return left - min(answerTime, left/10)
+	}
+	if r, waits := request.(interface{ GetWaitMs() uint32 }); waits {
+		return min(time.Duration(r.GetWaitMs())*time.Millisecond, api.MaxWait) + tryFor
+	}
+	return tryFor
+}
+
+// waitFor shortens a call's wait, so that its answer is "nothing yet" and not a missed deadline.
+func waitFor(ctx context.Context, ms uint32) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return max(min(time.Duration(ms)*time.Millisecond, api.MaxWait, time.Until(deadline)*9/10), 0)
+}
+
+func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Reply, error) {
+	c := callerOf(ctx)
+	return c.Do(ctx, &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects})
+}
+
+func apply(ctx context.Context, effect *api.Effect) (*api.Result, error) {
+	reply, err := commit(ctx, nil, []*api.Effect{effect})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Results[0], nil
+}
+
+// perform is apply for an effect that has nothing to tell.
+func perform(ctx context.Context, effect *api.Effect) (*api.Empty, error) {
+	_, err := apply(ctx, effect)
+	return &api.Empty{}, err
+}
+
+// ask answers a query about one name.
+func ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
+	c := callerOf(ctx)
+	if q.Namespace = c.namespace; c.stale {
+		q.Address()
+		q.Consistency, q.MinIndex = api.Consistency_CONSISTENCY_STALE, c.session[c.Layout().Owner(q.Slot).GetId()]
+	}
+	return c.Ask(ctx, q)
+}

@@ -1,0 +1,73 @@
+package rpc
+
+import (
+	"context"
+
+	"keelson.dev/keelson/api"
+)
+
+type workflows struct{}
+
+func (workflows) Start(ctx context.Context, start *api.Start) (*api.StartResult, error) {
+	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_Start{Start: start}})
+	return result.GetStart(), err
+}
+
+func (workflows) Signal(ctx context.Context, signal *api.Signal) (*api.SignalResult, error) {
+	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_Signal{Signal: signal}})
+	return result.GetSignal(), err
+}
+
+func (workflows) Describe(ctx context.Context, describe *api.DescribeRun) (*api.RunInfo, error) {
+	reply, err := ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: describe}})
+	return reply.GetRun(), err
+}
+
+func (workflows) Await(ctx context.Context, r *api.AwaitRequest) (*api.RunInfo, error) {
+	wait := waitFor(ctx, r.WaitMs)
+	reply, err := ask(ctx, &api.Query{WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.RunId}}})
+	return reply.GetRun(), err
+}
+
+func (workflows) History(ctx context.Context, history *api.History) (*api.HistoryResult, error) {
+	reply, err := ask(ctx, &api.Query{Kind: &api.Query_History{History: history}})
+	return reply.GetHistory(), err
+}
+
+func (workflows) List(ctx context.Context, list *api.ListRuns) (*api.ListRunsResult, error) {
+	c := callerOf(ctx)
+	return c.ListRuns(ctx, c.namespace, list)
+}
+
+func (workflows) Cancel(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
+	return control(ctx, r, api.Control_ACTION_CANCEL)
+}
+
+func (workflows) Terminate(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
+	return control(ctx, r, api.Control_ACTION_TERMINATE)
+}
+
+func (workflows) Pause(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
+	return control(ctx, r, api.Control_ACTION_PAUSE)
+}
+
+func (workflows) Resume(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
+	return control(ctx, r, api.Control_ACTION_RESUME)
+}
+
+func control(ctx context.Context, r *api.ControlRequest, action api.Control_Action) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.RunId, Action: action, Reason: r.Reason}}})
+}
+
+func (workflows) Fork(ctx context.Context, fork *api.Fork) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Fork{Fork: fork}})
+}
+
+func (workflows) Schedule(ctx context.Context, schedule *api.Schedule) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}})
+}
+
+func (workflows) ListSchedules(ctx context.Context, list *api.ListSchedules) (*api.ListSchedulesResult, error) {
+	c := callerOf(ctx)
+	return c.ListSchedules(ctx, c.namespace, list)
+}
