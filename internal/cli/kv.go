@@ -28,8 +28,8 @@ func (g *globals) kvGet() *cobra.Command {
 			case kv.Version == 0:
 				return fmt.Errorf("there is no key %q", args[0])
 			case info:
-				return s.printFields(kv, [2]any{"key", kv.Key}, [2]any{"version", kv.Version},
-					[2]any{"expires", stamp(kv.ExpiresAtMs)}, [2]any{"value", brief(kv.Value)})
+				return s.printFields(kv, field{"key", kv.Key}, field{"version", kv.Version},
+					field{"expires", stamp(kv.ExpiresAtMs)}, field{"value", brief(kv.Value)})
 			}
 			return s.print(kv, "%s", kv.Value)
 		})

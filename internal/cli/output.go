@@ -49,15 +49,26 @@ func (s *session) print(m proto.Message, format string, args ...any) error {
 	return err
 }
 
+type field struct {
+	label string
+	value any
+}
+
+// unlessZero makes a field of a zero value empty.
+func unlessZero[T comparable](value T) any {
+	var zero T
+	return choose[any](value == zero, "", value)
+}
+
 // printFields writes m for scripts, or for people a label and a value on each line, without the empty ones.
-func (s *session) printFields(m proto.Message, fields ...[2]any) error {
+func (s *session) printFields(m proto.Message, fields ...field) error {
 	if s.json {
 		return printJSON(s.out, m)
 	}
 	t := newTable(s.out)
-	for _, field := range fields {
-		if field[1] != "" {
-			t.row(fmt.Sprint(field[0], ":"), field[1])
+	for _, f := range fields {
+		if f.value != "" {
+			t.row(f.label+":", f.value)
 		}
 	}
 	return t.Flush()
@@ -70,7 +81,7 @@ func printList[T proto.Message](s *session, items iter.Seq2[T, error], limit int
 	if !s.json {
 		t.row(header...)
 	}
-	for item, err := range items {
+	for item, err := range pace(s, items) {
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,8 @@ type session struct {
 	// ctx lasts until the user interrupts. A single request goes under bounded().
 	ctx context.Context
 	out io.Writer
+	// stalled, if set, ends ctx when a long answer has made no progress for the time-out.
+	stalled *time.Timer
 }
 
 // verb makes a command that connects, then runs. Its use line gives the arguments' names.
@@ -67,6 +70,31 @@ func (s *session) bounded(wait time.Duration) (context.Context, context.CancelFu
 	return context.WithTimeout(s.ctx, wait+s.timeout)
 }
 
+// paced makes the time-out apply to each wait for the next item of a sequence that goes through
+// pace, however long the whole is, and however slowly the output is read.
+func (s *session) paced() (stop func()) {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	s.ctx, s.stalled = ctx, time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no answer within %v", s.timeout)) })
+	return func() {
+		s.stalled.Stop()
+		cancel(nil)
+	}
+}
+
+func pace[T any](s *session, items iter.Seq2[T, error]) iter.Seq2[T, error] {
+	if s.stalled == nil {
+		return items
+	}
+	return func(yield func(T, error) bool) {
+		for item, err := range items {
+			if s.stalled.Stop(); !yield(item, err) {
+				return
+			}
+			s.stalled.Reset(s.timeout)
+		}
+	}
+}
+
 // writer gives a verb the flag that makes its write apply once.
 func writer(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String("idempotency-key", "", "apply once, however often the command is run with this key")
@@ -87,6 +115,14 @@ func (s *session) apply(effect *api.Effect) (*api.Result, error) {
 		return nil, err
 	}
 	return reply.Results[0], nil
+}
+
+// perform is apply for an effect that has nothing to tell.
+func (s *session) perform(effect *api.Effect) error {
+	if _, err := s.apply(effect); err != nil {
+		return err
+	}
+	return s.print(&api.Empty{}, "")
 }
 
 func (s *session) ask(q *api.Query) (*api.Reply, error) {
@@ -146,15 +182,11 @@ func parseTime(text string) (ms int64, err error) {
 	return at.UnixMilli(), nil
 }
 
-// listVerb is a verb that lists, up to --limit. Unless it lists all, --timeout bounds the whole of it.
+// listVerb is a verb that lists, up to --limit.
 func (g *globals) listVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string, limit int) error) *cobra.Command {
 	var limit uint16
 	cmd := g.verb(use, args, short, example, func(s *session, args []string) error {
-		if limit > 0 {
-			var cancel context.CancelFunc
-			s.ctx, cancel = s.bounded(0)
-			defer cancel()
-		}
+		defer s.paced()()
 		return run(s, args, int(limit))
 	})
 	cmd.Flags().Uint16Var(&limit, "limit", api.DefaultPage, "list at most this many; 0 for all")

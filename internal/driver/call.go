@@ -71,7 +71,7 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	for {
 		reply, err := d.attempt(ctx, lane, c)
 		if err != nil {
-			return nil, giveUp(err, last, c.doubt)
+			return nil, giveUp(withCause(ctx, err), last, c.doubt)
 		}
 		if reply == nil {
 			continue

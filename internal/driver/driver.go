@@ -167,3 +167,19 @@ func Refusal(err error) *api.Error {
 func ParseAddrs(list string) []string {
 	return strings.Fields(strings.ReplaceAll(list, ",", " "))
 }
+
+// Err is ErrClosed after Close, and nil before.
+func (d *Driver) Err() error {
+	if d.life.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// withCause adds the reason that ctx was given when it was canceled, if there is one.
+func withCause(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
+}

@@ -13,7 +13,9 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -32,8 +34,9 @@ func (n *Node) newServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc(api.CallsPath, n.serveCalls)
 	mux.HandleFunc(LinksPath+"{partition}/{purpose}", n.serveLink)
+	rpc.Register(mux, n.driver)
 	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
-	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, bounded))
+	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options()))
 	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded))
 	mux.Handle(grpchealth.NewHandler(health{n}, bounded))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
@@ -49,6 +52,13 @@ func (n *Node) newServer() *http.Server {
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
+}
+
+func (n *Node) driver() (*driver.Driver, error) {
+	if m := n.member.Load(); m != nil {
+		return m.public, nil
+	}
+	return nil, errEmpty
 }
 
 func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {

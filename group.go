@@ -1,0 +1,199 @@
+package keelson
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// maxSyncGap bounds the time between a member's syncs, and so how much is handled twice after a crash.
+const maxSyncGap = time.Second
+
+var errLapsed = errors.New("the member's lease has run out")
+
+// GroupOptions tune [Streams.Consume].
+type GroupOptions struct {
+	// Streams are added to the group if it lacks them. Each begins at its first record kept.
+	Streams []string
+	// Lease is how long streams stay with a member that has died. The default is 10 seconds.
+	Lease time.Duration
+	// SkipTruncated goes on at the first record kept if retention has overtaken the group.
+	// Otherwise Consume fails with ErrTruncated.
+	SkipTruncated bool
+}
+
+// Consume makes this call a member of a consumer group, until ctx ends, when it returns nil, or
+// handle fails. The members share out the group's streams, and the group remembers how far each
+// has been read. handle gets one stream's records in order, and different streams' at the same time.
+//
+// Every record is handled at least once. Positions are saved every second and when a stream moves,
+// so only a member that dies, or loses its lease, leaves some to be handled again.
+func (st Streams[T]) Consume(ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error) error {
+	if opts.Lease = cmp.Or(opts.Lease, api.DefaultGroupLease); opts.Lease < 0 {
+		return invalidf("the lease is %v, and must not be negative", opts.Lease)
+	}
+	for {
+		m := &member[T]{streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle, readers: map[string]*reader{}}
+		if err := m.live(ctx); !errors.Is(err, errLapsed) {
+			return err
+		}
+	}
+}
+
+// member is one life in a group. It handles a record only within a lease that it counts from when
+// it sent its last answered sync, which ends no later than the group's count. Past that it does not
+// know what it owns, so it stops every reader, and Consume joins again under a new name.
+type member[T any] struct {
+	streams     Streams[T]
+	client      *Client
+	group, name string
+	opts        GroupOptions
+	handle      func(context.Context, Record[T]) error
+
+	leaseEnd atomic.Pointer[time.Time]
+	readers  map[string]*reader // by the stream's full name
+	reading  sync.WaitGroup
+}
+
+// reader handles one stream. The member holds the stream until the reader has stopped.
+type reader struct {
+	next    atomic.Uint64
+	stop    context.CancelFunc
+	stopped atomic.Bool
+}
+
+func (m *member[T]) live(ctx context.Context) error {
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	join := new(api.SyncGroup)
+	for _, stream := range m.opts.Streams {
+		join.AddStreams = append(join.AddStreams, m.streams.prefix+stream)
+	}
+	m.leaseEnd.Store(new(time.Now().Add(m.opts.Lease)))
+	for request := join; life.Err() == nil; request = new(api.SyncGroup) {
+		if assigned, err := m.renew(life, request); err != nil {
+			end(err)
+		} else {
+			m.follow(life, end, assigned)
+		}
+		select {
+		case <-time.After(min(m.opts.Lease/4, maxSyncGap)):
+		case <-life.Done():
+		}
+	}
+	m.reading.Wait()
+	// If this fails, the lease ends the membership, and the last records are handled again.
+	leaving, cancel := context.WithDeadline(context.WithoutCancel(ctx), *m.leaseEnd.Load())
+	defer cancel()
+	_, _ = m.sync(leaving, &api.SyncGroup{Leave: true})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(life)
+}
+
+func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {
+	sent, oldEnd := time.Now(), *m.leaseEnd.Load()
+	inTime, cancel := context.WithDeadline(ctx, oldEnd)
+	defer cancel()
+	assigned, err := m.sync(inTime, request)
+	if !time.Now().Before(oldEnd) {
+		return nil, errLapsed
+	}
+	if err == nil {
+		m.leaseEnd.Store(new(sent.Add(m.opts.Lease)))
+	}
+	return assigned, err
+}
+
+// sync reports every reader's position, and gives up the streams of those that have stopped.
+func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {
+	request.Group, request.Member, request.LeaseMs = m.group, m.name, millis(m.opts.Lease)
+	for stream, r := range m.readers {
+		list := &request.Holding
+		if r.stopped.Load() {
+			list = &request.Releasing
+		}
+		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load()})
+	}
+	reply, err := m.client.do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}})
+	if err != nil {
+		return nil, err
+	}
+	for _, released := range request.Releasing {
+		delete(m.readers, released.Stream)
+	}
+	return reply.Results[0].GetSyncGroup().GetAssigned(), nil
+}
+
+// follow starts a reader for each newly assigned stream, and stops those that are no longer assigned.
+func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, assigned []*api.Position) {
+	keep := make(map[string]bool, len(assigned))
+	for _, position := range assigned {
+		if keep[position.Stream] = true; m.readers[position.Stream] != nil {
+			continue
+		}
+		ctx, stop := context.WithCancel(life)
+		r := &reader{stop: stop}
+		r.next.Store(position.Offset)
+		m.readers[position.Stream] = r
+		m.reading.Go(func() {
+			defer r.stopped.Store(true)
+			if err := m.read(ctx, position.Stream, r); ctx.Err() == nil {
+				end(err)
+			}
+		})
+	}
+	for stream, r := range m.readers {
+		if !keep[stream] {
+			r.stop()
+		}
+	}
+}
+
+func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
+	for {
+		for record, err := range (Streams[T]{}).Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || r.next.Load() == 0) {
+				r.next.Store(gone.Offset)
+				break
+			}
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			if !time.Now().Before(*m.leaseEnd.Load()) {
+				return errLapsed
+			}
+			record.Stream = strings.TrimPrefix(stream, m.streams.prefix)
+			if err := m.handle(ctx, record); err != nil {
+				return err
+			}
+			r.next.Store(record.Offset + 1)
+		}
+	}
+}
+
+// GroupStream is a consumer group's place in one stream.
+type GroupStream struct {
+	Stream string
+	// Next is the saved offset of the next record to handle.
+	Next uint64
+	// Owner is the member that reads the stream, or "".
+	Owner string
+}
+
+// DescribeGroup lists a consumer group's streams.
+func (st Streams[T]) DescribeGroup(ctx context.Context, c *Client, group string) (streams []GroupStream, err error) {
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeGroup{DescribeGroup: &api.DescribeGroup{Group: group}}})
+	for _, s := range reply.GetGroup().GetStreams() {
+		streams = append(streams, GroupStream{strings.TrimPrefix(s.Stream, st.prefix), s.Offset, s.Owner})
+	}
+	return streams, err
+}

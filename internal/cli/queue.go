@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+)
+
+func (g *globals) queueCommand() *cobra.Command {
+	return noun("queue", "Push jobs, lease them, and look after dead letters",
+		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueInfo(), g.queueDead(), g.queueRedrive())
+}
+
+func (g *globals) queuePush() *cobra.Command {
+	var push api.Push
+	var delay time.Duration
+	cmd := g.verb("push QUEUE PAYLOAD", cobra.ExactArgs(2), "Add a job and print its id; a PAYLOAD of - is standard input",
+		`  keelson queue push emails '{"to":"ada@example.com"}'
+  keelson queue push emails reminder --delay 1h --priority 5`,
+		func(s *session, args []string) (err error) {
+			push.Queue, push.DelayMs = args[0], api.Millis(delay)
+			if push.Payload, err = s.value(args[1]); err != nil {
+				return err
+			}
+			result, err := s.apply(&api.Effect{Kind: &api.Effect_Push{Push: &push}})
+			if err != nil {
+				return err
+			}
+			return s.print(result.GetPush(), "%s", result.GetPush().GetJobId())
+		})
+	flags := cmd.Flags()
+	flags.DurationVar(&delay, "delay", 0, "make the job ready only after this long")
+	flags.Uint32Var(&push.Priority, "priority", 0, "0 to 255; higher goes first")
+	flags.StringVar(&push.Route, "route", "", "where the job lives (default: anywhere)")
+	flags.StringVar(&push.OrderKey, "order-key", "", "jobs with one order key are handed out one at a time, in order")
+	flags.StringVar(&push.FairnessKey, "fairness-key", "", "ready jobs take turns by this key")
+	flags.Uint32Var(&push.MaxAttempts, "max-attempts", api.DefaultAttempts, "leases before the job is a dead letter")
+	flags.StringVar(&push.RunId, "run-id", "", "the run that the job becomes, if a worker starts workflows from the queue")
+	return writer(cmd)
+}
+
+func (g *globals) queuePop() *cobra.Command {
+	var route string
+	var lease, wait time.Duration
+	cmd := g.verb("pop QUEUE", cobra.ExactArgs(1), "Lease a job, and print its lease and its payload", `  keelson queue pop emails --wait 1m
+  keelson queue ack "$(keelson queue pop emails --json | jq -r .lease)"`,
+		func(s *session, args []string) error {
+			ctx, cancel := s.bounded(wait)
+			defer cancel()
+			jobs, err := s.Pop(ctx, s.namespace, &api.Pop{Queue: args[0], LeaseMs: api.Millis(lease), Route: route}, wait)
+			if err != nil {
+				return err
+			}
+			if len(jobs) == 0 {
+				return fmt.Errorf("the queue %q has no job ready: --wait waits for one", args[0])
+			}
+			job := jobs[0]
+			return s.printFields(job, field{"lease", job.Lease}, field{"job", job.Id}, field{"attempt", job.Attempt},
+				field{"last error", printable([]byte(job.LastError))}, field{"payload", printable(job.Payload)})
+		})
+	cmd.Flags().DurationVar(&lease, "lease", api.DefaultJobLease, "how long the job is yours")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "how long to wait for a job")
+	cmd.Flags().StringVar(&route, "route", "", "take only a job that lives here")
+	return cmd
+}
+
+func (g *globals) queueAck() *cobra.Command {
+	return writer(g.verb("ack LEASE", cobra.ExactArgs(1), "End a leased job for good", `  keelson queue ack "$LEASE"`,
+		func(s *session, args []string) error {
+			return s.perform(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: args[0]}}})
+		}))
+}
+
+func (g *globals) queueExtend() *cobra.Command {
+	var lease time.Duration
+	cmd := g.verb("extend LEASE", cobra.ExactArgs(1), "Keep a leased job for longer", `  keelson queue extend "$LEASE" --lease 5m`,
+		func(s *session, args []string) error {
+			return s.perform(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: args[0], LeaseMs: api.Millis(lease)}}})
+		})
+	cmd.Flags().DurationVar(&lease, "lease", api.DefaultJobLease, "how long from now")
+	return cmd
+}
+
+func (g *globals) queueRelease() *cobra.Command {
+	var delay time.Duration
+	var cause string
+	cmd := g.verb("release LEASE", cobra.ExactArgs(1), "Give a leased job back", `  keelson queue release "$LEASE" --error "mailbox full" --delay 10m`,
+		func(s *session, args []string) error {
+			release := &api.Release{Lease: args[0], DelayMs: given(s, "delay", api.Millis(delay)), Error: cause}
+			return s.perform(&api.Effect{Kind: &api.Effect_Release{Release: release}})
+		})
+	cmd.Flags().DurationVar(&delay, "delay", 0, "when the job is ready again (default: doubles with each attempt)")
+	cmd.Flags().StringVar(&cause, "error", "", "why, for the next holder and the list of dead letters")
+	return writer(cmd)
+}
+
+func (g *globals) queueInfo() *cobra.Command {
+	return g.verb("info QUEUE", cobra.ExactArgs(1), "Count a queue's jobs", "  keelson queue info emails", func(s *session, args []string) error {
+		ctx, cancel := s.bounded(0)
+		defer cancel()
+		info, err := s.DescribeQueue(ctx, s.namespace, args[0])
+		if err != nil {
+			return err
+		}
+		return s.printFields(info, field{"ready", info.Ready}, field{"waiting", info.Waiting}, field{"leased", info.Leased}, field{"dead", info.Dead})
+	})
+}
+
+func (g *globals) queueDead() *cobra.Command {
+	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts", "  keelson queue dead emails",
+		func(s *session, args []string, limit int) error {
+			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit)})
+			return printList(s, jobs, limit, []any{"JOB", "PUSHED", "ATTEMPTS", "LAST ERROR", "PAYLOAD"}, func(job *api.Job) []any {
+				return []any{job.Id, stamp(job.PushedAtMs), job.Attempt, brief([]byte(job.LastError)), brief(job.Payload)}
+			})
+		})
+}
+
+func (g *globals) queueRedrive() *cobra.Command {
+	var all bool
+	cmd := g.verb("redrive QUEUE [JOB]", cobra.RangeArgs(1, 2), "Make dead letters ready again", `  keelson queue redrive emails 17@k3x9
+  keelson queue redrive emails --all`,
+		func(s *session, args []string) error {
+			if all == (optional(args, 1) != "") {
+				return errors.New("name one job, or say --all")
+			}
+			ctx, cancel := s.bounded(0)
+			defer cancel()
+			result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: args[0], JobId: optional(args, 1)})
+			if err != nil && result.Jobs == 0 {
+				return err
+			}
+			return errors.Join(s.print(result, "%d redriven", result.Jobs), err)
+		})
+	cmd.Flags().BoolVar(&all, "all", false, "every dead letter of the queue")
+	return cmd
+}

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+)
+
+// These are the workflow verbs that only look. They answer "why is this run stuck?" first.
+
+func (g *globals) workflowDescribe() *cobra.Command {
+	cmd := g.verb("describe RUN", cobra.ExactArgs(1), "Show what a run waits for, or how it ended", "  keelson workflow describe b1",
+		func(s *session, args []string) error {
+			reply, err := s.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: args[0]}}})
+			if err != nil {
+				return err
+			}
+			run := reply.GetRun()
+			fields := []field{{"run", run.RunId}, {"workflow", run.Workflow}, {"status", statusName(run.Status)}}
+			for _, step := range run.OpenSteps {
+				fields = append(fields, field{fmt.Sprintf("step %s %s", placeName(step.Place), step.Name), awaited(step)})
+			}
+			return s.printFields(run, append(fields,
+				field{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
+				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
+				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
+				field{"steps done", run.Steps}, field{"generation", unlessZero(run.Generation)}, field{"parent", run.ParentRunId},
+				field{"created", stamp(run.CreatedAtMs)}, field{"ended", stamp(run.EndedAtMs)}, field{"result", brief(run.Result)})...)
+		})
+	cmd.Aliases = []string{"info"}
+	return cmd
+}
+
+func unserved(run *api.RunInfo) bool { return !run.Served && !run.Status.Ended() }
+
+// awaited says what keeps a step open.
+func awaited(step *api.OpenStep) string {
+	var reasons []string
+	if step.Signal != "" {
+		reasons = append(reasons, fmt.Sprintf("signal %q", step.Signal))
+	}
+	if step.ChildRunId != "" {
+		reasons = append(reasons, fmt.Sprintf("child %q", step.ChildRunId))
+	}
+	if step.Remote {
+		reasons = append(reasons, "its outcome in another partition")
+	}
+	if step.WakeAtMs != 0 {
+		reasons = append(reasons, choose(step.Attempts > 0, "a retry at ", "a timer at ")+stamp(step.WakeAtMs))
+	}
+	text := choose(len(reasons) == 0, "can go on", "waits for "+strings.Join(reasons, " or "))
+	if step.Attempts > 0 {
+		text += fmt.Sprintf("; attempt %d failed: %s", step.Attempts, printable([]byte(step.LastError)))
+	}
+	return text
+}
+
+func (g *globals) workflowHistory() *cobra.Command {
+	cmd := g.verb("history RUN", cobra.ExactArgs(1), "List a run's recorded steps, with their effects", `  keelson workflow history b1
+  keelson workflow history b1 --json > b1.json`,
+		func(s *session, args []string) error {
+			reply, err := s.ask(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: args[0]}}})
+			if err != nil {
+				return err
+			}
+			if s.json {
+				return printJSON(s.out, reply.GetHistory())
+			}
+			return printList(s, listOf(reply.GetHistory().GetEvents()), 0, []any{"STEP", "NAME", "KIND", "TIME", "OUTCOME", "EFFECTS"},
+				func(e *api.Event) []any {
+					outcome := choose(e.Failure == nil, brief(e.Result), "failed: "+brief([]byte(failureText(e.Failure))))
+					return []any{placeName(e.Place), e.Name, enumName(e.Kind, "STEP_KIND_"), stamp(e.TimeMs), outcome, effectsText(e.Effects)}
+				})
+		})
+	cmd.Aliases = []string{"steps"}
+	return cmd
+}
+
+func effectsText(effects []*api.EffectRecord) string {
+	texts := make([]string, len(effects))
+	for i, e := range effects {
+		texts[i] = e.Kind + " " + e.Name
+		switch {
+		case e.Sent:
+			texts[i] += " (sent)"
+		case e.Kind == "put":
+			texts[i] += fmt.Sprintf(" (version %d)", e.Position)
+		case e.Kind == "add":
+			texts[i] += fmt.Sprintf(" (now %d)", e.Number)
+		case e.Kind == "append":
+			texts[i] += fmt.Sprintf(" (offset %d)", e.Position)
+		}
+		for _, job := range e.Jobs {
+			texts[i] += " " + job.Id
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+func (g *globals) workflowList() *cobra.Command {
+	var list api.ListRuns
+	var status, since, before string
+	cmd := g.listVerb("ls", cobra.NoArgs, "List runs, newest first", `  keelson workflow ls --workflow booking --status failed --since 1h
+  keelson workflow ls --failing`,
+		func(s *session, _ []string, limit int) error {
+			var faults [3]error
+			list.Status, faults[0] = parseStatus(status)
+			list.CreatedAfterMs, faults[1] = parseTime(since)
+			list.CreatedBeforeMs, faults[2] = parseTime(before)
+			if err := errors.Join(faults[:]...); err != nil {
+				return err
+			}
+			list.Limit = pageFor(limit)
+			return printList(s, s.Runs(s.ctx, s.namespace, &list), limit, []any{"RUN", "WORKFLOW", "STATUS", "CREATED", "STEPS", "NOTE"},
+				func(r *api.RunInfo) []any {
+					return []any{r.RunId, r.Workflow, statusName(r.Status), stamp(r.CreatedAtMs), r.Steps, brief([]byte(note(r)))}
+				})
+		})
+	cmd.Aliases = []string{"list"}
+	cmd.Flags().StringVar(&list.Workflow, "workflow", "", "only runs of this workflow")
+	cmd.Flags().StringVar(&status, "status", "", "only runs with this status: "+strings.Join(statusNames(), ", "))
+	cmd.Flags().BoolVar(&list.Failing, "failing", false, "only runs that are repeating a failed step, or backing off after a panic")
+	cmd.Flags().StringVar(&since, "since", "", "only runs created after a time (2027-01-04T16:00:00Z) or an age (10m)")
+	cmd.Flags().StringVar(&before, "before", "", "only runs created before a time or an age")
+	_ = cmd.RegisterFlagCompletionFunc("status", cobra.FixedCompletions(statusNames(), cobra.ShellCompDirectiveNoFileComp)) // fails only for an unknown flag
+	return cmd
+}
+
+// note is the one thing most worth knowing about a run.
+func note(run *api.RunInfo) string {
+	switch {
+	case run.Failure != nil:
+		return failureText(run.Failure)
+	case unserved(run):
+		return "no worker"
+	case len(run.OpenSteps) > 0:
+		return run.OpenSteps[0].Name + " " + awaited(run.OpenSteps[0])
+	}
+	return ""
+}
+
+func failureText(f *api.Failure) string {
+	switch {
+	case f == nil:
+		return ""
+	case f.Message == "":
+		return enumName(f.Kind, "KIND_")
+	}
+	return printable([]byte(f.Message))
+}
+
+func placeName(p *api.Place) string { return fmt.Sprint(p.GetBranch(), p.GetNumber()) }
+
+func enumName(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}
+
+func statusName(status api.RunStatus) string { return enumName(status, "RUN_STATUS_") }
+
+func statusNames() (names []string) {
+	for status := api.RunStatus_RUN_STATUS_READY; status <= api.RunStatus_RUN_STATUS_TERMINATED; status++ {
+		names = append(names, statusName(status))
+	}
+	return names
+}
+
+func parseStatus(name string) (api.RunStatus, error) {
+	status := api.RunStatus_value["RUN_STATUS_"+strings.ToUpper(name)]
+	if status == 0 && name != "" {
+		return 0, fmt.Errorf("the status %q is none of %s", name, strings.Join(statusNames(), ", "))
+	}
+	return api.RunStatus(status), nil
+}
