@@ -134,7 +134,7 @@ func (c *claim) take(s supply, limit int) int {
 func (c *claim) startJob(job queue.Taken, workflow string) {
 	start := &api.Start{RunId: job.RunID, Workflow: workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
-		start.RunId = derivedID(job.Route, "/job-"+strconv.FormatUint(job.Number, 10))
+		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 		if !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
 			sendStart(c.tx, start, job.Origin)
 			return

@@ -70,18 +70,17 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 	} else {
 		tx.Delete(key)
 	}
-	suffix := "@" + time.UnixMilli(at).UTC().Format(time.RFC3339)
-	if api.Route(name) != name {
-		suffix = "/" + name + suffix
+	carrier := name
+	if api.Route(name) == name {
+		carrier = "{" + name + "}"
 	}
-	id := derivedID(api.Route(name), suffix)
+	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
 	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil)
 }
 
-// derivedID makes a run id that carries a route. For the odd route that no id can carry, because it
-// has a closing brace or is too long, the id is a hash, and the run may live anywhere.
-func derivedID(route, suffix string) string {
-	id := "{" + route + "}" + suffix
+// usableID takes a run id that was made to carry a route. For the odd route that no id can carry,
+// because it has a closing brace or is too long, it gives a hash, and the run may live anywhere.
+func usableID(id, route string) string {
 	if api.Route(id) != route || len(id) > api.MaxNameBytes {
 		return hex.EncodeToString(hash(nil, id))
 	}
