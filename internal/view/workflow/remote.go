@@ -92,10 +92,14 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	}
 }
 
-// forgetRefusals drops what was meant for an earlier holder. The new one tries those places afresh.
+// forgetRefusals drops what was meant for an earlier holder. The new one tries those places afresh,
+// and must meet no trace of them that its activation does not show.
 func (r *run) forgetRefusals() {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o.Refusal != nil && o.Step.Attempts == 0 })
 	for _, o := range r.Open {
 		o.Refusal = nil
 	}
+	r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool {
+		return b.Next == 0 && r.openAt(&api.Place{Branch: b.Name}) == nil
+	})
 }
