@@ -9,6 +9,7 @@ import (
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // Each workflow has two lines of ready runs, so that a backlog of woken runs is never in front of a new one.
@@ -149,9 +150,21 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 func (c *claim) hold(r *run) {
 	first := !r.Begun
 	r.Lease, r.Epoch, r.Wanted, r.Begun = c.lease, c.tx.Next(), false, true
-	r.forgetRefusals()
+	r.forgetAnswers()
 	r.save()
 	c.result.Runs = append(c.result.Runs, &api.Activation{Hold: &api.Hold{RunId: r.id, Epoch: r.Epoch}, First: first})
+}
+
+// forgetAnswers drops what was meant for an earlier holder. The new one tries those places afresh,
+// and must meet no trace of them that its activation does not show.
+func (r *run) forgetAnswers() {
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !shown(o) })
+	for _, o := range r.Open {
+		o.Refusal = nil
+	}
+	r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool {
+		return b.Next == 0 && r.openAt(&api.Place{Branch: b.Name}) == nil
+	})
 }
 
 // Complete fills in a claim's activations from the present state. It leaves out a run that has

@@ -5,6 +5,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // One call of ListRuns holds up its partition, so it loads no more runs than this, even if few of them match.
@@ -36,10 +37,12 @@ func (r *run) info(w workers) *api.RunInfo {
 	return info
 }
 
-// openSteps leaves out a place that is open only to keep a refusal.
+// shown leaves out a place that is open only to keep an answer for the holder, such as a refusal.
+func shown(o *pb.Open) bool { return pending(o) || o.Step.Attempts > 0 }
+
 func (r *run) openSteps() (steps []*api.OpenStep) {
 	for _, o := range r.Open {
-		if pending(o) || o.Step.Attempts > 0 {
+		if shown(o) {
 			steps = append(steps, o.Step)
 		}
 	}

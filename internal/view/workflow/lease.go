@@ -43,10 +43,9 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 			endLease(tx, number)
 		}
 		return &api.RenewResult{Lease: number}, nil
+	case req.LeaseMs == 0:
+		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
 	case number == 0:
-		if req.LeaseMs == 0 {
-			return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length")
-		}
 		number, lease.Worker, lease.Workflows = tx.Next(), req.Worker, req.Workflows
 		lease.ScheduledMs = tx.After(req.LeaseMs)
 		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, lease.ScheduledMs)
@@ -100,6 +99,9 @@ func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 	return len(keys)
 }
 
+// maxWorkersRead bounds the work of describing a run. Workers beyond it go unnamed.
+const maxWorkersRead = 4096
+
 // workers is what the live leases say.
 type workers struct {
 	names  map[uint64]string
@@ -108,8 +110,7 @@ type workers struct {
 
 func liveWorkers(tx *state.Tx) workers {
 	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
-	const enough = 4096
-	for _, key := range keysIn(tx, tx.Key(Leases), enough) {
+	for _, key := range keysIn(tx, tx.Key(Leases), maxWorkersRead) {
 		lease, parts := new(pb.Lease), key.Parts()
 		tx.Load(key, lease)
 		w.names[parts.Uint()] = lease.Worker

@@ -1,8 +1,6 @@
 package workflow
 
 import (
-	"slices"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
@@ -19,7 +17,9 @@ import (
 // Deliver handles a message from another partition.
 func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	message := new(pb.Message)
-	state.Decode(body, message)
+	if err := message.UnmarshalVTUnsafe(body); err != nil {
+		panic(err)
+	}
 	tx.Origin = message.Origin
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
@@ -59,12 +59,15 @@ func serve(tx *state.Tx, request *pb.Request, execute Executor) {
 // settle needs no hold: the step was accepted when it was sent.
 func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
+	o := r.openAt(outcome.Step.Place)
+	if !o.GetStep().GetRemote() {
+		panic("run " + r.id + " has no step out at " + placeName(outcome.Step.Place))
+	}
 	r.tell()
 	if outcome.Refusal == nil {
 		r.succeed(outcome.Step, outcome.Records, execute)
 		return
 	}
-	o := r.openAt(outcome.Step.Place)
 	o.Step.Remote, o.ReservedBytes, o.Refusal = false, 0, outcome.Refusal
 	r.save()
 }
@@ -90,16 +93,4 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		push := &api.Push{Queue: api.UndeliveredQueue, Route: effect.Route(), Payload: api.Encode(effect)}
 		_, _ = execute(tx, nil, []*api.Effect{{Kind: &api.Effect_Push{Push: push}}})
 	}
-}
-
-// forgetRefusals drops what was meant for an earlier holder. The new one tries those places afresh,
-// and must meet no trace of them that its activation does not show.
-func (r *run) forgetRefusals() {
-	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o.Refusal != nil && o.Step.Attempts == 0 })
-	for _, o := range r.Open {
-		o.Refusal = nil
-	}
-	r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool {
-		return b.Next == 0 && r.openAt(&api.Place{Branch: b.Name}) == nil
-	})
 }

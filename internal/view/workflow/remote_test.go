@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -196,6 +197,15 @@ func TestARefusedRemoteStepSendsNothingAndFreesItsPlace(t *testing.T) {
 	want(t, "effects", c.value(in(site, "n"))+c.value(sent), "11")
 }
 
+func TestARefusedStepLeavesNoBranchBehind(t *testing.T) {
+	c, w, h := story(t)
+	stale := uint64(99)
+	h.step("0.0/0", commit("swap", &api.Put{Key: in(site, "k"), IfVersion: &stale}))
+	c.settle()
+	h.yield(0)
+	w.take().step("0", call("what newer code does here", ""))
+}
+
 func TestSentEffectsKeepTheirOrder(t *testing.T) {
 	for _, p := range []int{home, site, third} {
 		t.Run(fmt.Sprint(p), func(t *testing.T) {
@@ -222,6 +232,21 @@ func TestASentEffectThatFailsIsKeptAndHoldsUpNoOther(t *testing.T) {
 	undelivered := c.do(&api.Pop{Queue: api.UndeliveredQueue, Route: routes[site]}).GetPop().Jobs
 	want(t, "payload", string(undelivered[0].Payload), string(api.Encode(effects(add(word))[0])))
 	want(t, "outbox", c.rows(state.Outbox, state.Outbox+1), 0)
+}
+
+func TestAMessageThatMeetsABugHoldsUpNoOther(t *testing.T) {
+	bugs, onBug := 0, view.OnBug
+	view.OnBug = func(any, []byte) { bugs++ }
+	defer func() { view.OnBug = onBug }()
+
+	c := newCluster(t)
+	key := in(site, "n")
+	c.worker(home, longLease).begin("b1").step("0", sending(commit("send"), add(key), add(key)))
+	batch := c.unsent(home, site)
+	batch.Messages[0].Body = []byte{0xFF}
+	c.receive(batch)
+	want(t, "bugs", bugs, 1)
+	want(t, "key", c.value(key), "1")
 }
 
 func TestASentSignalIsKeptForARunThatHasNotStarted(t *testing.T) {
