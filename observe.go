@@ -37,6 +37,8 @@ const (
 	StepFound = StepPhase(worker.Found)
 	// StepReplayed means that the history goes on past the step, so a worker has seen it before.
 	StepReplayed = StepPhase(worker.Replayed)
+	// StepWaiting means that the cluster has acknowledged the beginning of a wait.
+	StepWaiting = StepPhase(worker.Waiting)
 )
 
 // StepEvent is what [WorkerOptions.Observe] hears. Every recorded step is seen at least once as
@@ -53,6 +55,9 @@ type StepEvent struct {
 	Kind  StepKind
 	// Ready is when the workflow's code came to the step, in this worker.
 	Ready time.Time
+	// LeaseChecked is, for StepStarting, a time just before the worker made sure of its lease. The
+	// observer's own clock cannot tell that: the process may have been frozen since.
+	LeaseChecked time.Time
 	// Attempts is one more than the failed attempts so far, and Conflicts counts the reruns of a
 	// Commit in this worker. For a step that comes from the history they are 1 and 0.
 	Attempts, Conflicts int
@@ -69,7 +74,8 @@ func observer(observe func(StepEvent)) func(worker.Observation) {
 	return func(o worker.Observation) {
 		event := StepEvent{
 			Phase: StepPhase(o.Phase), Workflow: o.Run.Workflow, RunID: o.Run.Hold.RunId, Input: o.Run.Input,
-			Name: o.Name, Kind: StepKind(worker.KindName(o.Kind)), Ready: o.Ready, Attempts: o.Attempts, Conflicts: o.Conflicts,
+			Name: o.Name, Kind: StepKind(worker.KindName(o.Kind)), Ready: o.Ready, LeaseChecked: o.Checked,
+			Attempts: o.Attempts, Conflicts: o.Conflicts,
 			Recorded: timeOf(o.Run.CreatedAtMs), Err: decodeFailure(o.Event.GetFailure()),
 		}
 		if o.Place != nil {

@@ -110,6 +110,9 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 // try runs the step's code once.
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
+	if r.worker.Observe != nil {
+		s.checked = time.Now()
+	}
 	if !r.lease.check(r.ctx) {
 		r.leave(nil)
 	}

@@ -14,6 +14,7 @@ const (
 	Acknowledged
 	Found
 	Replayed
+	Waiting
 )
 
 // Observation is about one step. The take of a run has no kind and no place.
@@ -25,7 +26,7 @@ type Observation struct {
 	Place *api.Place
 	// Event is nil until the step is recorded, and for a take.
 	Event               *api.Event
-	Ready               time.Time
+	Ready, Checked      time.Time
 	Attempts, Conflicts int
 }
 
@@ -58,7 +59,7 @@ func (s *step) observe(phase Phase, event *api.Event) {
 	if observe := s.run.worker.Observe; observe != nil {
 		observe(Observation{
 			Phase: phase, Run: s.run.Activation, Kind: s.kind, Name: s.name, Place: &s.place, Event: event,
-			Ready: s.ready, Attempts: int(s.failures) + 1, Conflicts: s.conflicts,
+			Ready: s.ready, Checked: s.checked, Attempts: int(s.failures) + 1, Conflicts: s.conflicts,
 		})
 	}
 }

@@ -16,6 +16,8 @@ type step struct {
 	// open is set if an earlier activation left the step open.
 	open  *api.OpenStep
 	ready time.Time
+	// checked is when the last check of the lease began. Only an observer needs it.
+	checked time.Time
 	// failures counts failed attempts, also those of earlier activations.
 	failures uint32
 	// conflicts counts the lost attempts of this activation.
@@ -119,6 +121,9 @@ func (s *step) send(cmd *api.Command) *api.StepOutcome {
 			return &api.StepOutcome{Refusal: refusal}
 		}
 		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
+	}
+	if cmd.Step.Wait != nil {
+		s.observe(Waiting, nil)
 	}
 	if outcome := reply.GetStep(); s.decided(outcome) {
 		return outcome
