@@ -149,7 +149,7 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_Scan:
 		return &api.Reply{Kind: &api.Reply_Scan{Scan: kv.Scan(tx, slots, kind.Scan)}}, 0, nil
 	case *api.Query_Changes:
-		changes, wait, err := kv.Changes(tx, slots, kind.Changes)
+		changes, wait, err := kv.Changes(tx, slots, kind.Changes, q.Consistency)
 		return &api.Reply{Kind: &api.Reply_Changes{Changes: changes}}, wait, err
 	case *api.Query_Read:
 		read, wait, err := stream.Read(tx, kind.Read)

@@ -18,11 +18,11 @@ import (
 // Version is the newest Entry.Version that this code can apply.
 const Version = 1
 
-// An entry handles this many due rows on each agenda, and more for each command in it, so that
-// clean-up keeps pace with any load.
+// An entry handles this many due rows on each agenda, and more for each row that it has added, so
+// that clean-up keeps pace with any load.
 const (
-	dueRowsPerEntry   = 256
-	dueRowsPerCommand = 8
+	dueRowsPerEntry  = 256
+	dueRowsPerInsert = 2
 )
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
@@ -78,7 +78,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	for _, command := range entry.Commands {
 		out.Commands = append(out.Commands, m.command(command, false))
 	}
-	budget := dueRowsPerEntry + dueRowsPerCommand*len(entry.Commands)
+	budget := dueRowsPerEntry + dueRowsPerInsert*tx.Inserted()
 	tx.RunDue(state.Deadlines, budget, handleDue)
 	tx.RunDue(state.Chores, budget, handleDue)
 	for _, poll := range entry.Polls {
@@ -130,7 +130,7 @@ func (m *Machine) receive(data []byte) []byte {
 }
 
 // guarded makes fn all or nothing. A bug that panics would do so on every replica, and again at
-// every restart, so it costs only the one request.
+// every restart, so it costs only the one request, message or due row.
 func guarded(tx *state.Tx, fn func() *api.Error) *api.Error {
 	return tx.Atomically(func() (err *api.Error) {
 		defer recoverBug(&err)

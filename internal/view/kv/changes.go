@@ -63,9 +63,14 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 
 // Changes lists the writes to some slots' keys after a position. If there are none yet, it moves
 // the query's position up to the present, and gives the topic to wait on.
-func Changes(tx *state.Tx, slots state.Slots, q *api.Changes) (*api.ChangesResult, state.Topic, *api.Error) {
+func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Consistency) (*api.ChangesResult, state.Topic, *api.Error) {
 	if q.After == nil {
 		return &api.ChangesResult{Position: tx.Last()}, 0, nil
+	}
+	// Only a replica that may be behind can be asked about a position that it has not reached.
+	if *q.After > tx.Last() && consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
+		return nil, 0, api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the present one, %d: "+
+			"pass on one that a watch of these keys gave", *q.After, tx.Last())
 	}
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
 	if !unchanged(tx, q) {

@@ -46,9 +46,10 @@ func Delivered(tx *state.Tx, number uint64) {
 
 // Receive hands deliver each message of the batch that has not been applied yet.
 func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayMessage)) *api.Error {
-	if !tx.Owns(batch.Slot) || !tx.Owns(batch.SlotEnd-1) {
-		return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d",
-			tx.Config().Partition, batch.Slot, batch.SlotEnd-1)
+	// A batch for only some of the slots would raise the mark past the messages for the others.
+	if config := tx.Config(); batch.Slot != config.Slot || batch.SlotEnd != config.SlotEnd {
+		return api.Errorf(api.Code_CODE_MOVED, "partition %d owns the slots %d to %d, not %d to %d",
+			config.Partition, config.Slot, config.SlotEnd-1, batch.Slot, batch.SlotEnd-1)
 	}
 	var applied uint64
 	if value, ok := tx.Get(inboxKey(tx, batch.From)); ok {

@@ -40,11 +40,12 @@ type Tx struct {
 	// Room is what is left of the present command's reply, for all of its pops together.
 	Room Page
 
-	store  *store.Store
-	config viewpb.Config
-	head   viewpb.Head
-	woken  []Topic
-	arena  []byte
+	store    *store.Store
+	config   viewpb.Config
+	head     viewpb.Head
+	woken    []Topic
+	inserted int
+	arena    []byte
 }
 
 var (
@@ -63,7 +64,7 @@ func Open(s *store.Store) *Tx {
 
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
-	tx.Time, tx.woken = at, tx.woken[:0]
+	tx.Time, tx.woken, tx.inserted = at, tx.woken[:0], 0
 	tx.head.NowMs, tx.head.SteadyMs = at.Now, at.Steady
 	if tx.head.Term != term {
 		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
@@ -155,7 +156,13 @@ func (tx *Tx) Get(key Key) ([]byte, bool) { return tx.store.Get(key) }
 func (tx *Tx) Put(key Key, value []byte) { tx.store.Put(key, value) }
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
-func (tx *Tx) Insert(key Key, value []byte) { tx.store.Insert(key, value) }
+func (tx *Tx) Insert(key Key, value []byte) {
+	tx.inserted++
+	tx.store.Insert(key, value)
+}
+
+// Inserted counts this entry's Inserts.
+func (tx *Tx) Inserted() int { return tx.inserted }
 
 // Delete removes a row.
 func (tx *Tx) Delete(key Key) { tx.store.Delete(key) }
@@ -192,7 +199,7 @@ func (tx *Tx) Load(key Key, row Row) bool {
 func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, api.Encode(row)) }
 
 // Create is Save for a row that is known not to exist.
-func (tx *Tx) Create(key Key, row Row) { tx.store.Insert(key, api.Encode(row)) }
+func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, api.Encode(row)) }
 
 // Decode is Load for a value at hand. A value from Scan must be cloned if the row outlives its step.
 func Decode(value []byte, row Row) {

@@ -128,19 +128,20 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 }
 
 // excess is how many streams a member owns above its share. Shares differ by at most one, and the
-// larger ones go to those who own the most already, so that as few streams move as can be.
+// larger ones go first to those who own that many already, so that as few streams move as can be.
+// What they own beyond that does not count, or the shares would change hands as they release it.
 func (g *group) excess(member string) int {
 	owned := make(map[string]int, len(g.Members))
 	for _, s := range g.Streams {
 		owned[s.Owner]++
 	}
-	rank := 0
+	share, rank := len(g.Streams)/len(g.Members), 0
 	for _, m := range g.Members {
-		if owned[m.Name] > owned[member] || owned[m.Name] == owned[member] && m.Name < member {
+		theirs, ours := min(owned[m.Name], share+1), min(owned[member], share+1)
+		if theirs > ours || theirs == ours && m.Name < member {
 			rank++
 		}
 	}
-	share := len(g.Streams) / len(g.Members)
 	if rank < len(g.Streams)%len(g.Members) {
 		share++
 	}

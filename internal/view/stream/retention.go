@@ -121,7 +121,7 @@ func Sweep(tx *state.Tx, at int64) int {
 		heads = append(heads, bytes.Clone(key))
 	}
 	for _, key := range heads {
-		tx.Enter(key.Namespace())
+		tx.Namespace = key.Namespace()
 		parts := key.Parts()
 		if s := load(tx, parts.Name()); !s.OwnRetention {
 			s.drop(tx)

@@ -1,0 +1,98 @@
+package view_test
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keelson.dev/keelson/api"
+)
+
+// consumer is a member of a group that does as it is told, when it hears.
+type consumer struct {
+	name     string
+	reading  map[string]uint64
+	stopped  []*api.Position // and not yet known to be released
+	leaseEnd int64
+}
+
+const groupLeaseMs = 1000
+
+func (c *consumer) sync(p *partition, add []string, heard bool) {
+	if p.at.Steady >= c.leaseEnd {
+		clear(c.reading)
+	}
+	sync := &api.SyncGroup{Group: "g", Member: c.name, AddStreams: add, Releasing: c.stopped, LeaseMs: groupLeaseMs}
+	for stream := range c.reading {
+		c.reading[stream]++
+		sync.Holding = append(sync.Holding, &api.Position{Stream: stream, Offset: c.reading[stream]})
+	}
+	assigned := p.do(effect(sync)).GetSyncGroup().Assigned
+	if !heard {
+		return
+	}
+	before := c.reading
+	c.reading, c.stopped, c.leaseEnd = make(map[string]uint64), nil, p.at.Steady+groupLeaseMs
+	for _, position := range assigned {
+		if position.Offset < before[position.Stream] {
+			p.t.Fatalf("%s had come to %d, and is given %v", c.name, before[position.Stream], position)
+		}
+		c.reading[position.Stream] = position.Offset
+		delete(before, position.Stream)
+	}
+	for stream, offset := range before {
+		c.stopped = append(c.stopped, &api.Position{Stream: stream, Offset: offset})
+	}
+}
+
+func TestAGroupNeverSharesAStreamAndEndsUpEven(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p, streams := newPartition(t), 0
+		var consumers []*consumer
+		for i := range rapid.IntRange(1, 5).Draw(t, "consumers") {
+			consumers = append(consumers, &consumer{name: fmt.Sprint("c", i)})
+		}
+		for range rapid.IntRange(0, 60).Draw(t, "syncs") {
+			p.pass(rapid.SampledFrom([]int64{0, 10, 400}).Draw(t, "ms"))
+			var add []string
+			for range rapid.SampledFrom([]int{0, 0, 1, 4}).Draw(t, "new streams") {
+				add, streams = append(add, fmt.Sprint("s", streams)), streams+1
+			}
+			rapid.SampledFrom(consumers).Draw(t, "consumer").sync(p, add, rapid.IntRange(0, 3).Draw(t, "fate") < 3)
+			readers(p, consumers)
+		}
+
+		// Join, learn what to release, release it, and pick it up.
+		for range 4 {
+			for _, c := range consumers {
+				c.sync(p, nil, true)
+			}
+		}
+		if read := readers(p, consumers); len(read) != streams {
+			t.Fatalf("of %d streams, only these are read: %v", streams, read)
+		}
+		for _, c := range consumers {
+			if extra := len(c.reading) - streams/len(consumers); extra != 0 && extra != 1 {
+				t.Fatalf("%s reads %d of %d streams", c.name, len(c.reading), streams)
+			}
+		}
+	})
+}
+
+// readers says who reads each stream, and fails if two do.
+func readers(p *partition, consumers []*consumer) map[string]string {
+	readers := make(map[string]string)
+	for _, c := range consumers {
+		for stream := range c.reading {
+			if p.at.Steady >= c.leaseEnd {
+				break
+			}
+			if other := readers[stream]; other != "" {
+				p.t.Fatalf("%s and %s both read %s", other, c.name, stream)
+			}
+			readers[stream] = c.name
+		}
+	}
+	return readers
+}

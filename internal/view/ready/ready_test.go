@@ -1,0 +1,128 @@
+package ready_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/state/statetest"
+)
+
+var line = ready.Line{Base: state.QueueTables, Name: "line"}
+
+// add uses a subject's first letter as its fairness key.
+func add(tx *state.Tx, subjects string) {
+	for subject := range strings.FieldsSeq(subjects) {
+		line.Add(tx, 0, subject[:1], ready.Item{Subject: []byte(subject)})
+	}
+}
+
+func expect(t *testing.T, items []ready.Item, want string) {
+	t.Helper()
+	var got []string
+	for _, item := range items {
+		got = append(got, string(item.Subject))
+	}
+	if !slices.Equal(got, strings.Fields(want)) {
+		t.Errorf("got %v, want %s", got, want)
+	}
+}
+
+func TestALateKeyNeitherWaitsForABacklogNorMakesUpForLostTurns(t *testing.T) {
+	tx := statetest.New(t)
+	add(tx, "a1 a2 a3 a4 a5 a6 a7")
+	expect(t, line.Take(tx, 3), "a1 a2 a3")
+	add(tx, "b1 b2 b3")
+	expect(t, line.Take(tx, 10), "a4 b1 a5 b2 a6 b3 a7")
+}
+
+func TestTakeWhileLeavesWhatWasRefusedAtTheFront(t *testing.T) {
+	tx := statetest.New(t)
+	add(tx, "a1")
+	for _, subject := range []string{"b1", "b2"} {
+		line.Add(tx, 1, "", ready.Item{Subject: []byte(subject)})
+	}
+	expect(t, line.TakeWhile(tx, 10, func(item ready.Item) bool { return string(item.Subject) != "b2" }), "b1")
+	expect(t, line.Take(tx, 10), "b2 a1")
+}
+
+// waiter is the model of an item.
+type waiter struct {
+	priority     uint8
+	key, subject string
+	ticket       ready.Ticket
+	// passedBy counts, for each other key, its items that went ahead while this was its key's first.
+	passedBy map[string]int
+}
+
+func TestLineAgainstModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tx, added, removed := statetest.New(t), 0, 0
+		var waiting, gone []*waiter
+		take := func(t *rapid.T, limit int) {
+			want := min(limit, len(waiting))
+			items := line.Take(tx, limit)
+			if len(items) != want {
+				t.Fatalf("took %d, want %d", len(items), want)
+			}
+			for _, item := range items {
+				i := slices.IndexFunc(waiting, func(w *waiter) bool { return w.subject == string(item.Subject) })
+				checkTurn(t, waiting, i, removed)
+				gone, waiting = append(gone, waiting[i]), slices.Delete(waiting, i, i+1)
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				priority, key := rapid.SampledFrom([]uint8{0, 0, 1, 2, 3, 4, 255}).Draw(t, "priority"), rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "key")
+				for range rapid.IntRange(1, 6).Draw(t, "items") {
+					added++
+					w := &waiter{priority: priority, key: key, subject: fmt.Sprint("\x00", added), passedBy: make(map[string]int)}
+					w.ticket = line.Add(tx, priority, key, ready.Item{Subject: []byte(w.subject), Slot: uint32(added)})
+					waiting = append(waiting, w)
+				}
+			},
+			"take": func(t *rapid.T) { take(t, rapid.IntRange(0, 4).Draw(t, "limit")) },
+			"remove": func(t *rapid.T) {
+				if all := slices.Concat(waiting, gone); len(all) > 0 {
+					w := rapid.SampledFrom(all).Draw(t, "item")
+					line.Remove(tx, w.ticket)
+					if i := slices.Index(waiting, w); i >= 0 {
+						waiting, removed = slices.Delete(waiting, i, i+1), removed+1
+					}
+				}
+			},
+			"": func(t *rapid.T) {
+				if line.Len(tx) != len(waiting) {
+					t.Fatalf("the length is %d, want %d", line.Len(tx), len(waiting))
+				}
+			},
+		})
+		take(t, added)
+		if rows := statetest.Rows(tx, line.Base, line.Base+ready.Tables-1); rows != 0 {
+			t.Fatalf("the empty line has %d rows", rows)
+		}
+	})
+}
+
+// checkTurn judges the taking of waiting[i]. A key's first item lets each other key go ahead at
+// most twice: in the turn being served, and in its own. A removed item may have cost it one more.
+func checkTurn(t *rapid.T, waiting []*waiter, i, removed int) {
+	taken, seen := waiting[i], make(map[string]bool)
+	for j, w := range waiting {
+		if w.priority > taken.priority || w.priority == taken.priority && w.key == taken.key && j < i {
+			t.Fatalf("%v went ahead of %v", taken, w)
+		}
+		if w.priority != taken.priority || w.key == taken.key || seen[w.key] {
+			continue
+		}
+		seen[w.key] = true
+		if w.passedBy[taken.key]++; w.passedBy[taken.key] > 2+removed {
+			t.Fatalf("%v is starved", w)
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package session_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/session"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/state/statetest"
+)
+
+var windowMs = api.RetryWindow.Milliseconds()
+
+func request(number, doneBelow uint64, firstSentMs int64) *api.Command {
+	id := &api.RequestId{Session: make([]byte, api.SessionBytes), Number: number, DoneBelow: doneBelow, FirstSentMs: firstSentMs}
+	return &api.Command{Id: id, Namespace: api.DefaultNamespace, Slot: uint32(number % 3)}
+}
+
+// pass lets time go by, and does as many chores as the budget allows.
+func pass(tx *state.Tx, ms int64, budget int) {
+	tx.Begin(state.Time{Now: tx.Now + ms}, 1)
+	tx.RunDue(state.Chores, budget, session.Expire)
+	tx.Enter(api.DefaultNamespace)
+}
+
+func rows(tx *state.Tx) int { return statetest.Rows(tx, state.Chores, state.Replies) }
+
+// TestNothingRunsTwice has copies arrive in any order and at any time, from a client whose clock is
+// wrong, while clean-up is sometimes behind.
+func TestNothingRunsTwice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tx := statetest.New(t)
+		var sent []*api.Command
+		var doneBelow uint64
+		ran := make(map[uint64]bool)
+		spans := rapid.SampledFrom([]int64{0, 1, windowMs / 2, windowMs - 1, windowMs, windowMs + 1})
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				number := uint64(len(sent) + 1)
+				doneBelow = rapid.Uint64Range(doneBelow, number).Draw(t, "done below")
+				sent = append(sent, request(number, doneBelow, tx.Now+spans.Draw(t, "ahead")-spans.Draw(t, "behind")))
+			},
+			"arrive": func(t *rapid.T) {
+				if len(sent) == 0 {
+					return
+				}
+				cmd := sent[len(sent)-1-rapid.IntRange(0, len(sent)-1).Draw(t, "age")]
+				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), session.Judged(tx, cmd), false
+				got := session.Once(tx, cmd, func() []byte {
+					running = true
+					return want
+				})
+				if running && ran[id.Number] || running == judged {
+					t.Fatalf("%v: running %v, ran before %v, judged %v", id, running, ran[id.Number], judged)
+				}
+				ran[id.Number] = ran[id.Number] || running
+				if wanted := id.Number >= doneBelow && tx.Now-id.FirstSentMs <= windowMs; wanted && !bytes.Equal(got, want) {
+					t.Fatalf("%v got %q at %d", id, got, tx.Now)
+				}
+			},
+			"pass": func(t *rapid.T) { pass(tx, spans.Draw(t, "ms"), rapid.IntRange(0, 1).Draw(t, "budget")) },
+		})
+		if pass(tx, 3*windowMs, 1000); rows(tx) != 0 {
+			t.Fatalf("%d rows are left", rows(tx))
+		}
+	})
+}
+
+func TestManyRepliesAreDeletedInSteps(t *testing.T) {
+	const replies = 5000
+	tx := statetest.New(t)
+	once := func(number, doneBelow uint64) {
+		tx.Enter(api.DefaultNamespace)
+		session.Once(tx, request(number, doneBelow, tx.Now), func() []byte { return []byte{1} })
+	}
+	for number := range uint64(replies) {
+		once(number+1, 0)
+	}
+	once(1<<62, 1<<62)
+	afterCommand := rows(tx)
+	if afterCommand >= replies || afterCommand < replies/2 {
+		t.Errorf("one command left %d rows of %d", afterCommand, replies)
+	}
+	if pass(tx, windowMs+1, 1); rows(tx) == 0 || rows(tx) >= afterCommand {
+		t.Errorf("one step of expiry left %d rows of %d", rows(tx), afterCommand)
+	}
+	for range 10 {
+		pass(tx, 1, 1)
+	}
+	if rows(tx) != 0 {
+		t.Errorf("%d rows are left", rows(tx))
+	}
+}
+
+func TestOriginNamesTheRequest(t *testing.T) {
+	tx, origins := statetest.New(t), make(map[string]bool)
+	other := request(1, 0, tx.Now)
+	other.Id.Session[0] = 1
+	for _, cmd := range []*api.Command{request(1, 0, tx.Now), request(2, 0, tx.Now), other} {
+		session.Once(tx, cmd, func() []byte {
+			origins[string(tx.Origin)] = true
+			return []byte{1}
+		})
+	}
+	if len(origins) != 3 {
+		t.Errorf("three requests had the origins %v", origins)
+	}
+}
