@@ -127,9 +127,9 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 	return assigned
 }
 
-// excess is how many streams a member owns above its share. Shares differ by at most one, and the
-// larger ones go first to those who own that many already, so that as few streams move as can be.
-// What they own beyond that does not count, or the shares would change hands as they release it.
+// excess is how many streams a member owns above its share. Shares differ by at most one. The
+// larger ones stay with those who own that many already, so that as few streams move as can be, and
+// any others go to whoever asks first.
 func (g *group) excess(member string) int {
 	owned := make(map[string]int, len(g.Members))
 	for _, s := range g.Streams {
@@ -137,8 +137,7 @@ func (g *group) excess(member string) int {
 	}
 	share, rank := len(g.Streams)/len(g.Members), 0
 	for _, m := range g.Members {
-		theirs, ours := min(owned[m.Name], share+1), min(owned[member], share+1)
-		if theirs > ours || theirs == ours && m.Name < member {
+		if owned[m.Name] > share && (owned[member] <= share || m.Name < member) {
 			rank++
 		}
 	}
