@@ -69,7 +69,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
 	root.AddCommand(
 		devCommand(), nodeCommand(), clusterCommand(g),
-		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(),
+		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.benchCommand(),
 	)
 	return root
 }

@@ -1,0 +1,183 @@
+// Package load measures one kind of request through the public SDK, and checks every answer.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson"
+)
+
+const (
+	// stampBytes begin each value, and say which caller made it, and in which of its requests.
+	stampBytes = 16
+	// graceTime is how long the last requests, and then the audit, may take.
+	graceTime = time.Minute
+)
+
+// Options describe one run.
+type Options struct {
+	// Addrs are shared out among the connections.
+	Addrs       []string
+	Connections int
+	// Callers each have one request under way.
+	Callers int
+	// Rate is requests a second, whose latency counts from when each was due. With 0, each caller
+	// sends its next request as soon as the last is answered.
+	Rate             int
+	Warmup, Duration time.Duration
+	ValueBytes       int
+	// Keys is how many keys Put and Swap spread over.
+	Keys int
+}
+
+// Report covers the requests that were answered after the warm-up. Latencies are in milliseconds.
+type Report struct {
+	Requests  uint64  `json:"requests"`
+	PerSecond float64 `json:"per_second"`
+	P50       float64 `json:"p50_ms"`
+	P99       float64 `json:"p99_ms"`
+	P999      float64 `json:"p999_ms"`
+	Max       float64 `json:"max_ms"`
+}
+
+// Workload makes the requests of one run. Anything that it runs on the side ends with ctx.
+type Workload func(ctx context.Context, run *Run) (request func(*Caller) error, audit func(*Caller) error)
+
+// Run is one measurement, in a namespace of its own.
+type Run struct {
+	Options
+	clients []*keelson.Client
+	side    *errgroup.Group
+	samples histogram
+}
+
+// Caller makes one request after another, each about things that no other caller touches.
+type Caller struct {
+	ctx    context.Context
+	client *keelson.Client
+	scope  keelson.Scope
+	id     int
+	// done counts its requests, and so is the number of the next.
+	done   uint64
+	buffer []byte
+}
+
+// value is that of request n. It is valid until the next call.
+func (c *Caller) value(n uint64) []byte {
+	binary.BigEndian.PutUint64(c.buffer, uint64(c.id))
+	binary.BigEndian.PutUint64(c.buffer[8:], n)
+	return c.buffer
+}
+
+// Measure runs a workload, then audits and removes what it wrote. A run with a wrong answer has no report.
+func Measure(ctx context.Context, workload Workload, opts Options) (Report, error) {
+	if min(len(opts.Addrs), opts.Connections, opts.Callers, opts.Keys) < 1 || opts.Duration <= 0 || opts.Rate < 0 || opts.ValueBytes < stampBytes {
+		return Report{}, fmt.Errorf("a run needs an address, a connection, a caller, a key, a duration, and values of at least %d bytes", stampBytes)
+	}
+	run, namespace := &Run{Options: opts}, "bench-"+strings.ToLower(rand.Text()[:8])
+	for i := range opts.Connections {
+		client, err := keelson.Connect(ctx, keelson.Options{Addr: opts.Addrs[i%len(opts.Addrs)], Namespace: namespace})
+		if err != nil {
+			return Report{}, err
+		}
+		defer client.Close()
+		run.clients = append(run.clients, client)
+	}
+	ctx, cancel := context.WithTimeout(ctx, opts.Warmup+opts.Duration+graceTime)
+	defer cancel()
+	run.side, ctx = errgroup.WithContext(ctx)
+	sideCtx, stopSide := context.WithCancel(ctx)
+	request, audit := workload(sideCtx, run)
+	run.side.Go(func() error {
+		defer stopSide()
+		return run.drive(ctx, request, audit)
+	})
+	if err := run.side.Wait(); err != nil {
+		return Report{}, err
+	}
+	return run.samples.report(opts.Duration), nil
+}
+
+func (r *Run) drive(ctx context.Context, request, audit func(*Caller) error) error {
+	callers := make([]*Caller, r.Callers)
+	for id := range callers {
+		callers[id] = &Caller{client: r.clients[id%len(r.clients)], id: id, buffer: make([]byte, r.ValueBytes)}
+		rand.Read(callers[id].buffer)
+	}
+	start := time.Now()
+	if err := together(ctx, callers, func(c *Caller) error { return r.repeat(c, start, request) }); err != nil {
+		return err
+	}
+	return together(ctx, callers, audit)
+}
+
+func together(ctx context.Context, callers []*Caller, fn func(*Caller) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for _, c := range callers {
+		all.Go(func() error {
+			// Thousands of goroutines that wait on one context would queue up for its lock.
+			own, cancel := context.WithCancel(ctx)
+			defer cancel()
+			c.ctx, c.scope = own, c.client.With(own)
+			return fn(c)
+		})
+	}
+	return all.Wait()
+}
+
+func (r *Run) repeat(c *Caller, start time.Time, request func(*Caller) error) error {
+	end := r.Warmup + r.Duration
+	for due := time.Since(start); ; c.done++ {
+		if r.Rate > 0 {
+			turn := float64(c.done)*float64(r.Callers) + float64(c.id)
+			due = time.Duration(turn / float64(r.Rate) * float64(time.Second))
+			time.Sleep(min(due, end) - time.Since(start))
+		}
+		if max(due, time.Since(start)) >= end {
+			return nil
+		}
+		if err := request(c); err != nil {
+			return err
+		}
+		now := time.Since(start)
+		if now >= r.Warmup {
+			r.samples.add(now - due)
+		}
+		due = now
+	}
+}
+
+// bucketsPerDoubling makes a latency less than 1.1% too high.
+const bucketsPerDoubling = 64
+
+// histogram counts nanoseconds by their logarithm.
+type histogram [64 * bucketsPerDoubling]atomic.Uint64
+
+func (h *histogram) add(d time.Duration) {
+	h[int(math.Log2(float64(max(d, 1)))*bucketsPerDoubling)].Add(1)
+}
+
+func (h *histogram) report(elapsed time.Duration) (r Report) {
+	for i := range h {
+		r.Requests += h[i].Load()
+	}
+	quantile := func(q float64) float64 {
+		bucket := 0
+		for rank, seen := uint64(math.Ceil(q*float64(r.Requests))), uint64(0); seen < rank; bucket++ {
+			seen += h[bucket].Load()
+		}
+		return math.Round(math.Exp2(float64(bucket)/bucketsPerDoubling)/1e3) / 1e3
+	}
+	r.PerSecond = math.Round(float64(r.Requests) / elapsed.Seconds())
+	r.P50, r.P99, r.P999, r.Max = quantile(0.5), quantile(0.99), quantile(0.999), quantile(1)
+	return r
+}
