@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -56,8 +57,7 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 		r.unapplied = m
 		return
 	}
-	// Raft's slices are full, so this copies.
-	r.unapplied.Entries = append(r.unapplied.Entries, m.Entries...)
+	r.unapplied.Entries = slices.Concat(r.unapplied.Entries, m.Entries)
 	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
 }
 
@@ -73,7 +73,7 @@ func (r *Replica) apply() {
 		if err := r.applyEntry(e); err != nil {
 			r.Fail(fmt.Errorf("apply entry %d of group %d: %w", e.GetIndex(), r.cfg.Group, err))
 		}
-		// Raft counts what it is told is applied against its bound, so tell it as early as possible.
+		// Each of Raft's batches has a response, which makes room for the next.
 		if len(batch.Responses) > 0 && lastIndex(batch.Responses[0]) == r.applied.index {
 			r.step(batch.Responses[0])
 			batch.Responses = batch.Responses[1:]

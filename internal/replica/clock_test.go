@@ -38,9 +38,25 @@ func TestOneWrongClockNeitherDragsNorFreezesLogTime(t *testing.T) {
 					g.start(leader)
 				}
 			})
-			if timeLag > 100*time.Millisecond || steadyLoss > 100*time.Millisecond {
+			// A leader that has only just restarted saw the last stamp late. That costs up to the allowance for skew.
+			if timeLag > 250*time.Millisecond || steadyLoss > 250*time.Millisecond {
 				t.Errorf("node %d off by %v: time lags by %v, and steady time lost %v", wrong, skew, timeLag, steadyLoss)
 			}
+		}
+	}
+}
+
+func TestElectionCostsNoLogTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, 0, -time.Hour} {
+		g := newGroup(t, 1, 3)
+		g.write(1)
+		g.Node(2).Skew = skew
+		timeLag, steadyLoss := g.across(func() {
+			g.procs[1].Pause()
+			g.awaitLeader(2, 3)
+		})
+		if timeLag > 2*time.Millisecond || steadyLoss > 2*time.Millisecond {
+			t.Errorf("node 2 off by %v: time lags by %v, and steady time lost %v", skew, timeLag, steadyLoss)
 		}
 	}
 }

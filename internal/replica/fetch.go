@@ -149,7 +149,7 @@ func (r *Replica) startInstall() {
 		}
 		r.stopRaft()
 	}
-	if r.writer.running || r.flusher.running {
+	if !r.logIsSynced() || r.flusher.running {
 		return
 	}
 	f, h, at := r.folder(), r.home, positionOf(in.offer.State.Applied)

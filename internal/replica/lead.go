@@ -144,7 +144,7 @@ func (r *Replica) stopLeading() {
 	reads := append(l.reads, read{done: l.unsent})
 	l.leading, l.reads, l.unsent, l.barriers = false, nil, nil, 0
 	r.logger.Info("no longer leading", "term", l.term)
-	r.machine.Lead(false)
+	r.tellStopped()
 	for _, read := range reads {
 		for _, done := range read.done {
 			done(ErrNotLeader)
@@ -152,11 +152,19 @@ func (r *Replica) stopLeading() {
 	}
 }
 
+// tellStopped may run because the disk has failed, and the Machine may read it again.
+func (r *Replica) tellStopped() {
+	defer r.catch()
+	r.machine.Lead(false)
+}
+
 func (r *Replica) tickLeader() {
 	if r.muted() {
 		return
 	}
-	r.sendEmptyAppends()
+	for _, p := range r.peers {
+		r.sendAppends(p, true)
+	}
 	r.tickClock()
 	if r.ticks%retryTicks != 0 {
 		return

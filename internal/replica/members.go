@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -48,10 +49,11 @@ func confState(members *replicapb.Members) *raftpb.ConfState {
 
 // peer is another member, as its leader sees it.
 type peer struct {
-	id          uint64
-	heard       int64           // the tick of its last sign of life
-	emptyAppend *replicapb.Raft // held back until the next tick
-	snapshot    *outgoing
+	id       uint64
+	heard    int64 // the tick of its last sign of life
+	learner  bool
+	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
+	snapshot *outgoing
 }
 
 func (r *Replica) peer(id uint64) *peer {
@@ -73,7 +75,6 @@ func (r *Replica) isVoter() bool {
 // progress is how far a peer has come in this leader's term.
 type progress struct {
 	*peer
-	learner     bool
 	match, next uint64
 }
 
@@ -85,7 +86,7 @@ func (r *Replica) progress() []progress {
 	var all []progress
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if p := r.peer(id); p != nil {
-			all = append(all, progress{p, pr.IsLearner, pr.Match, pr.Next})
+			all = append(all, progress{p, pr.Match, pr.Next})
 		}
 	})
 	return all
@@ -94,10 +95,10 @@ func (r *Replica) progress() []progress {
 func (r *Replica) setMembers(members *replicapb.Members) {
 	var peers []*peer
 	for _, m := range members.List {
-		if p := r.peer(m.Id); p != nil {
+		if m.Id != r.home.member {
+			p := cmp.Or(r.peer(m.Id), &peer{id: m.Id, heard: r.ticks})
+			p.learner = m.Learner
 			peers = append(peers, p)
-		} else if m.Id != r.home.member {
-			peers = append(peers, &peer{id: m.Id, heard: r.ticks})
 		}
 	}
 	for _, p := range r.peers {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelson.dev/keelson/internal/replica"
@@ -352,4 +353,78 @@ func TestNewerEntryFormatStopsTheReplicaAndKeepsItsData(t *testing.T) {
 	if g.requireWaiting(2, "upgrade this node"); len(g.files(2, "damaged")) > 0 {
 		t.Fatal("a newer format was taken for damage")
 	}
+}
+
+// The leader sends before it syncs. A learner that took such an entry would
+// hold the best log after a power cut, and nobody could be elected.
+func TestLearnerNeverHoldsTheBestLog(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Node(3).SwapDisk(nil)
+	g.start(3)
+	g.await("a learner with the whole log", func() bool {
+		return g.status(3).Role == replica.RoleLearner && g.status(3).Leader == 1 && g.status(3).LastIndex == g.status(1).LastIndex
+	})
+	g.Node(1).StallDisk(time.Second)
+	g.Node(2).StallDisk(time.Second)
+	for range 3 {
+		g.procs[1].Do(g.procs[1].propose)
+		g.Run(200 * time.Millisecond)
+	}
+	g.powerCut(g.ids...)
+	g.start(g.ids...)
+	g.settle()
+}
+
+// After a power cut all wait for node 3's longer log, and then its disk dies.
+func TestFloorFallsWhenItsHolderLosesItsDisk(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Node(1).StallDisk(time.Second)
+	g.Node(2).StallDisk(time.Second)
+	g.procs[1].Do(g.procs[1].propose)
+	g.Run(100 * time.Millisecond)
+	g.powerCut(g.ids...)
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Raft != nil })
+	g.start(g.ids...)
+	g.Run(2 * time.Second)
+	g.requireWaiting(1, "waiting to catch up")
+	g.Node(3).SwapDisk(nil)
+	g.Net.Drop = nil
+	g.start(3)
+	g.settle()
+}
+
+func TestLearnerThatWasDroppedJoinsAgain(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Node(3).SwapDisk(nil)
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool { return from == 3 && m.Raft != nil })
+	g.start(3)
+	g.await("a learner that follows", func() bool { return g.status(3).Role == replica.RoleLearner && g.status(3).Leader == 1 })
+	g.Net.Isolate(3)
+	g.await("the leader to drop it", func() bool { return len(g.status(1).Members) == 3 })
+	g.Net.Heal()
+	g.Net.Drop = nil
+	g.settle()
+}
+
+// Node 1's last entries were never committed. It is killed just as the write that replaces them is done.
+func TestKillDuringAnOverwriteLeavesTheDiskProven(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Net.Isolate(1)
+	for range 3 {
+		g.procs[1].Do(g.procs[1].propose)
+	}
+	g.awaitLeader(2, 3)
+	g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 1 && len(m.Raft.GetEntries()) > 0 })
+	g.Net.Heal()
+	g.Run(time.Second)
+	g.procs[1].CrashAt(false, func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSyncData })
+	g.Net.Drop = nil
+	g.await("the crash", func() bool { return g.procs[1] == nil })
+	g.kill(2)
+	g.start(1)
+	g.write(1)
 }

@@ -47,8 +47,9 @@ type Replica struct {
 	raft     *raft.RawNode // nil while the disk is empty or a snapshot is being installed
 
 	// As of Raft's last Ready.
-	soft raft.SoftState
-	term uint64
+	soft   raft.SoftState
+	term   uint64
+	commit uint64
 
 	members *replicapb.Members // as of applied; replaced, never changed
 	peers   []*peer            // the other members, in the table's order
@@ -191,7 +192,7 @@ func (r *Replica) drain() {
 			r.soft = *ready.SoftState
 		}
 		if ready.HardState != nil {
-			r.term = ready.GetTerm()
+			r.term, r.commit = ready.GetTerm(), ready.GetCommit()
 		}
 		if r.soft.RaftState != raft.StateLeader || r.term != r.leader.term {
 			r.stopLeading()

@@ -124,8 +124,7 @@ func (r *Replica) newestMembers() *replicapb.Members {
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	report := &replicapb.Report{Ticket: call.Ticket, Members: r.members, Lost: r.doubt != nil && r.doubt.lost}
 	if r.log != nil {
-		hard := r.log.HardState()
-		report.Term, report.Commit, report.Last = hard.GetTerm(), hard.GetCommit(), r.last().proto()
+		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
 	}
 	for _, p := range r.progress() {
 		report.Leading = true
@@ -143,7 +142,7 @@ func (r *Replica) receiveReport(from NodeID, report *replicapb.Report) {
 	if report.Ticket != r.ticket {
 		return
 	}
-	removed := report.Members.GetVersion() > r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
+	removed := report.Members.GetVersion() >= r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
 	switch d := r.doubt; {
 	case r.standsAside():
 		d.reports[from] = report
@@ -216,7 +215,7 @@ func (r *Replica) settleDoubt() {
 		return
 	}
 	if !d.resumed {
-		if r.writer.running || r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.beyondRepair()) {
+		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.beyondRepair()) || !r.logIsSynced() {
 			return
 		}
 		r.resume()

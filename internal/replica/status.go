@@ -67,7 +67,7 @@ func (r *Replica) Status() Status {
 		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
 	}
 	if r.log != nil {
-		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.log.HardState().GetCommit()
+		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.commit
 	}
 	match := map[uint64]uint64{r.home.member: r.writer.synced.Index}
 	for _, p := range r.progress() {

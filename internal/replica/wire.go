@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,7 +39,8 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(err) // the configuration is fixed
 	}
-	r.raft, r.term = node, r.log.HardState().GetTerm()
+	hard := r.log.HardState()
+	r.raft, r.term, r.commit = node, hard.GetTerm(), hard.GetCommit()
 	r.election = election{leaderSeen: r.ticks}
 	if r.members.List[0].Id == r.home.member {
 		r.hurry(0)
@@ -104,23 +106,35 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 			w.Commit = 0
 		}
 	case raftpb.MsgApp:
-		// An append without entries can wait a tick: under load, the next entry says it all.
 		if p := r.peer(w.To); p != nil {
-			if p.emptyAppend = nil; len(w.Entries) == 0 {
-				p.emptyAppend = w
-				return
-			}
+			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)
+			r.sendAppends(p, false)
 		}
+		return
 	}
 	r.send(nodeOf(w.To), &replicapb.Message{Raft: w})
 }
 
-func (r *Replica) sendEmptyAppends() {
-	for _, p := range r.peers {
-		if p.emptyAppend != nil {
-			r.send(nodeOf(p.id), &replicapb.Message{Raft: p.emptyAppend})
-			p.emptyAppend = nil
+func isEmpty(w *replicapb.Raft) bool { return len(w.Entries) == 0 }
+
+// sendAppends sends a peer's appends in order, and holds back two kinds.
+//
+// One without entries waits for a tick: under load, the next entry makes it needless.
+//
+// One for a learner waits until its entries are committed. Otherwise a power cut
+// could leave the best log, which replicas in doubt insist on, with a member
+// that cannot be elected.
+func (r *Replica) sendAppends(p *peer, tick bool) {
+	for len(p.appends) > 0 {
+		w := p.appends[0]
+		if w.Term == r.term {
+			if isEmpty(w) && !tick || p.learner && w.Index+uint64(len(w.Entries)) > r.commit {
+				return
+			}
+			w.Commit = r.commit
+			r.send(nodeOf(p.id), &replicapb.Message{Raft: w})
 		}
+		p.appends = slices.Delete(p.appends, 0, 1)
 	}
 }
 

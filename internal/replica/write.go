@@ -72,6 +72,14 @@ func (r *Replica) startWrite() {
 	})
 }
 
+// logIsSynced starts a write if anything is staged, and reports whether nothing was left to write.
+func (r *Replica) logIsSynced() bool {
+	if r.log != nil {
+		r.startWrite()
+	}
+	return !r.writer.running
+}
+
 // release sends the messages that waited for a write.
 func (r *Replica) release(queue *[]*raftpb.Message) {
 	for i, m := range *queue {
