@@ -32,7 +32,7 @@ func TestTheIncarnationDoesNotDependOnTheLog(t *testing.T) {
 		h := c.worker(home, longLease).take()
 		h.step("0", child(in(site, "b2")))
 		c.settle()
-		return fmt.Sprint(h.Incarnation, c.worker(site, longLease).take().Incarnation)
+		return fmt.Sprintf("%x %x", h.Incarnation, c.worker(site, longLease).take().Incarnation)
 	}
 	want(t, "incarnations", incarnations(true), incarnations(false))
 }

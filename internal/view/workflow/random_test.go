@@ -17,7 +17,7 @@ import (
 
 // TestRandomRuns has workers make up their runs' steps as they go, while leases run out, leaders
 // change, the relay delays and repeats, and an operator interferes. A worker acts only on what it
-// has been told, so a wake-up that is lost shows as a run that never ends.
+// has been told, so a lost wake-up that no timer makes up for shows as a run that never ends.
 func TestRandomRuns(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -3,6 +3,7 @@ package workflow_test
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -99,9 +100,11 @@ func (h *held) id() string { return h.Hold.RunId }
 // place reads "3" or "2.1/0".
 func place(text string) *api.Place {
 	i := strings.LastIndex(text, "/") + 1
-	p := &api.Place{Branch: text[:i]}
-	fmt.Sscan(text[i:], &p.Number)
-	return p
+	number, err := strconv.ParseUint(text[i:], 10, 32)
+	if err != nil {
+		panic(err)
+	}
+	return &api.Place{Branch: text[:i], Number: uint32(number)}
 }
 
 func (h *held) try(at string, cmd *api.Command) *api.Reply {

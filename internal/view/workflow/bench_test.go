@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -41,6 +42,34 @@ func BenchmarkBooking(b *testing.B) {
 	}
 	b.ReportMetric(float64(bench.replica.Microseconds())/float64(b.N*batch), "replica-us/booking")
 	b.ReportMetric(float64(bench.leader.Microseconds())/float64(b.N*batch), "leader-us/booking")
+}
+
+// BenchmarkTimerWave has 100,000 timers of flushed runs come due at one instant, and logs empty
+// entries until all of the runs are ready.
+func BenchmarkTimerWave(b *testing.B) {
+	const batch, timers = 20, 100_000
+	for b.Loop() {
+		bench := &bookings{cluster: newClusterOn(b, func() *store.Store { return diskStore(b) })}
+		bench.w = bench.worker(home, 1000*minute)
+		for first := 0; first < timers; first += batch {
+			bench.reserve(first, batch)
+		}
+		flush(b, bench.partitions[home].store)
+		bench.advance(3*minute + 1)
+		var entries []time.Duration
+		var total time.Duration
+		for due := int64(0); due <= bench.at.Now; due, _ = bench.partitions[home].machine.NextDue() {
+			bench.replica = 0
+			bench.log(home, new(viewpb.Entry))
+			entries, total = append(entries, bench.replica), total+bench.replica
+		}
+		want(b, "ready runs", bench.partitions[home].machine.Work(&api.Command{Namespace: namespace, Effects: bench.w.claimCommand(1).Effects}), timers)
+		slices.Sort(entries)
+		b.ReportMetric(float64(total.Microseconds())/timers, "us/timer")
+		b.ReportMetric(float64(len(entries)), "entries")
+		b.ReportMetric(float64(entries[len(entries)/2].Microseconds()), "median-us/entry")
+		b.ReportMetric(float64(entries[len(entries)-1].Microseconds()), "max-us/entry")
+	}
 }
 
 func diskStore(b *testing.B) *store.Store {
