@@ -98,7 +98,7 @@ func (b *Branch) assign(s *step) {
 	b.next, b.markers = b.next+1, nil
 	next := b.track.next()
 	if next != nil && (s.identity != identity{next.GetKind(), next.GetName()} || s.place.Number != next.GetPlace().GetNumber()) {
-		b.Mismatch(b.track.describeNext() + ", code asked for " + s.identity.String())
+		b.Mismatch(fmt.Sprintf("%s, code asked for %s", b.track.describeNext(), s.identity))
 	}
 }
 
