@@ -1,7 +1,11 @@
-.PHONY: build test lint generate help
+.PHONY: build demo test lint generate help
 
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/faultynode
+
+demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit every answer
+	go build -o bin/ ./cmd/keelson ./cmd/tidewell
+	bin/tidewell demo
 
 test: ## Run every test
 	go test ./...

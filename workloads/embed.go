@@ -7,3 +7,8 @@ import _ "embed"
 //
 //go:embed peak.json
 var Peak []byte
+
+// Smoke is smoke.json, which is also the demonstration.
+//
+//go:embed smoke.json
+var Smoke []byte

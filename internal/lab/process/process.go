@@ -3,7 +3,6 @@
 package process
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -163,15 +162,4 @@ func (p *Process) LogTail() string {
 	tail := make([]byte, min(size, logTailBytes))
 	n, _ := log.ReadAt(tail, size-int64(len(tail)))
 	return string(tail[:n])
-}
-
-// Each does something to all of the items at once.
-func Each[T any](items []T, do func(T) error) error {
-	errs := make([]error, len(items))
-	var all sync.WaitGroup
-	for i, item := range items {
-		all.Go(func() { errs[i] = do(item) })
-	}
-	all.Wait()
-	return errors.Join(errs...)
 }

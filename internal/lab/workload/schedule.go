@@ -148,11 +148,10 @@ func ParseEvent(record []byte) (booking, place int, ok bool) {
 	return int(binary.BigEndian.Uint32(record)), int(record[4]), true
 }
 
-// StaleRead tells when a follower read is due, and for which truck. Busy trucks are read the most.
-func (s *Schedule) StaleRead(read int) (due time.Duration, truck int) {
-	due = Seconds(float64(read) / s.StaleReadsPerS).Duration()
+// TruckToRead is the truck of a follower read. Busy trucks are read the most.
+func (s *Schedule) TruckToRead(read int, due time.Duration) int {
 	d, phase := s.dice(forStaleRead, read), s.PhaseAt(due)
-	return due, s.phases[phase].trucks.draw(&d, s.Phases[phase].HotShift)
+	return s.phases[phase].trucks.draw(&d, s.Phases[phase].HotShift)
 }
 
 // Followed is the shipper whose stream a reader follows. Readers take the busiest streams of each

@@ -1,0 +1,10 @@
+// Tidewell is Keelson's benchmark and demonstration: a freight company's bookings, under load and under faults.
+package main
+
+import (
+	"os"
+
+	"keelson.dev/keelson/internal/lab/tidewellcli"
+)
+
+func main() { os.Exit(tidewellcli.Main()) }

@@ -1,0 +1,127 @@
+// Package tidewell is a freight company's booking, as a Keelson workflow. It reserves room on a
+// truck, tells the shipper, waits for a carrier and charges for the load: each exactly once,
+// whatever crashes on the way.
+package tidewell
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+)
+
+// Senders and workers share these handles.
+var (
+	Orders   = keelson.NewQueue[Order]("bookings")
+	Booking  = keelson.NewWorkflow[Order, Receipt]("booking")
+	Accepted = keelson.NewSignal[string]("accepted") // carries the carrier's name
+	Capacity = keelson.NewKeys[int64]("free/")       // pallets, by Truck
+	Events   = keelson.NewStreams[[]byte]("shipper/")
+)
+
+// Truck is the name of a truck's key. The braces make the truck its route.
+func Truck(truck string) string { return "{" + truck + "}" }
+
+// RunID puts a booking on the route of its first truck, so that reserving takes one commit.
+func RunID(truck, order string) string { return Truck(truck) + "/" + order }
+
+// Place asks for a booking. It is safe to repeat.
+func Place(ctx context.Context, c *keelson.Client, o Order) (job string, err error) {
+	return Orders.Push(c.With(ctx).Once(o.ID), o, keelson.PushOptions{RunID: RunID(o.Trucks[0], o.ID)}).Get()
+}
+
+// Accept tells a booking who carries it. It is safe to repeat, and to send before the booking has started.
+func Accept(ctx context.Context, c *keelson.Client, runID, carrier string) error {
+	return Accepted.Send(c.With(ctx), runID, carrier, keelson.SignalOptions{Key: carrier, BeforeStart: true}).Err()
+}
+
+// Service is the booking's code.
+type Service struct {
+	Gateway *gateway.Client
+	// Notices are what the shipper is told about an order.
+	Notices func(Order) [][]byte
+	// GuardedAdd has the log judge each reservation, where otherwise the worker reads and swaps.
+	GuardedAdd bool
+}
+
+// Register makes a worker turn each order into a booking.
+func (s *Service) Register(w *keelson.Worker) { Booking.HandleQueue(w, Orders, s.book) }
+
+var (
+	legs    = []string{"reserve", "second_leg"}
+	errFull = errors.New("the truck is full")
+	// The gateway's failures are mostly brief, so the first retry is quick.
+	patiently = keelson.StepOptions{FirstDelay: time.Millisecond, MaxDelay: 5 * time.Second}
+)
+
+func (s *Service) book(run *keelson.Run, o Order) (r Receipt, err error) {
+	returned := 0
+	giveBack := func(run *keelson.Run) error {
+		for ; returned < int(r.Reserved); returned++ {
+			if err := s.adjust(run, "give_back_"+legs[returned], o.Trucks[returned], o.Pallets); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	run.Compensate(giveBack) // if the booking is canceled
+
+	for leg, truck := range o.Trucks {
+		err := s.adjust(run, legs[leg], truck, -o.Pallets)
+		if errors.Is(err, errFull) || errors.Is(err, keelson.ErrOutOfBounds) {
+			r.Status = Full
+			return r, giveBack(run)
+		} else if err != nil {
+			return r, err
+		}
+		r.Reserved++
+	}
+
+	_, err = keelson.Commit(run, "announce", func(tx *keelson.Tx) (struct{}, error) {
+		return struct{}{}, Events.Append(tx, o.Shipper, s.Notices(o)...).Err()
+	})
+	if err != nil {
+		return r, err
+	}
+
+	// With no carrier by the deadline, Tidewell carries the load itself.
+	if r.Carrier, err = Accepted.WaitUntil(run, o.Deadline); err != nil && !errors.Is(err, keelson.ErrTimeout) {
+		return r, err
+	}
+
+	_, err = keelson.Call(run, "charge", func(ctx context.Context, key string) (struct{}, error) {
+		err := s.Gateway.Charge(ctx, key, o.ID)
+		if errors.Is(err, gateway.ErrDeclined) {
+			err = keelson.Permanent(err)
+		}
+		return struct{}{}, err
+	}, patiently)
+	if errors.Is(err, gateway.ErrDeclined) {
+		r.Status = Declined
+		return r, giveBack(run)
+	}
+	r.Status = Paid
+	return r, err
+}
+
+// adjust is a step that changes a truck's free pallets, but never to below zero.
+func (s *Service) adjust(run *keelson.Run, step, truck string, pallets int64) error {
+	_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (none struct{}, err error) {
+		if s.GuardedAdd {
+			return none, Capacity.AddWithin(tx, Truck(truck), pallets, 0, math.MaxInt64).Err()
+		}
+		// If another booking changes the key before this step commits, this function runs again.
+		free, err := Capacity.Get(tx, Truck(truck))
+		if err != nil {
+			return none, err
+		}
+		if free+pallets < 0 {
+			return none, keelson.Permanent(errFull)
+		}
+		return none, Capacity.Put(tx, Truck(truck), free+pallets)
+	})
+	return err
+}

@@ -1,0 +1,197 @@
+// Package audit checks every answer of a benchmark run against its schedule: what the cluster holds
+// at the end, what the gateway was asked, and what clients observed on the way.
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// A promise is one thing that the audit checks.
+type promise string
+
+const (
+	oneBooking    promise = "each job became exactly one booking"
+	capacityAdds  promise = "each truck's capacity is its start less what paid bookings hold"
+	fullWasFull   promise = "no booking ended full on a truck that had room"
+	eventsOnce    promise = "each stream has each booking's events once, in order, without gaps"
+	readersAgree  promise = "every reader saw the same"
+	stepsOnce     promise = "no step was started after its result was acknowledged, or committed twice"
+	timersKeep    promise = "no timer fired early, and no signal was lost or invented"
+	chargedOnce   promise = "each paid booking was charged once, no other was, and each had one key"
+	leasesKeep    promise = "each leased job came back no earlier than its expiry, and was acked once"
+	clientsAgree  promise = "every request succeeded, repeats changed nothing, and no follower read went backward"
+	enoughWasSeen promise = "workers reported at least nine steps in ten"
+)
+
+var promises = []promise{
+	oneBooking, capacityAdds, fullWasFull, eventsOnce, readersAgree, stepsOnce, timersKeep, chargedOnce, leasesKeep, clientsAgree, enoughWasSeen,
+}
+
+// maxExamples is how many breaches of each promise are spelled out.
+const maxExamples = 3
+
+// Audit gathers evidence, and then judges it.
+//
+// Evidence about a booking is kept as a few bytes, and each booking belongs to one run and one
+// stream. So runs and streams can be read in parallel without a lock.
+type Audit struct {
+	schedule *workload.Schedule
+	bookings []evidence
+	streams  []stream
+	free     []int64 // by truck
+
+	mu       sync.Mutex
+	breaches map[promise]*breaches
+}
+
+type evidence struct {
+	status   tidewell.Status // 0 until its run has been seen to end
+	reserved uint8
+	carried  bool // the signal won
+
+	events uint8 // seen so far
+
+	charges, declines uint8
+	inGatewayMicros   uint32
+	key               uint64 // a hash of the first idempotency key
+}
+
+type stream struct {
+	timeline.Reading
+	expected [][]byte // the rest of the events of the last record's booking
+}
+
+type breaches struct {
+	count    int
+	examples []string
+}
+
+// New begins with no evidence.
+func New(s *workload.Schedule) *Audit {
+	a := &Audit{
+		schedule: s, bookings: make([]evidence, s.Len()), streams: make([]stream, s.Shippers), free: make([]int64, s.Trucks),
+		breaches: map[promise]*breaches{},
+	}
+	for i := range a.streams {
+		a.streams[i].Shipper = i
+	}
+	return a
+}
+
+func (a *Audit) breach(p promise, format string, args ...any) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.breaches[p] == nil {
+		a.breaches[p] = new(breaches)
+	}
+	b := a.breaches[p]
+	if b.count++; len(b.examples) < maxExamples {
+		b.examples = append(b.examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// Verdict is "ok", or else a line for each promise that was broken.
+func (a *Audit) Verdict() string {
+	broken := slices.DeleteFunc(a.Checklist(), func(line string) bool { return strings.HasPrefix(line, "ok") })
+	if len(broken) == 0 {
+		return "ok"
+	}
+	return strings.Join(broken, "\n")
+}
+
+// Checklist has a line for each promise that the workload puts to the test.
+func (a *Audit) Checklist() (lines []string) {
+	for _, p := range promises {
+		if b := a.breaches[p]; b != nil {
+			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s", p, b.count, strings.Join(b.examples, "; ")))
+		} else if !(p == leasesKeep && a.schedule.LeasedJobs.Count == 0 || p == readersAgree && a.schedule.StreamReaders == 0) {
+			lines = append(lines, "ok      "+string(p))
+		}
+	}
+	return lines
+}
+
+// Outcome tells how a booking ended, and how long it spent inside the gateway.
+func (a *Audit) Outcome(booking int) (tidewell.Receipt, time.Duration) {
+	e := &a.bookings[booking]
+	receipt := tidewell.Receipt{Status: e.status, Reserved: e.reserved}
+	if e.carried {
+		receipt.Carrier = part.Carrier
+	}
+	return receipt, time.Duration(e.inGatewayMicros) * time.Microsecond
+}
+
+func (a *Audit) runID(booking int) string {
+	b := a.schedule.Booking(booking)
+	return tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
+}
+
+// noteRun may hear of a run many times, and before it has ended.
+func (a *Audit) noteRun(run *api.RunInfo) {
+	booking, ok := workload.ParseBooking(run.RunId)
+	if !ok || booking >= len(a.bookings) || run.RunId != a.runID(booking) {
+		a.breach(oneBooking, "nobody asked for the run %q", run.RunId)
+		return
+	}
+	var receipt tidewell.Receipt
+	if run.Status == api.RunStatus_RUN_STATUS_COMPLETED && receipt.DecodeKeelson(run.Result) == nil {
+		e := &a.bookings[booking]
+		e.status, e.reserved, e.carried = receipt.Status, receipt.Reserved, receipt.Carrier != ""
+		if e.carried && receipt.Carrier != part.Carrier {
+			a.breach(timersKeep, "booking %d has the carrier %q", booking, receipt.Carrier)
+		}
+	}
+}
+
+// noteRecord hears of each stream's records in the order in which they were read.
+func (a *Audit) noteRecord(shipper int, offset uint64, record []byte) {
+	st := &a.streams[shipper]
+	if offset != st.Next {
+		a.breach(eventsOnce, "stream %d goes from offset %d to %d", shipper, st.Next, offset)
+	}
+	st.Add(offset, record)
+	booking, place, ok := workload.ParseEvent(record)
+	if ok = ok && booking < len(a.bookings); ok && len(st.expected) == 0 && a.schedule.Booking(booking).Shipper == shipper {
+		st.expected = a.schedule.EventsOf(booking)
+	}
+	if !ok || len(st.expected) == 0 || !bytes.Equal(record, st.expected[0]) || int(a.bookings[booking].events) != place {
+		a.breach(eventsOnce, "stream %d has a record at offset %d that is out of place or not as sent: event %d of booking %d", shipper, offset, place, booking)
+		st.expected = nil
+		return
+	}
+	a.bookings[booking].events++
+	st.expected = st.expected[1:]
+}
+
+func (a *Audit) notePayment(entry gateway.Entry) {
+	booking, ok := workload.ParseBooking(entry.Reference)
+	if !ok || booking >= len(a.bookings) {
+		a.breach(chargedOnce, "the gateway was asked to charge for %q", entry.Reference)
+		return
+	}
+	e, key := &a.bookings[booking], xxhash.Sum64String(entry.Key)|1
+	if e.key != 0 && e.key != key {
+		a.breach(chargedOnce, "booking %d used a second key, %s", booking, entry.Key)
+	}
+	e.key, e.inGatewayMicros = key, e.inGatewayMicros+uint32(entry.Took.Microseconds())
+	switch entry.Outcome {
+	case gateway.Charged:
+		e.charges++
+	case gateway.Declined:
+		e.declines++
+	}
+}

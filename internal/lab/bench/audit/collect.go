@@ -1,0 +1,150 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+const (
+	// readWidth is how many streams are read, or runs awaited, at once.
+	readWidth = 32
+	// createdSlack is how much earlier than its booking's arrival a run's start may be stamped.
+	createdSlack = 5 * time.Second
+)
+
+// Source is where the evidence lies.
+type Source struct {
+	Client *keelson.Client
+	// Driver lists runs with their results, which the SDK would have to fetch one by one.
+	Driver    *driver.Driver
+	Namespace string
+	Gateway   *gateway.Client
+	Start     time.Time
+}
+
+// Sweep reads the runs and records that are new since the last time. Under a short retention it
+// must be called during the run, before they are removed.
+func (a *Audit) Sweep(ctx context.Context, src Source) error {
+	return errors.Join(a.readRuns(ctx, src), a.readStreams(ctx, src))
+}
+
+// AwaitEnds returns when every booking has ended and every leased job is gone, or at the deadline.
+func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) error {
+	if err := a.readRuns(ctx, src); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	_ = process.Count(len(a.bookings), readWidth, func(booking int) error {
+		for ended := a.bookings[booking].status != 0; !ended && ctx.Err() == nil; {
+			describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: a.runID(booking)}}
+			reply, _ := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, WaitMs: 1000, Kind: describe})
+			if ended = reply.GetRun().GetStatus().Ended(); ended {
+				a.noteRun(reply.GetRun())
+			}
+		}
+		return nil
+	})
+	for ctx.Err() == nil {
+		if jobs, err := part.LeasedJobs.Describe(ctx, src.Client); err == nil && jobs == (keelson.QueueInfo{}) {
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil // Judge names whatever is left
+}
+
+// Judge reads the rest of the evidence, after AwaitEnds, and checks it all. An error means that
+// there can be no Verdict.
+func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error {
+	err := process.Each([]func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger},
+		func(read func(context.Context, Source) error) error { return read(ctx, src) })
+	if err == nil {
+		a.judge(observed)
+	}
+	return err
+}
+
+func (a *Audit) readRuns(ctx context.Context, src Source) error {
+	var after int64
+	oldest := slices.IndexFunc(a.bookings, func(e evidence) bool { return e.status == 0 })
+	if oldest > 0 {
+		after = src.Start.Add(a.schedule.Arrival(oldest) - createdSlack).UnixMilli()
+	}
+	return process.Each(src.Driver.Layout().DataPartitions(), func(p *api.Partition) error {
+		for list := (&api.ListRuns{CreatedAfterMs: after, Limit: api.MaxPage}); ; {
+			reply, err := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListRuns{ListRuns: list}})
+			if err != nil {
+				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
+			}
+			for _, run := range reply.GetListRuns().GetRuns() {
+				a.noteRun(run)
+			}
+			if list.Page = reply.GetListRuns().GetNextPage(); len(list.Page) == 0 {
+				return nil
+			}
+		}
+	})
+}
+
+func (a *Audit) readStreams(ctx context.Context, src Source) error {
+	return process.Count(len(a.streams), readWidth, func(shipper int) error {
+		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next)}
+		for record, err := range tidewell.Events.Read(ctx, src.Client, workload.ShipperName(shipper), from) {
+			switch {
+			case errors.Is(err, keelson.ErrTruncated):
+				a.breach(eventsOnce, "stream %d has lost records that were not yet read: %v", shipper, err)
+			case err != nil:
+				return fmt.Errorf("read stream %d: %w", shipper, err)
+			default:
+				a.noteRecord(shipper, record.Offset, record.Value)
+			}
+		}
+		return nil
+	})
+}
+
+func (a *Audit) readTrucks(ctx context.Context, src Source) error {
+	free := make(map[string]int64, len(a.free))
+	for entry, err := range tidewell.Capacity.Scan(ctx, src.Client, keelson.ScanOptions{}) {
+		if err != nil {
+			return fmt.Errorf("read the trucks: %w", err)
+		}
+		free[entry.Key] = entry.Value
+	}
+	for truck := range a.free {
+		var found bool
+		if a.free[truck], found = free[tidewell.Truck(workload.TruckName(truck))]; !found {
+			a.breach(capacityAdds, "truck %d is gone", truck)
+		}
+	}
+	return nil
+}
+
+func (a *Audit) readQueues(ctx context.Context, src Source) error {
+	orders, err1 := tidewell.Orders.Describe(ctx, src.Client)
+	leased, err2 := part.LeasedJobs.Describe(ctx, src.Client)
+	if orders != (keelson.QueueInfo{}) {
+		a.breach(oneBooking, "the queue still holds %+v", orders)
+	}
+	if leased != (keelson.QueueInfo{}) {
+		a.breach(leasesKeep, "the queue still holds %+v", leased)
+	}
+	return errors.Join(err1, err2)
+}
+
+func (a *Audit) readLedger(ctx context.Context, src Source) error {
+	return src.Gateway.Ledger(ctx, a.notePayment)
+}

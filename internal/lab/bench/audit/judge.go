@@ -1,0 +1,194 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// clockSlack is how far the cluster's time may be from the observers' before a signal that lost to
+// its timer counts against it.
+const clockSlack = 100 * time.Millisecond
+
+// Observed is what the benchmark's parts have reported.
+type Observed struct {
+	Timeline *timeline.Timeline
+	Readings []timeline.Reading
+	Findings []string
+}
+
+// judge checks the evidence, which must be complete.
+func (a *Audit) judge(o Observed) {
+	held := make([]int64, len(a.free))
+	steps, unobserved := 0, 0
+	var room [timeline.Steps]timeline.Step
+	for i := range a.bookings {
+		b, e, seen := a.schedule.Booking(i), &a.bookings[i], &o.Timeline.Bookings[i]
+		if legs := len(b.Trucks()); e.status == 0 || int(e.reserved) > legs || (e.status == tidewell.Full) != (int(e.reserved) < legs) {
+			a.breach(oneBooking, "booking %d is %s, with %d of %d legs reserved", i, e.status, e.reserved, legs)
+			e.status = 0
+			continue
+		}
+		for _, truck := range b.Trucks() {
+			if e.status == tidewell.Paid {
+				held[truck] += b.Pallets
+			}
+		}
+		receipt, _ := a.Outcome(i)
+		path := timeline.Path(&b, receipt, room[:])
+		steps, unobserved = steps+len(path), unobserved+a.judgeSteps(i, path, seen)
+		a.judgeEffects(i, &b, e)
+		if e.status != tidewell.Full {
+			a.judgeWait(i, &b, e.carried, seen)
+		}
+	}
+	if unobserved > steps/10 {
+		a.breach(enoughWasSeen, "%d of %d steps went unobserved", unobserved, steps)
+	}
+	for truck, free := range a.free {
+		if want := a.schedule.TruckPallets - held[truck]; free != want || free < 0 {
+			a.breach(capacityAdds, "truck %d has %d pallets free, and its bookings leave %d", truck, free, want)
+		}
+	}
+	a.judgeFull(o.Timeline)
+	a.judgeClients(o)
+}
+
+// judgeSteps returns how many steps of the path no worker has reported.
+func (a *Audit) judgeSteps(booking int, path []timeline.Step, seen *timeline.Booking) (unobserved int) {
+	for step, name := range timeline.StepNames {
+		started, acked, onPath := seen.Started[step], seen.Acked[step], slices.Contains(path, timeline.Step(step))
+		switch {
+		case acked == 0 && onPath:
+			unobserved++
+		case acked != 0 && !onPath:
+			a.breach(stepsOnce, "booking %d took the step %s, which its outcome does not allow", booking, name)
+		case seen.Commits[step] > 1:
+			a.breach(stepsOnce, "booking %d committed %s %d times", booking, name, seen.Commits[step])
+		case acked != 0 && started > acked:
+			a.breach(stepsOnce, "booking %d started %s at %s, and it was acknowledged at %s", booking, name, started.Duration(), acked.Duration())
+		}
+	}
+	return unobserved
+}
+
+func (a *Audit) judgeEffects(booking int, b *workload.Booking, e *evidence) {
+	events, charges, declines := b.Events, uint8(0), uint8(0)
+	switch e.status {
+	case tidewell.Paid:
+		charges = 1
+	case tidewell.Declined:
+		declines = 1
+	default:
+		events = 0
+	}
+	if int(e.events) != events {
+		a.breach(eventsOnce, "booking %d ended %s, and stream %d has %d of its events, not %d", booking, e.status, b.Shipper, e.events, events)
+	}
+	if e.charges != charges || e.declines != declines || e.status == tidewell.Full && e.key != 0 {
+		a.breach(chargedOnce, "booking %d ended %s, and the gateway has %d charges and %d declines for it", booking, e.status, e.charges, e.declines)
+	}
+}
+
+func (a *Audit) judgeWait(booking int, b *workload.Booking, carried bool, seen *timeline.Booking) {
+	woke := seen.Acked[timeline.Wait].Duration()
+	switch {
+	case carried && (!b.Signaled || woke != 0 && woke < b.SignalAt):
+		a.breach(timersKeep, "booking %d got a signal that had not been sent", booking)
+	case carried && b.SignalAt > b.Deadline+clockSlack && seen.Waiting != 0 && seen.Waiting.Duration() < b.Deadline:
+		a.breach(timersKeep, "booking %d waited until %s, and yet took a signal that was sent at %s", booking, b.Deadline, b.SignalAt)
+	case !carried && woke != 0 && woke < b.Deadline:
+		a.breach(timersKeep, "the timer of booking %d was due at %s, and fired by %s", booking, b.Deadline, woke)
+	case !carried && seen.Signaled != 0 && seen.Signaled.Duration()+clockSlack < b.Deadline:
+		a.breach(timersKeep, "the signal of booking %d was acknowledged at %s, and yet its timer won at %s", booking, seen.Signaled.Duration(), b.Deadline)
+	}
+}
+
+// move is some pallets taken or given back at a time.
+type move struct {
+	at      time.Duration
+	pallets int64 // once sorted, the sum so far
+}
+
+type moves []move
+
+func (m moves) accumulate() {
+	slices.SortFunc(m, func(a, b move) int { return cmp.Compare(a.at, b.at) })
+	for i := 1; i < len(m); i++ {
+		m[i].pallets += m[i-1].pallets
+	}
+}
+
+func (m moves) before(t time.Duration) int64 {
+	n, _ := slices.BinarySearchFunc(m, t, func(m move, t time.Duration) int { return cmp.Compare(m.at, t) })
+	if n == 0 {
+		return 0
+	}
+	return m[n-1].pallets
+}
+
+// judgeFull does not take a worker's word that a truck was full. It adds up the most that can have
+// been on the truck while the step was under way: every reservation that may have been made by its
+// end, less those surely given back before its start. If the load fits on top of that, there was room.
+func (a *Audit) judgeFull(t *timeline.Timeline) {
+	type history struct{ taken, returned moves }
+	trucks := map[int]*history{}
+	var full []int
+	for i, e := range a.bookings {
+		if e.status == tidewell.Full {
+			b := a.schedule.Booking(i)
+			full, trucks[b.Trucks()[e.reserved]] = append(full, i), new(history)
+		}
+	}
+	for i := 0; i < len(a.bookings) && len(full) > 0; i++ {
+		b, e := a.schedule.Booking(i), a.bookings[i]
+		for leg, truck := range b.Trucks() {
+			if h := trucks[truck]; h != nil && (leg < int(e.reserved) || e.status == 0) {
+				h.taken = append(h.taken, move{b.Arrival, b.Pallets})
+				if back := t.Bookings[i].Acked[timeline.GiveBack+timeline.Step(leg)]; back != 0 {
+					h.returned = append(h.returned, move{back.Duration(), b.Pallets})
+				}
+			}
+		}
+	}
+	for _, h := range trucks {
+		h.taken.accumulate()
+		h.returned.accumulate()
+	}
+	for _, i := range full {
+		b, leg := a.schedule.Booking(i), a.bookings[i].reserved
+		truck, end := b.Trucks()[leg], t.Bookings[i].Acked[timeline.Reserve+timeline.Step(leg)].Duration()
+		if end == 0 {
+			end = 3 * workload.MaxLength // unobserved, so it may have been at any time
+		}
+		h := trucks[truck]
+		if least := a.schedule.TruckPallets - h.taken.before(end) + h.returned.before(b.Arrival); least >= b.Pallets {
+			a.breach(fullWasFull, "booking %d wanted %d pallets, and truck %d had at least %d free", i, b.Pallets, truck, least)
+		}
+	}
+}
+
+func (a *Audit) judgeClients(o Observed) {
+	for _, finding := range o.Findings {
+		a.breach(clientsAgree, "%s", finding)
+	}
+	if len(o.Readings) != a.schedule.StreamReaders {
+		a.breach(readersAgree, "%d of %d readers have reported", len(o.Readings), a.schedule.StreamReaders)
+	}
+	for _, reading := range o.Readings {
+		if ours := a.streams[reading.Shipper].Reading; reading != ours {
+			a.breach(readersAgree, "a reader saw %+v, and the audit %+v", reading, ours)
+		}
+	}
+	expiry := a.schedule.LeasedJobs.ExpireAt.Duration()
+	for i, job := range o.Timeline.Jobs {
+		if job.Acks != 1 || job.FirstPopped.Duration() < expiry || job.LastPopped > job.Acked {
+			a.breach(leasesKeep, "job %d was held until %s, popped first at %s and last at %s, and acked %d times, first at %s",
+				i, expiry, job.FirstPopped.Duration(), job.LastPopped.Duration(), job.Acks, job.Acked.Duration())
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package bench runs a workload file as workloads/README.md describes: it starts the cluster and the
+// parts, injects the faults, waits for the drain, audits every answer, and works out the figures.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/lab/bench/audit"
+	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+const (
+	// startTimeout bounds the founding of a cluster, and the return of a node.
+	startTimeout = 2 * time.Minute
+	// auditTimeout bounds the reading of the evidence.
+	auditTimeout = 15 * time.Minute
+)
+
+// Options say what to run, and where.
+type Options struct {
+	Workload *workload.Workload
+	// Addr is a running cluster. Without it, one of Nodes and Partitions is started.
+	Addr              string
+	Nodes, Partitions int
+	// Listen is where to wait for parts that are started by hand. Without it, they are started here.
+	Listen string
+	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.
+	Dir string
+	// Profiles is a folder for CPU profiles of the first measured phase.
+	Profiles string
+	// Progress hears what happens, a line at a time.
+	Progress io.Writer
+}
+
+// run is one benchmark, from setUp to close.
+type run struct {
+	Options
+	schedule *workload.Schedule
+	folder   string
+	abort    context.CancelCauseFunc
+
+	cluster *cluster.Cluster // nil if it is somebody else's
+	source  audit.Source
+	homes   []uint32 // each truck's partition
+	crew    *crew
+	audit   *audit.Audit
+
+	costs []figures.Cost
+
+	mu     sync.Mutex // for Progress and faults
+	faults []figures.Fault
+}
+
+// Run returns a Result also for a failed audit. An error means that the run could not be carried out.
+func Run(ctx context.Context, opts Options) (result *figures.Result, err error) {
+	r := &run{Options: opts, schedule: opts.Workload.Schedule()}
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		err = errors.Join(err, r.close(err == nil && result.Audit == "ok"))
+	}()
+	if err := r.setUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.play(ctx); err != nil {
+		return nil, err
+	}
+	return r.conclude(ctx)
+}
+
+func (r *run) setUp(ctx context.Context) (err error) {
+	if err := r.checkFaults(); err != nil {
+		return err
+	}
+	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {
+		return err
+	}
+	if err := r.reachCluster(ctx); err != nil {
+		return err
+	}
+	r.say("Setting up %d trucks, a gateway and %d workers for %d bookings.", r.Workload.Trucks, r.Workload.Workers, r.schedule.Len())
+	layout := r.source.Driver.Layout()
+	for truck := range r.Workload.Trucks {
+		r.homes = append(r.homes, layout.Owner(api.NameSlot(r.source.Namespace, tidewell.Truck(workload.TruckName(truck)))).Id)
+	}
+	r.audit = audit.New(r.schedule)
+	if r.crew, err = r.hire(ctx); err != nil {
+		return err
+	}
+	addr, err := r.crew.awaitReady(ctx)
+	r.source.Gateway = gateway.NewClient(addr)
+	return err
+}
+
+func (r *run) reachCluster(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	addr, src := r.Addr, &r.source
+	if src.Namespace = api.DefaultNamespace; addr != "" {
+		src.Namespace = "tidewell-" + strconv.FormatInt(time.Now().UnixMilli(), 36)
+		r.say("Using the namespace %s of the cluster at %s.", src.Namespace, addr)
+	} else {
+		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
+		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Faulty: needsFaultyNodes(r.Workload)}
+		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
+			return err
+		}
+		addr = strings.Join(r.cluster.Addrs(), ",")
+	}
+	if src.Driver, err = driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(addr)}); err != nil {
+		return err
+	}
+	if src.Client, err = keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: src.Namespace}); err != nil || r.Workload.Retention == 0 {
+		return err
+	}
+	keep := r.Workload.Retention.Duration()
+	r.say("Setting the whole cluster's retention to %s.", keep)
+	ms := new(keep.Milliseconds())
+	_, err = apiconnect.NewClusterClient(oneShot, "http://"+src.Driver.Addr()).
+		Configure(ctx, &api.Configure{RunRetentionMs: ms, StreamRetentionMs: ms, IdempotencyRetentionMs: ms})
+	return err
+}
+
+func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	observed, err := r.crew.finish(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.audit.Judge(ctx, r.source, observed); err != nil {
+		return nil, fmt.Errorf("audit: %w", err)
+	}
+	r.say("\nThe audit of %d bookings:\n%s\n", r.schedule.Len(), strings.Join(r.audit.Checklist(), "\n"))
+	result := &figures.Result{Audit: r.audit.Verdict()}
+	if result.Audit == "ok" {
+		home := func(truck int) uint32 { return r.homes[truck] }
+		result = figures.Compute(figures.Run{Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Costs: r.costs})
+	}
+	result.Faults = r.faults
+	return result, nil
+}
+
+// close ends every process. Data is always removed, since it can be very large.
+func (r *run) close(passed bool) (err error) {
+	r.abort(errors.New("the benchmark is over"))
+	if r.crew != nil {
+		r.crew.dismiss()
+	}
+	if r.source.Client != nil {
+		_ = r.source.Client.Close()
+	}
+	if r.source.Driver != nil {
+		_ = r.source.Driver.Close()
+	}
+	if r.cluster != nil {
+		if err = r.cluster.Close(); !passed {
+			err = nil // a crash has already been told as the reason
+		}
+	}
+	if r.folder == "" || passed && err == nil {
+		return os.RemoveAll(r.folder)
+	}
+	r.say("The logs are in %s.", r.folder)
+	data, _ := filepath.Glob(filepath.Join(r.folder, "nodes", "*"))
+	for _, path := range append(data, r.ledger()) {
+		if filepath.Ext(path) != ".log" {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func (r *run) ledger() string { return filepath.Join(r.folder, "ledger") }
+
+func (r *run) say(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(r.Progress, format+"\n", args...)
+}

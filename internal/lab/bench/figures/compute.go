@@ -1,0 +1,178 @@
+package figures
+
+import (
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// grain is the resolution of gaps, and of the number in flight.
+const grain = time.Millisecond
+
+// Run is a run that has passed its audit.
+type Run struct {
+	Schedule *workload.Schedule
+	Timeline *timeline.Timeline
+	// Outcome tells how a booking ended, and how long it spent inside the gateway.
+	Outcome func(booking int) (tidewell.Receipt, time.Duration)
+	// Home is the partition of the bookings whose first truck this is.
+	Home func(truck int) uint32
+	// Costs has one reading at the start of each phase, and one at the end of the last.
+	Costs []Cost
+}
+
+// Cost is what has been used so far.
+type Cost struct {
+	Nodes            process.Usage
+	Workers, Harness time.Duration // CPU
+}
+
+// tally files each sample under its second, its phase and, if that is measured, the total.
+type tally struct {
+	Run
+	length   time.Duration // of all phases
+	seconds  []*window
+	phases   []window
+	measured window
+
+	flow       []int32 // for each grain, bookings taken less bookings ended
+	partitions map[uint32]*activity
+}
+
+// Compute works out every figure.
+func Compute(run Run) *Result {
+	s := run.Schedule
+	t := &tally{Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), partitions: map[uint32]*activity{}}
+	for i := range s.Len() {
+		t.addBooking(i)
+	}
+	for _, job := range run.Timeline.Jobs {
+		expiry := s.LeasedJobs.ExpireAt.Duration()
+		t.sample(leaseLag, expiry, job.FirstPopped)
+	}
+	inFlight := 0
+	for i, change := range t.flow {
+		inFlight += int(change)
+		t.at(time.Duration(i)*grain, func(w *window) { w.inFlight = max(w.inFlight, inFlight) })
+	}
+	for _, a := range t.partitions {
+		a.gaps(func(from, length time.Duration) { t.at(from, func(w *window) { w.gap = max(w.gap, length) }) })
+	}
+	return t.result()
+}
+
+func (t *tally) at(when time.Duration, add func(*window)) {
+	second := int(when / time.Second)
+	for len(t.seconds) <= second {
+		t.seconds = append(t.seconds, &window{length: time.Second})
+	}
+	add(t.seconds[second])
+	if when < t.length {
+		phase := t.Schedule.PhaseAt(when)
+		if add(&t.phases[phase]); t.Schedule.Phases[phase].Measure {
+			add(&t.measured)
+		}
+	}
+}
+
+// sample counts a latency where it was due, unless its end went unobserved.
+func (t *tally) sample(m measure, due time.Duration, end timeline.Time) {
+	if end != 0 {
+		t.latency(m, due, end.Duration()-due)
+	}
+}
+
+func (t *tally) latency(m measure, due, took time.Duration) {
+	t.at(due, func(w *window) { w.latencies[m].Add(took) })
+}
+
+func (t *tally) addBooking(i int) {
+	b, seen := t.Schedule.Booking(i), &t.Timeline.Bookings[i]
+	receipt, inGateway := t.Outcome(i)
+	home := t.activity(t.Home(b.Trucks()[0]))
+	t.at(b.Arrival, func(w *window) { w.ended[receipt.Status]++ })
+	t.sample(generatorLag, b.Arrival, seen.Sent)
+	t.sample(timeToReserve, b.Arrival, seen.Acked[timeline.Reserve])
+	home.add(b.Arrival, seen.Pushed)
+
+	// A step is ready when the one before it is acknowledged.
+	ready, readyKnown := b.Arrival, true
+	var room [timeline.Steps]timeline.Step
+	for _, step := range timeline.Path(&b, receipt, room[:]) {
+		acked := seen.Acked[step]
+		if acked == 0 {
+			t.at(ready, func(w *window) { w.unobserved++ })
+			readyKnown = false
+			continue
+		}
+		t.at(acked.Duration(), func(w *window) { w.steps++ })
+		took, waitingSince := acked.Duration()-ready, acked.Duration()
+		switch step {
+		case timeline.Take, timeline.Reserve:
+			waitingSince = ready
+		case timeline.Wait:
+			wake := b.Deadline
+			if receipt.Carrier != "" {
+				wake = b.SignalAt
+			}
+			t.sample(wakeLag, wake, acked)
+			waitingSince = max(ready, wake)
+			if took = acked.Duration() - waitingSince; seen.Waiting != 0 {
+				took = seen.Waiting.Duration() - ready
+			}
+		case timeline.Charge:
+			took -= inGateway
+		}
+		if readyKnown {
+			t.latency(measure(min(step, timeline.GiveBack)), ready, took)
+			home.add(waitingSince, acked)
+		}
+		ready, readyKnown = max(ready, acked.Duration()), true
+	}
+	t.fly(b.Arrival, seen.Acked[timeline.Take], ready)
+}
+
+// fly counts a booking as in flight from its take to its last step.
+func (t *tally) fly(arrival time.Duration, taken timeline.Time, end time.Duration) {
+	t.flow = reach(t.flow, end)
+	t.flow[max(arrival, taken.Duration())/grain]++
+	t.flow[end/grain]--
+}
+
+// reach grows a slice of grains until it holds a time.
+func reach[T any](grains []T, when time.Duration) []T {
+	if missing := int(when/grain) + 1 - len(grains); missing > 0 {
+		return append(grains, make([]T, missing)...)
+	}
+	return grains
+}
+
+func (t *tally) activity(partition uint32) *activity {
+	if t.partitions[partition] == nil {
+		t.partitions[partition] = new(activity)
+	}
+	return t.partitions[partition]
+}
+
+func (t *tally) result() *Result {
+	r := &Result{Audit: "ok"}
+	for i, p := range t.Schedule.Phases {
+		windows := []*window{&t.phases[i]}
+		if p.Measure {
+			windows = append(windows, &t.measured)
+		}
+		for _, w := range windows {
+			w.length += p.Seconds.Duration()
+			w.addCost(t.Costs[i], t.Costs[i+1])
+		}
+		r.Phases = append(r.Phases, Phase{r.Audit, t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds), p.Measure, t.phases[i].figures()})
+	}
+	r.Figures = t.measured.figures()
+	for i, w := range t.seconds {
+		r.Seconds = append(r.Seconds, Second{i, w.load()})
+	}
+	return r
+}

@@ -1,0 +1,114 @@
+// Package figures turns a run's timeline into the results that workloads/README.md defines.
+package figures
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// The limits of health, in milliseconds at p99.
+const healthyReserve, healthyStep, healthyWake = 50, 25, 100
+
+// Result is the JSON file. A run that fails its audit has only the Audit.
+type Result struct {
+	Audit string `json:"audit"`
+	// Figures are over the measured phases.
+	*Figures
+	Phases  []Phase  `json:"phases,omitempty"`
+	Seconds []Second `json:"seconds,omitempty"`
+	Faults  []Fault  `json:"faults,omitempty"`
+}
+
+// Load is what can be said of any stretch of time.
+type Load struct {
+	StepsPerS     float64            `json:"steps_per_s"`
+	InFlightMax   int                `json:"in_flight_max"`
+	TimeToReserve Latency            `json:"time_to_reserve_ms"`
+	WakeLag       Latency            `json:"wake_lag_ms"`
+	Step          map[string]Latency `json:"step_ms"`
+	GeneratorLag  Latency            `json:"generator_lag_ms"`
+	LeaseLag      Latency            `json:"lease_lag_ms"`
+	LongestGap    float64            `json:"longest_gap_ms"`
+	Healthy       bool               `json:"healthy"`
+}
+
+// Figures are those of one phase or several. What could not be measured is null: the cost of
+// nodes that the benchmark did not start.
+type Figures struct {
+	Bookings map[string]int `json:"bookings"`
+	Load
+	// UnobservedSteps were committed, but the worker that knew when died before it told. They
+	// are in no rate and no latency.
+	UnobservedSteps int `json:"unobserved_steps"`
+	CPU             struct {
+		Nodes   *float64 `json:"nodes"`
+		Workers float64  `json:"workers"`
+		// Harness is the generator, the gateway and the benchmark itself.
+		Harness float64 `json:"harness"`
+	} `json:"cpu_s_per_1000_steps"`
+	NodeRSSMax       *float64 `json:"node_rss_mb_max"`
+	DiskBytesPerStep *float64 `json:"disk_bytes_per_step"`
+}
+
+// Phase is one of the workload's phases.
+type Phase struct {
+	Audit   string  `json:"audit"`
+	Start   float64 `json:"start_s"`
+	Seconds float64 `json:"seconds"`
+	Measure bool    `json:"measure"`
+	*Figures
+}
+
+// Second is one second of the run, its drain included.
+type Second struct {
+	Second int `json:"second"`
+	Load
+}
+
+// Fault is one that was injected.
+type Fault struct {
+	Do     string   `json:"do"`
+	On     []string `json:"on"`
+	At     float64  `json:"at_s"`
+	Undone float64  `json:"undone_at_s"`
+}
+
+// PrintHeadlines writes one figure on each line, with the one that matters most last.
+func (f *Figures) PrintHeadlines(w io.Writer) {
+	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }
+	optional := func(name string, value *float64) {
+		if value != nil {
+			line(name, *value)
+		}
+	}
+	for _, status := range slices.Sorted(maps.Keys(f.Bookings)) {
+		line("bookings_"+status, float64(f.Bookings[status]))
+	}
+	line("steps_per_s", f.StepsPerS)
+	line("in_flight_max", float64(f.InFlightMax))
+	line("unobserved_steps", float64(f.UnobservedSteps))
+	optional("node_cpu_s_per_1000_steps", f.CPU.Nodes)
+	line("worker_cpu_s_per_1000_steps", f.CPU.Workers)
+	line("harness_cpu_s_per_1000_steps", f.CPU.Harness)
+	optional("node_rss_mb_max", f.NodeRSSMax)
+	optional("disk_bytes_per_step", f.DiskBytesPerStep)
+	line("longest_gap_ms", f.LongestGap)
+	line("generator_lag_p99_ms", f.GeneratorLag.P99)
+	if f.LeaseLag.Samples > 0 {
+		line("lease_lag_max_ms", f.LeaseLag.Max)
+	}
+	for _, name := range stepKinds {
+		if step := f.Step[name]; step.Samples > 0 {
+			line("step_"+name+"_p99_ms", step.P99)
+		}
+	}
+	line("wake_lag_p99_ms", f.WakeLag.P99)
+	fmt.Fprintln(w, "healthy", f.Healthy)
+	line("time_to_reserve_max_ms", f.TimeToReserve.Max)
+	line("time_to_reserve_p999_ms", f.TimeToReserve.P999)
+	line("time_to_reserve_p50_ms", f.TimeToReserve.P50)
+	line("time_to_reserve_p99_ms", f.TimeToReserve.P99)
+}

@@ -1,0 +1,87 @@
+package figures
+
+import (
+	"math"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+)
+
+// stepKinds name the steps in the results. Both legs are given back by the same kind.
+var stepKinds = append(timeline.StepNames[:timeline.GiveBack:timeline.GiveBack], "give_back")
+
+// A measure is one latency. The first are the kinds of step.
+type measure int
+
+const (
+	timeToReserve = measure(timeline.GiveBack) + 1 + iota
+	wakeLag
+	generatorLag
+	leaseLag
+	measures
+)
+
+// window collects what falls into some stretch of time.
+type window struct {
+	length     time.Duration
+	latencies  [measures]Histogram
+	steps      int
+	unobserved int
+	ended      [tidewell.Declined + 1]int
+	inFlight   int
+	gap        time.Duration
+
+	nodeCPU, workerCPU, harnessCPU time.Duration
+	nodeRSS, written               int64
+}
+
+func (w *window) load() Load {
+	l := Load{
+		StepsPerS:     round(float64(w.steps), w.length.Seconds()),
+		InFlightMax:   w.inFlight,
+		TimeToReserve: w.latencies[timeToReserve].Latency(),
+		WakeLag:       w.latencies[wakeLag].Latency(),
+		GeneratorLag:  w.latencies[generatorLag].Latency(),
+		LeaseLag:      w.latencies[leaseLag].Latency(),
+		LongestGap:    millis(w.gap),
+		Step:          map[string]Latency{},
+	}
+	l.Healthy = l.TimeToReserve.P99 <= healthyReserve && l.WakeLag.P99 <= healthyWake
+	for step, name := range stepKinds {
+		l.Step[name] = w.latencies[step].Latency()
+		l.Healthy = l.Healthy && l.Step[name].P99 <= healthyStep
+	}
+	return l
+}
+
+func (w *window) addCost(from, to Cost) {
+	w.nodeCPU += to.Nodes.CPU - from.Nodes.CPU
+	w.workerCPU += to.Workers - from.Workers
+	w.harnessCPU += to.Harness - from.Harness
+	w.written += to.Nodes.WrittenBytes - from.Nodes.WrittenBytes
+	w.nodeRSS = max(w.nodeRSS, to.Nodes.PeakRSSBytes)
+}
+
+func (w *window) figures() *Figures {
+	f := &Figures{Load: w.load(), UnobservedSteps: w.unobserved, Bookings: map[string]int{}}
+	for status := tidewell.Paid; status <= tidewell.Declined; status++ {
+		f.Bookings[status.String()] = w.ended[status]
+	}
+	thousands := float64(w.steps) / 1000
+	f.CPU.Workers, f.CPU.Harness = round(w.workerCPU.Seconds(), thousands), round(w.harnessCPU.Seconds(), thousands)
+	if w.nodeRSS > 0 {
+		f.CPU.Nodes = new(round(w.nodeCPU.Seconds(), thousands))
+		f.NodeRSSMax = new(math.Ceil(float64(w.nodeRSS) / (1 << 20)))
+		f.DiskBytesPerStep = new(math.Round(round(float64(w.written), float64(w.steps))))
+	}
+	return f
+}
+
+// round divides to four decimals, and gives 0 for an empty divisor.
+func round(amount, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(amount/divisor*1e4) / 1e4
+}

@@ -1,0 +1,147 @@
+package part
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+const (
+	// GeneratorClients is one for each kind of traffic.
+	GeneratorClients = 4
+	// Carrier accepts every booking that gets a signal.
+	Carrier = "swift"
+	// setUpWidth is how many requests that are not paced are under way at once.
+	setUpWidth = 512
+)
+
+// generator plays the shippers, the carriers and all other clients. Its requests have no deadline:
+// the SDK retries each until it is answered, and the benchmark decides when that has taken too long.
+type generator struct {
+	*link
+	*workload.Schedule
+	shippers, carriers, readers, bystanders *keelson.Client
+	signals                                 []uint64 // in order: the due time in the high 32 bits, and the booking in the low
+}
+
+// RunGenerator sends the load of the benchmark at an address.
+func RunGenerator(ctx context.Context, bench string) error {
+	debug.SetGCPercent(harnessGC)
+	return serve(ctx, bench, Hello{Role: Generator, Name: string(Generator)}, func(ctx context.Context, l *link) error {
+		clients, err := l.connect(ctx)
+		if err != nil {
+			return err
+		}
+		g := &generator{l, l.Assignment.Workload.Schedule(), clients[0], clients[1], clients[2], clients[3], nil}
+		if err := g.prepare(ctx); err != nil {
+			return err
+		}
+		l.reach(Ready)
+		if err := await(ctx, l.started); err != nil {
+			return err
+		}
+		return g.run(ctx)
+	})
+}
+
+func (g *generator) prepare(ctx context.Context) error {
+	for i := range g.Len() {
+		if b := g.Booking(i); b.Signaled {
+			g.signals = append(g.signals, uint64(b.SignalAt/signalGrain)<<32|uint64(i))
+		}
+	}
+	slices.Sort(g.signals)
+	err := process.Count(g.Trucks, setUpWidth, func(truck int) error {
+		return tidewell.Capacity.Create(g.shippers.With(ctx), tidewell.Truck(workload.TruckName(truck)), g.TruckPallets)
+	})
+	if err != nil {
+		return fmt.Errorf("set up the trucks: %w", err)
+	}
+	return g.pushLeasedJobs(ctx)
+}
+
+func (g *generator) run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var load, background sync.WaitGroup
+	defer background.Wait()
+	defer stop()
+
+	readers := make([]reader, g.StreamReaders)
+	for i := range readers {
+		readers[i].reading.Shipper = g.Followed(i)
+		background.Go(func() { g.follow(ctx, &readers[i]) })
+	}
+	background.Go(func() { g.leaseJobs(ctx) })
+	load.Go(func() { g.readStale(ctx) })
+	load.Go(func() { pace(ctx, g.start, g.Len(), g.Arrival, func(i int) { g.push(ctx, i) }) })
+	load.Go(func() { g.signalAll(ctx) })
+	background.Go(func() {
+		load.Wait()
+		g.reach(Idle)
+	})
+
+	if err := await(ctx, g.finished); err != nil {
+		return err
+	}
+	return process.Count(len(readers), setUpWidth, func(i int) error { return g.reportReading(ctx, &readers[i]) })
+}
+
+func (g *generator) push(ctx context.Context, booking int) {
+	b := g.Booking(booking)
+	order := tidewell.Order{
+		ID: workload.BookingName(booking), Shipper: workload.ShipperName(b.Shipper),
+		Pallets: b.Pallets, Deadline: g.start.Add(b.Deadline), Manifest: g.Cargo(booking),
+	}
+	for _, truck := range b.Trucks() {
+		order.Trucks = append(order.Trucks, workload.TruckName(truck))
+	}
+	g.observe(timeline.Sent, booking)
+	job, err := tidewell.Place(ctx, g.shippers, order)
+	if !g.answered(ctx, err, "the push", booking) {
+		return
+	}
+	if g.observe(timeline.Pushed, booking); b.RepeatPush {
+		again, err := tidewell.Place(ctx, g.shippers, order)
+		if g.answered(ctx, err, "the repeated push", booking) && again != job {
+			g.find("booking %d became the job %s, and when repeated also %s", booking, job, again)
+		}
+	}
+}
+
+// signalGrain is the unit of the times in signals. Sorting by it is exact enough.
+const signalGrain = 10 * time.Microsecond
+
+func (g *generator) signalAll(ctx context.Context) {
+	due := func(i int) time.Duration { return time.Duration(g.signals[i]>>32+1) * signalGrain }
+	pace(ctx, g.start, len(g.signals), due, func(i int) {
+		booking := int(uint32(g.signals[i]))
+		b := g.Booking(booking)
+		run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
+		if !g.answered(ctx, tidewell.Accept(ctx, g.carriers, run, Carrier), "the signal", booking) {
+			return
+		}
+		if g.observe(timeline.Signaled, booking); b.RepeatSignal {
+			accepted, err := tidewell.Accepted.Send(g.carriers.With(ctx), run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true}).Get()
+			if g.answered(ctx, err, "the repeated signal", booking) && accepted {
+				g.find("booking %d accepted the same signal twice", booking)
+			}
+		}
+	})
+}
+
+// answered tells whether a request succeeded. While ctx lives, none of the generator's may fail.
+func (g *generator) answered(ctx context.Context, err error, request string, number int) bool {
+	if err != nil && ctx.Err() == nil {
+		g.find("%s of %d failed: %v", request, number, err)
+	}
+	return err == nil
+}

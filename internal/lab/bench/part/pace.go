@@ -1,0 +1,61 @@
+package part
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Requests that are due within minSleep of each other leave together.
+	minSleep = 100 * time.Microsecond
+	maxSleep = 50 * time.Millisecond
+	// maxUnanswered bounds one kind of request, each of which holds a goroutine. Past it the rest
+	// wait, which shows as generator lag, and in their latency all the same.
+	maxUnanswered = 400_000
+	// keepSenders is how many goroutines stay for the next request, with the stack that they have grown.
+	keepSenders = 512
+)
+
+// pace calls send for each of n requests when it is due, whether or not the earlier ones have
+// returned. It returns when all have.
+func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Duration, send func(i int)) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	next, places := make(chan int), make(chan struct{}, maxUnanswered)
+	defer close(next)
+	kept := 0
+	for i := range n {
+		if !sleepUntil(ctx, start.Add(due(i))) {
+			return
+		}
+		select {
+		case next <- i:
+			continue
+		default:
+		}
+		places <- struct{}{}
+		stays := kept < keepSenders
+		kept++
+		senders.Go(func() {
+			defer func() { <-places }()
+			if send(i); stays {
+				for i := range next {
+					send(i)
+				}
+			}
+		})
+	}
+}
+
+// sleepUntil sleeps in the kernel, because Go's own timers fire up to a millisecond late. It tells
+// whether ctx is still live.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	for left := time.Until(t); left > 0 && ctx.Err() == nil; left = time.Until(t) {
+		nap := unix.NsecToTimeval(int64(min(max(left, minSleep), maxSleep)))
+		_, _ = unix.Select(0, nil, nil, nil, &nap) // a signal only cuts the nap short
+	}
+	return ctx.Err() == nil
+}

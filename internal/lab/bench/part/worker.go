@@ -1,0 +1,68 @@
+package part
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// RunWorker executes bookings for the benchmark at an address.
+func RunWorker(ctx context.Context, bench, name string) error {
+	return serve(ctx, bench, Hello{Role: Worker, Name: name}, func(ctx context.Context, l *link) error {
+		clients, err := l.connect(ctx)
+		if err != nil {
+			return err
+		}
+		service := tidewell.Service{
+			Gateway:    gateway.NewClient(l.Gateway),
+			GuardedAdd: l.Workload.Reserve == "add",
+			Notices: func(o tidewell.Order) [][]byte {
+				booking, _ := workload.ParseBooking(o.ID)
+				return l.Workload.EventsOf(booking)
+			},
+		}
+		worker := keelson.NewWorker(clients[0], keelson.WorkerOptions{Name: name, Observe: l.observeStep})
+		service.Register(worker)
+
+		ctx, stop := context.WithCancel(ctx)
+		go func() {
+			_ = await(ctx, l.finished)
+			stop()
+		}()
+		l.reach(Ready)
+		return worker.Run(ctx)
+	})
+}
+
+func (l *link) observeStep(e keelson.StepEvent) {
+	o, at := timeline.Observation{Failed: e.Err != nil}, e.LeaseChecked
+	switch e.Phase {
+	case keelson.StepStarting:
+		o.Kind = timeline.Started
+	case keelson.StepAcknowledged:
+		o.Kind, at = timeline.Acked, time.Now()
+	case keelson.StepFound:
+		o.Kind, at = timeline.Found, time.Now()
+	case keelson.StepWaiting:
+		o.Kind, at = timeline.Waiting, time.Now()
+	default:
+		return
+	}
+	booking, ok := workload.ParseBooking(e.RunID)
+	step := slices.Index(timeline.StepNames[:], e.Name)
+	if e.Kind == keelson.StepWait {
+		step = int(timeline.Wait)
+	}
+	if !ok || step < 0 {
+		l.find("a worker took the step %q of the run %q, which is none of a booking's", e.Name, e.RunID)
+		return
+	}
+	o.Number, o.Step, o.Micros = uint32(booking), timeline.Step(step), at.UnixMicro()
+	l.add(o)
+}

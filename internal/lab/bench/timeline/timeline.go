@@ -1,0 +1,146 @@
+// Package timeline holds when things happened to each booking, as clients saw them. The parts of a
+// benchmark report Observations; the figures and the audit are worked out from the Timeline afterwards.
+package timeline
+
+import (
+	"fmt"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// Step is a step that counts, in the order in which a booking takes them.
+type Step uint8
+
+const (
+	Take Step = iota
+	Reserve
+	SecondLeg
+	Announce
+	Wait
+	Charge
+	GiveBack
+	GiveBackSecond
+	Steps
+)
+
+// StepNames are those in the results and, but for the wait, in the booking's code.
+var StepNames = [Steps]string{"take", "reserve", "second_leg", "announce", "wait", "charge", "give_back_reserve", "give_back_second_leg"}
+
+// Path is the steps that a booking must have taken to end with this receipt.
+func Path(b *workload.Booking, receipt tidewell.Receipt, into []Step) []Step {
+	path := append(into[:0], Take, Reserve)
+	if len(b.Trucks()) == 2 && receipt.Reserved > 0 {
+		path = append(path, SecondLeg)
+	}
+	if receipt.Status != tidewell.Full {
+		path = append(path, Announce, Wait, Charge)
+	}
+	for leg := 0; leg < int(receipt.Reserved) && receipt.Status != tidewell.Paid; leg++ {
+		path = append(path, GiveBack+Step(leg))
+	}
+	return path
+}
+
+// Kind is what was observed.
+type Kind uint8
+
+const (
+	Started  Kind = iota // a worker passed its lease check for the step, no earlier than this
+	Acked                // a worker's commit of the step was acknowledged
+	Found                // a worker read the step's result in the run's history
+	Waiting              // a worker learned that the wait was opened
+	Sent                 // the generator began the push
+	Pushed               // the push was acknowledged
+	Signaled             // the signal was acknowledged
+
+	// These are about a leased job, not a booking.
+	JobPopped // by a consumer
+	JobAcked
+)
+
+// Observation is one thing that one process saw.
+type Observation struct {
+	Kind   Kind
+	Step   Step
+	Failed bool   // the step's result is a failure
+	Number uint32 // of the booking or the job
+	Micros int64  // Unix time
+}
+
+// Time counts from the start of the first phase, in units that keep a long run's Timeline small.
+// 0 means that nothing was observed.
+type Time uint32
+
+const unit = 10 * time.Microsecond
+
+// Duration is the time since the start, rounded up.
+func (t Time) Duration() time.Duration { return time.Duration(t) * unit }
+
+// Booking has the earliest of each kind of observation, except for Started, which has the latest.
+type Booking struct {
+	Started, Acked                  [Steps]Time
+	Waiting, Sent, Pushed, Signaled Time
+	// Commits counts the observations of the kind Acked. The time of that name includes Found.
+	Commits [Steps]uint8
+}
+
+// Job is one of the workload's leased jobs.
+type Job struct {
+	FirstPopped, LastPopped, Acked Time
+	Acks                           uint32
+}
+
+// Timeline has no pointers inside its slices, so it costs the garbage collector nothing.
+type Timeline struct {
+	Start    time.Time
+	Bookings []Booking
+	Jobs     []Job
+}
+
+// New makes room for everything in a schedule.
+func New(s *workload.Schedule) *Timeline {
+	return &Timeline{Bookings: make([]Booking, s.Len()), Jobs: make([]Job, s.LeasedJobs.Count)}
+}
+
+// Add takes in an Observation, and tells whether it is the first of its kind.
+func (t *Timeline) Add(o Observation) (first bool, err error) {
+	at := Time(max(1, (time.UnixMicro(o.Micros).Sub(t.Start)+unit-1)/unit))
+	earliest := func(known *Time) {
+		if first = *known == 0; first || at < *known {
+			*known = at
+		}
+	}
+	if o.Kind >= JobPopped && int(o.Number) < len(t.Jobs) {
+		if job := &t.Jobs[o.Number]; o.Kind == JobPopped {
+			earliest(&job.FirstPopped)
+			job.LastPopped = max(job.LastPopped, at)
+		} else {
+			earliest(&job.Acked)
+			job.Acks++
+		}
+		return first, nil
+	}
+	if o.Kind >= JobPopped || int(o.Number) >= len(t.Bookings) || o.Step >= Steps {
+		return false, fmt.Errorf("the observation %+v is about nothing in the schedule", o)
+	}
+	switch b := &t.Bookings[o.Number]; o.Kind {
+	case Started:
+		b.Started[o.Step] = max(b.Started[o.Step], at)
+	case Acked:
+		b.Commits[o.Step] = min(b.Commits[o.Step]+1, 100)
+		earliest(&b.Acked[o.Step])
+	case Found:
+		earliest(&b.Acked[o.Step])
+	case Waiting:
+		earliest(&b.Waiting)
+	case Sent:
+		earliest(&b.Sent)
+	case Pushed:
+		earliest(&b.Pushed)
+	case Signaled:
+		earliest(&b.Signaled)
+	}
+	return first, nil
+}
