@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +38,8 @@ func (g *globals) benchVerb(name, short string, opts *load.Options, workload fun
 		for _, node := range s.Layout().Nodes {
 			opts.Addrs = append(opts.Addrs, node.Addr+","+s.Addr())
 		}
+		// With a small heap and thousands of stacks, the default spends a quarter of the CPU collecting.
+		debug.SetGCPercent(800)
 		report, err := load.Measure(s.ctx, workload(), *opts)
 		if err != nil {
 			return err

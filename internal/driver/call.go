@@ -69,6 +69,7 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	var pause Backoff
 	var last *api.Error
 	for {
+		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
 		if err != nil {
 			return nil, giveUp(withCause(ctx, err), last, c.doubt)
@@ -85,7 +86,23 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 			return nil, refusal
 		}
 		last, c.doubt = refusal, c.doubt || refusal.OutcomeUnknown && c.wire.Command != nil
+		took := time.Since(began)
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
+		if c.wire.Command != nil && !c.doubt && c.wait == 0 {
+			d.sitOut(ctx, took*4/3)
+		}
+	}
+}
+
+// sitOut waits for ctx's deadline if that is nearer than an attempt takes to be refused. A node
+// holds a command while it looks for a leader, so one more attempt would probably be cut off, and
+// turn "not applied" into "outcome unknown".
+func (d *Driver) sitOut(ctx context.Context, attempt time.Duration) {
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < attempt {
+		select {
+		case <-ctx.Done():
+		case <-d.life.Done():
+		}
 	}
 }
 
@@ -110,19 +127,23 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if lost {
 		if c.link == d.link.Load() {
 			c.patience = min(2*c.patience, maxPatience)
-			d.note(lane, false)
 		}
+		d.note(c.link, lane, false)
 		return nil, nil
 	}
 	d.lane(c.wire.Slot).saw(a.index)
 	// A node that is cut off can still answer stale reads, so they prove nothing.
 	if unavailable := reply.Error.GetCode() == api.Code_CODE_UNAVAILABLE; unavailable || !c.wire.Stale {
-		d.note(lane, !unavailable)
+		d.note(c.link, lane, !unavailable)
 	}
 	return reply, nil
 }
 
-func (d *Driver) note(lane *lane, worked bool) {
+// note keeps the current link's record.
+func (d *Driver) note(on *link, lane *lane, worked bool) {
+	if on != d.link.Load() {
+		return
+	}
 	if worked {
 		d.trouble.end()
 		lane.trouble.end()

@@ -45,8 +45,8 @@ type Driver struct {
 
 	life     context.Context // ends at Close
 	end      context.CancelFunc
-	tended   chan struct{} // closed when the connection is gone for good
-	learning sync.Mutex    // orders changes to routes
+	running  sync.WaitGroup
+	learning sync.Mutex // orders changes to routes
 }
 
 // routes is a layout with a lane for each partition. It is replaced, never changed.
@@ -71,7 +71,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 	}
-	d := &Driver{opts: opts, tended: make(chan struct{})}
+	d := &Driver{opts: opts}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(new(routes))
 	d.lookouts.all = map[[2]string]*lookout{}
@@ -81,7 +81,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	}
 	d.life, d.end = context.WithCancel(context.Background())
 	d.use(first)
-	go d.tend(first)
+	d.running.Go(func() { d.tend(first) })
 	return d, nil
 }
 
@@ -103,7 +103,7 @@ func (d *Driver) Indexes() map[uint32]uint64 {
 // Close ends the connection, and with it every request that is outstanding.
 func (d *Driver) Close() error {
 	d.end()
-	<-d.tended
+	d.running.Wait()
 	return nil
 }
 

@@ -37,23 +37,36 @@ type link struct {
 
 // tend keeps the Driver connected until it is closed.
 func (d *Driver) tend(current *link) {
-	defer close(d.tended)
 	for current != nil {
 		d.watch(current)
 		next, _ := d.dial(d.life, d.candidates(current.addr)) // fails only at Close
 		if next != nil {
 			d.use(next)
 		}
-		// Close comes first: whatever was sent on this link is then in a lane, to be found.
-		_ = current.conn.Close()
-		<-current.broken
-		close(current.replaced)
 		for _, lane := range d.routes.Load().lanes {
-			lane.abort(func(c *call) bool { return c.link == current })
 			lane.trouble.end()
 		}
 		d.trouble.end()
+		old := current
+		d.running.Go(func() { d.retire(old) })
 		current = next
+	}
+}
+
+// retire ends a link's attempts, so that they are made again on the next. If the link still works,
+// they first get time for their refusals to arrive, which keeps their outcomes known.
+func (d *Driver) retire(l *link) {
+	select {
+	case <-l.broken:
+	case <-d.life.Done():
+	case <-time.After(firstPatience):
+	}
+	// Close comes first: whatever was sent on this link is then in a lane, to be found.
+	_ = l.conn.Close()
+	<-l.broken
+	close(l.replaced)
+	for _, lane := range d.routes.Load().lanes {
+		lane.abort(func(c *call) bool { return c.link == l })
 	}
 }
 

@@ -1,0 +1,260 @@
+package driver_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+const linearizable = api.Consistency_CONSISTENCY_LINEARIZABLE
+
+func TestALostReplyIsFetchedAgainAndNothingAppliesTwice(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	for _, hangUp := range []bool{true, false} {
+		lost := 0
+		p := &tap{onAnswer: func(r *request, _ *api.Answer) bool {
+			if lost++; lost == 1 && hangUp {
+				r.hangUp()
+			}
+			return lost > 1
+		}}
+		c, key := connect(t, p, cluster.Addrs...), fmt.Sprint("hang up: ", hangUp)
+		if sum := c.do(increment(key)).GetAdd().GetNumber(); sum != 1 || c.get(key, linearizable) != "1" {
+			t.Errorf("%s: the add answered %d, and left %s", key, sum, c.get(key, linearizable))
+		}
+	}
+}
+
+func TestEveryAddAppliesOnceWhileNodesStop(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 2})
+	c := connect(t, nil, cluster.Addrs[0]) // it must learn of the others
+	progress := make(chan struct{})
+	var stop atomic.Bool
+	var callers sync.WaitGroup
+	for i := range 32 {
+		callers.Go(func() {
+			for want := int64(1); !stop.Load(); want++ {
+				reply, err := c.Do(c.ctx, increment(strconv.Itoa(i)))
+				if err != nil || reply.Results[0].GetAdd().GetNumber() != want {
+					t.Errorf("add %d of caller %d: %v, %v", want, i, reply, err)
+					return
+				}
+				select {
+				case progress <- struct{}{}:
+				default:
+				}
+			}
+		})
+	}
+	awaitProgress := func() {
+		for range 200 {
+			select {
+			case <-progress:
+			case <-c.ctx.Done():
+			}
+		}
+	}
+	for i := range cluster.Addrs {
+		awaitProgress()
+		cluster.Stop(i)
+		awaitProgress()
+		cluster.Restart(i)
+	}
+	stop.Store(true)
+	callers.Wait()
+}
+
+func TestTooOldAfterAnUnansweredCopyIsUnknownAndNotSentAnew(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	busy := api.Errorf(api.Code_CODE_OVERLOADED, "busy")
+	for name, first := range map[string]func(*request, *api.Answer) bool{
+		"lost":   func(r *request, _ *api.Answer) bool { r.hangUp(); return false },
+		"resent": func(_ *request, a *api.Answer) bool { a.Reply, a.Resent = busy.Encoded(), true; return true },
+	} {
+		calls := 0
+		p := &tap{onAnswer: first}
+		c := connect(t, p, cluster.Addrs...)
+		p.locked(func() {
+			p.onCall = func(*request) *api.Error {
+				if calls++; calls == 1 {
+					return nil
+				}
+				return &api.Error{Code: api.Code_CODE_TOO_OLD, OutcomeUnknown: true, TimeMs: time.Now().UnixMilli()}
+			}
+		})
+		_, err := c.Do(c.ctx, increment(name))
+		if refusal := driver.Refusal(err); refusal.GetCode() != api.Code_CODE_TOO_OLD || !refusal.OutcomeUnknown {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// The context ends while the driver backs off or while a copy is under way, and the error must
+// match. Only the first of these is not applied, so it is tried until it has been seen.
+func TestRefusedCopiesAloneAreNotApplied(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	c := connect(t, &tap{onCall: func(*request) *api.Error { return api.Errorf(api.Code_CODE_OVERLOADED, "busy") }}, cluster.Addrs...)
+	for c.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(c.ctx, 100*time.Millisecond)
+		_, err := c.Do(ctx, increment("a"))
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got %v", err)
+		}
+		if refusal := driver.Refusal(err); refusal.Code == api.Code_CODE_OVERLOADED && !refusal.OutcomeUnknown {
+			return
+		}
+	}
+	t.Fatal("refusals never added up to not applied")
+}
+
+func TestACallerWhoGivesUpOnASentCommandDoesNotKnowItsOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	c := connect(t, &tap{onAnswer: func(*request, *api.Answer) bool { cancel(); return false }}, cluster.Addrs...)
+	if _, err := c.Do(ctx, increment("a")); !errors.Is(err, context.Canceled) || !driver.Refusal(err).OutcomeUnknown {
+		t.Errorf("after sending: %v", err)
+	}
+	if _, err := c.Do(ctx, increment("a")); !errors.Is(err, context.Canceled) || driver.Refusal(err).OutcomeUnknown {
+		t.Errorf("before sending: %v", err)
+	}
+}
+
+func TestCloseEndsWhatIsOutstanding(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	answered := make(chan struct{})
+	lose := sync.OnceFunc(func() { close(answered) })
+	c := connect(t, &tap{onAnswer: func(*request, *api.Answer) bool { lose(); return false }}, cluster.Addrs...)
+	go func() { <-answered; c.Close() }()
+	if _, err := c.Do(c.ctx, increment("a")); !errors.Is(err, driver.ErrClosed) || !driver.Refusal(err).OutcomeUnknown {
+		t.Errorf("during Close: %v", err)
+	}
+	if _, err := c.Do(c.ctx, increment("a")); !errors.Is(err, driver.ErrClosed) || driver.Refusal(err).OutcomeUnknown {
+		t.Errorf("after Close: %v", err)
+	}
+}
+
+func TestAWrongClockIsCorrected(t *testing.T) {
+	t.Parallel()
+	c := connect(t, nil, nodetest.Start(t, nodetest.Options{}).Addrs...)
+	for i, skew := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		c.SkewClock(skew)
+		if sum := c.do(increment("a")).GetAdd().GetNumber(); sum != int64(i+1) {
+			t.Errorf("with a clock off by %v, the sum is %d", skew, sum)
+		}
+	}
+}
+
+func TestItLeavesANodeThatCanDoNothingAndStaleReadsDoNotGoBack(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	var cutOff string
+	var seen, demanded uint64
+	p := &tap{
+		onCall: func(r *request) *api.Error {
+			if r.addr == cutOff {
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "no leader")
+			}
+			demanded = r.query.MinIndex
+			return nil
+		},
+		onAnswer: func(r *request, a *api.Answer) bool {
+			if r.command.Id != nil {
+				seen = a.Index
+			}
+			return true
+		},
+	}
+	c := connect(t, p, cluster.Addrs[0])
+	c.do(increment("a"))
+	p.locked(func() { cutOff = c.Addr() })
+	value := c.get("a", api.Consistency_CONSISTENCY_STALE)
+	p.locked(func() {
+		if value != "1" || seen == 0 || demanded < seen {
+			t.Errorf("read %q at index %d or later, after a write at %d", value, demanded, seen)
+		}
+	})
+}
+
+func TestAWaitingCommandDoesNotHoldRepliesBackAndItsSessionIsReused(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	parked := make(chan struct{}, 100)
+	sessions := map[string]bool{}
+	var last *api.RequestId
+	p := &tap{onCall: func(r *request) *api.Error {
+		if sessions[string(r.command.Id.Session)] = true; r.command.WaitMs > 0 {
+			parked <- struct{}{}
+		} else {
+			last = r.command.Id
+		}
+		return nil
+	}}
+	c := connect(t, p, cluster.Addrs...)
+	for range 3 {
+		var popper sync.WaitGroup
+		popper.Go(func() {
+			if jobs, err := c.Pop(c.ctx, "", &api.Pop{Queue: "q"}, time.Hour); len(jobs) != 1 {
+				t.Errorf("popped %v, %v", jobs, err)
+			}
+		})
+		<-parked
+		c.do(increment("a"))
+		c.do(push(&api.Push{Queue: "q"}))
+		popper.Wait()
+	}
+	p.locked(func() {
+		if len(sessions) != 2 || last.Number != 6 || last.DoneBelow != 6 {
+			t.Errorf("%d sessions, and the last id is %v", len(sessions), last)
+		}
+	})
+}
+
+func TestARoutelessPushWithAnIdempotencyKeyAppliesOnce(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 4})
+	ids := map[string]bool{}
+	for range 8 {
+		cmd := push(&api.Push{Queue: "q"})
+		cmd.IdempotencyKey = "order-17"
+		ids[connect(t, nil, cluster.Addrs...).do(cmd).GetPush().GetJobId()] = true
+	}
+	if len(ids) != 1 {
+		t.Errorf("made the jobs %v", ids)
+	}
+}
+
+func TestItDoesNotMoveToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	ours, theirs := nodetest.Start(t, nodetest.Options{}), nodetest.Start(t, nodetest.Options{})
+	c := connect(t, nil, ours.Addrs[0], theirs.Addrs[0])
+	if c.Addr() != ours.Addrs[0] { // the first was slow to answer
+		ours = theirs
+	}
+	c.do(increment("a"))
+	ours.Stop(0)
+	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+	defer cancel()
+	if _, err := c.Ask(ctx, &api.Query{Kind: &api.Query_Get{Get: &api.Get{Key: "a"}}}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("with its only node down, a read gave %v", err)
+	}
+	ours.Restart(0)
+	if value := c.get("a", linearizable); value != "1" {
+		t.Errorf("read %q", value)
+	}
+}
