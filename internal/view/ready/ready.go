@@ -87,13 +87,8 @@ func (l Line) Remove(tx *state.Tx, ticket Ticket) {
 	write(tx, l.headKey(tx), h.encode(), true)
 }
 
-// Take removes and returns the next items, up to limit.
-func (l Line) Take(tx *state.Tx, limit int) []Item {
-	return l.TakeWhile(tx, limit, func(Item) bool { return true })
-}
-
-// TakeWhile is Take, but stops before the first item that accept refuses. accept may Get, but must
-// neither write nor Scan, nor keep the item.
+// TakeWhile removes and returns the next items, up to limit or to the first that accept refuses.
+// accept may Get, but must neither write nor Scan, nor keep the item.
 func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item {
 	h := l.load(tx, make(head, 0, usualLevels))
 	var taken []Item

@@ -15,6 +15,8 @@ import (
 
 var line = ready.Line{Base: state.QueueTables, Name: "line"}
 
+func all(ready.Item) bool { return true }
+
 // add uses a subject's first letter as its fairness key.
 func add(tx *state.Tx, subjects string) {
 	for subject := range strings.FieldsSeq(subjects) {
@@ -36,9 +38,9 @@ func expect(t *testing.T, items []ready.Item, want string) {
 func TestALateKeyNeitherWaitsForABacklogNorMakesUpForLostTurns(t *testing.T) {
 	tx := statetest.New(t)
 	add(tx, "a1 a2 a3 a4 a5 a6 a7")
-	expect(t, line.Take(tx, 3), "a1 a2 a3")
+	expect(t, line.TakeWhile(tx, 3, all), "a1 a2 a3")
 	add(tx, "b1 b2 b3")
-	expect(t, line.Take(tx, 10), "a4 b1 a5 b2 a6 b3 a7")
+	expect(t, line.TakeWhile(tx, 10, all), "a4 b1 a5 b2 a6 b3 a7")
 }
 
 func TestTakeWhileLeavesWhatWasRefusedAtTheFront(t *testing.T) {
@@ -48,7 +50,7 @@ func TestTakeWhileLeavesWhatWasRefusedAtTheFront(t *testing.T) {
 		line.Add(tx, 1, "", ready.Item{Subject: []byte(subject)})
 	}
 	expect(t, line.TakeWhile(tx, 10, func(item ready.Item) bool { return string(item.Subject) != "b2" }), "b1")
-	expect(t, line.Take(tx, 10), "b2 a1")
+	expect(t, line.TakeWhile(tx, 10, all), "b2 a1")
 }
 
 // waiter is the model of an item.
@@ -66,7 +68,7 @@ func TestLineAgainstModel(t *testing.T) {
 		var waiting, gone []*waiter
 		take := func(t *rapid.T, limit int) {
 			want := min(limit, len(waiting))
-			items := line.Take(tx, limit)
+			items := line.TakeWhile(tx, limit, all)
 			if len(items) != want {
 				t.Fatalf("took %d, want %d", len(items), want)
 			}
@@ -88,8 +90,8 @@ func TestLineAgainstModel(t *testing.T) {
 			},
 			"take": func(t *rapid.T) { take(t, rapid.IntRange(0, 4).Draw(t, "limit")) },
 			"remove": func(t *rapid.T) {
-				if all := slices.Concat(waiting, gone); len(all) > 0 {
-					w := rapid.SampledFrom(all).Draw(t, "item")
+				if known := slices.Concat(waiting, gone); len(known) > 0 {
+					w := rapid.SampledFrom(known).Draw(t, "item")
 					line.Remove(tx, w.ticket)
 					if i := slices.Index(waiting, w); i >= 0 {
 						waiting, removed = slices.Delete(waiting, i, i+1), removed+1

@@ -1,0 +1,42 @@
+package queue_test
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/state/statetest"
+)
+
+// The Machine's tests cover what clients can ask for. These cover what only workflows use.
+
+func TestTakeGivesWhatARunNeedsAndLeavesNothing(t *testing.T) {
+	tx, large := statetest.New(t), make([]byte, 10_000)
+	tx.Origin = []byte("the push")
+	first := queue.Push(tx, &api.Push{Queue: "q", Payload: large, Route: "r", RunId: "{r}1", OrderKey: "r", FairnessKey: "f"})
+	queue.Push(tx, &api.Push{Queue: "q", Payload: []byte("second"), OrderKey: "r"})
+	tx.Enter(tx.Namespace)
+
+	number, _, _ := api.ParseJobID(first.JobId)
+	want := []queue.Taken{{Number: number, Route: "r", RunID: "{r}1", FairnessKey: "f", Payload: large, Origin: []byte("the push")}}
+	if got := queue.Take(tx, "q", 10); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %.20v", got)
+	}
+	if got := queue.Take(tx, "q", 10); len(got) != 1 || string(got[0].Payload) != "second" {
+		t.Errorf("the job behind it is %v", got)
+	}
+	if rows := statetest.Rows(tx, state.QueueTables, state.WorkflowTables-1); rows != 0 {
+		t.Errorf("%d rows are left", rows)
+	}
+}
+
+func TestAReadyJobWakesPopsAndClaims(t *testing.T) {
+	tx := statetest.New(t)
+	queue.Push(tx, &api.Push{Queue: "q", Route: "r"})
+	if woken := tx.End(); !slices.Equal(woken, []state.Topic{queue.Topic(tx.Namespace, "q"), state.WorkTopic(tx.Namespace)}) {
+		t.Errorf("it woke %v", woken)
+	}
+}
