@@ -47,8 +47,11 @@ func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, h
 
 	popping, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	for range 1 + (opts.Concurrency-1)/jobsPerPop {
-		k.running.Go(func() { stop(k.feed(popping, ctx)) })
+	partitions := c.driver.Layout().DataPartitions()
+	for _, p := range partitions {
+		for range 2 {
+			k.running.Go(func() { stop(k.feed(popping, ctx, p.Slot, max(opts.Concurrency/len(partitions)/2, 1))) })
+		}
 	}
 	k.running.Wait()
 	if ctx.Err() != nil {
@@ -67,13 +70,18 @@ type consumer[T any] struct {
 }
 
 // feed pops jobs for as many places as are free, and starts them.
-func (k *consumer[T]) feed(popping, handling context.Context) error {
+func (k *consumer[T]) feed(popping, handling context.Context, slot uint32, share int) error {
 	for {
-		places, err := k.reserve(popping)
+		places, err := k.reserve(popping, share)
 		if err != nil {
 			return err
 		}
-		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
+		pop := &api.Pop{Queue: k.queue.name, Limit: uint32(places), LeaseMs: millis(k.opts.Lease), Route: k.opts.Route}
+		reply, err := k.client.do(popping, &api.Command{Slot: slot, WaitMs: 5000, Effects: []*api.Effect{{Kind: &api.Effect_Pop{Pop: pop}}}})
+		var jobs []*api.Job
+		if err == nil {
+			jobs = reply.Results[0].GetPop().GetJobs()
+		}
 		for range places - len(jobs) {
 			<-k.busy
 		}
@@ -90,13 +98,13 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 	}
 }
 
-func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
+func (k *consumer[T]) reserve(ctx context.Context, share int) (places int, err error) {
 	select {
 	case k.busy <- struct{}{}:
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	for places = 1; places < jobsPerPop; places++ {
+	for places = 1; places < min(share, jobsPerPop); places++ {
 		select {
 		case k.busy <- struct{}{}:
 		default:
