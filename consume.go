@@ -47,11 +47,8 @@ func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, h
 
 	popping, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	partitions := c.driver.Layout().DataPartitions()
-	for _, p := range partitions {
-		for range 2 {
-			k.running.Go(func() { stop(k.feed(popping, ctx, p.Slot, max(opts.Concurrency/len(partitions)/2, 1))) })
-		}
+	for range 1 + (opts.Concurrency-1)/jobsPerPop {
+		k.running.Go(func() { stop(k.feed(popping, ctx)) })
 	}
 	k.running.Wait()
 	if ctx.Err() != nil {
@@ -70,18 +67,13 @@ type consumer[T any] struct {
 }
 
 // feed pops jobs for as many places as are free, and starts them.
-func (k *consumer[T]) feed(popping, handling context.Context, slot uint32, share int) error {
+func (k *consumer[T]) feed(popping, handling context.Context) error {
 	for {
-		places, err := k.reserve(popping, share)
+		places, err := k.reserve(popping)
 		if err != nil {
 			return err
 		}
-		pop := &api.Pop{Queue: k.queue.name, Limit: uint32(places), LeaseMs: millis(k.opts.Lease), Route: k.opts.Route}
-		reply, err := k.client.do(popping, &api.Command{Slot: slot, WaitMs: 5000, Effects: []*api.Effect{{Kind: &api.Effect_Pop{Pop: pop}}}})
-		var jobs []*api.Job
-		if err == nil {
-			jobs = reply.Results[0].GetPop().GetJobs()
-		}
+		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
 		for range places - len(jobs) {
 			<-k.busy
 		}
@@ -98,13 +90,13 @@ func (k *consumer[T]) feed(popping, handling context.Context, slot uint32, share
 	}
 }
 
-func (k *consumer[T]) reserve(ctx context.Context, share int) (places int, err error) {
+func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	select {
 	case k.busy <- struct{}{}:
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	for places = 1; places < min(share, jobsPerPop); places++ {
+	for places = 1; places < jobsPerPop; places++ {
 		select {
 		case k.busy <- struct{}{}:
 		default:
