@@ -33,10 +33,16 @@ func TestChaos(t *testing.T) {
 }
 
 func TestOneSeedReplaysARun(t *testing.T) {
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+3; seed++ {
 		first, second := runChaos(t, seed), runChaos(t, seed)
-		if !slices.Equal(first.history, second.history) || first.Now() != second.Now() {
-			t.Fatalf("seed %d gave two different runs", seed)
+		a, b := strings.Split(first.trace.String(), "\n"), strings.Split(second.trace.String(), "\n")
+		for i := range min(len(a), len(b)) {
+			if a[i] != b[i] {
+				t.Fatalf("two runs of seed %d part ways:\n%s\n%s", seed, a[i], b[i])
+			}
+		}
+		if !slices.Equal(first.history, second.history) {
+			t.Fatalf("two runs of seed %d applied different writes", seed)
 		}
 	}
 }
@@ -50,7 +56,7 @@ type chaos struct {
 
 func runChaos(t *testing.T, seed uint64) *group {
 	size := []int{3, 5, 3, 3, 1, 3, 5, 3}[seed%8]
-	c := chaos{group: newGroup(t, seed, size, smallLog), backups: map[uint32][]*vfs.MemFS{}}
+	c := chaos{group: newGroup(t, seed, size, smallLog, repeatable), backups: map[uint32][]*vfs.MemFS{}}
 	for _, i := range c.Rand.Perm(size)[:size/2] {
 		c.frail = append(c.frail, c.ids[i])
 	}
@@ -206,7 +212,9 @@ func (c *chaos) strikeFrail(id uint32) {
 }
 
 func (c *chaos) damage(node *sim.Node) {
-	files, which, where, remove := node.Files(dataDir), c.Rand.Float64(), c.Rand.Float64(), c.Chance(0.3)
+	// Pebble's write-ahead logs are empty and unused, and it deletes them at no fixed point.
+	files := slices.DeleteFunc(node.Files(dataDir), func(path string) bool { return strings.HasSuffix(path, ".log") })
+	which, where, remove := c.Rand.Float64(), c.Rand.Float64(), c.Chance(0.3)
 	if len(files) == 0 {
 		return
 	}

@@ -85,6 +85,8 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 // smallLog makes flushes and truncation common.
 func smallLog(cfg *replica.Config) { cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 32<<10 }
 
+func repeatable(cfg *replica.Config) { cfg.Store.Repeatable = true }
+
 func (g *group) note(format string, args ...any) {
 	fmt.Fprintf(&g.trace, "%12v %s\n", g.Now(), fmt.Sprintf(format, args...))
 }

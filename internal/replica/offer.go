@@ -64,7 +64,7 @@ func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 // readEveryRow checks the checksums of a checkpoint, so that damage never
 // spreads. Its files are links to the live ones, so damage here is damage there.
 func readEveryRow(fs vfs.FS, dir string) (err error) {
-	s, err := store.Open(fs, dir, store.Options{})
+	s, err := store.Open(fs, dir, store.Options{Repeatable: true}) // compacting a copy would be wasted work
 	if err != nil {
 		return err
 	}

@@ -106,7 +106,8 @@ func TestOldDiskElectsNoLogBelowTheFloor(t *testing.T) {
 	g.write(5)
 	g.settle()
 	backup := g.Node(2).CopyDisk()
-	g.kill(3)
+	g.kill(3, 1)
+	g.start(1) // for a new term, which the old disk will have to write down
 	g.write(5)
 	g.kill(1)
 	g.Node(2).SwapDisk(backup)
@@ -427,4 +428,48 @@ func TestKillDuringAnOverwriteLeavesTheDiskProven(t *testing.T) {
 	g.kill(2)
 	g.start(1)
 	g.write(1)
+}
+
+// A roll call from a dead process makes the leader replace the learner, which sees its own removal in the log.
+func TestLearnerThatAppliesItsOwnRemovalJoinsAgain(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Node(3).SwapDisk(nil)
+	g.start(3)
+	g.await("the old voter to be removed", func() bool {
+		members := g.status(3).Members
+		return len(members) == 3 && members[2].Learner
+	})
+	var removal *replicapb.Message
+	s, leader := g.status(1), g.procs[1]
+	g.watch(func(_, to uint32, m *replicapb.Message) bool {
+		if to == 2 && removal == nil && len(m.Raft.GetEntries()) > 0 {
+			removal = m
+		}
+		return false
+	})
+	leader.Do(func() { leader.r.Receive(3, &replicapb.Message{RollCall: &replicapb.RollCall{Ticket: 1, Join: true}}) })
+	g.await("the removal", func() bool { return g.status(1).Applied > s.LastIndex })
+	removal.Raft.To, removal.Raft.Commit = g.status(3).Member, s.LastIndex+1
+	g.procs[3].Do(func() { g.procs[3].r.Receive(1, removal) })
+	g.await("node 3 to apply it", func() bool { return g.status(3).Applied > s.LastIndex })
+	g.settle()
+}
+
+// The old-disk rule learns of every vote through the term on the candidate's disk.
+func TestCandidateAsksForNoVoteBeforeItsTermIsSynced(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.settle()
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgVote {
+			t.Fatalf("node %d asked for votes", from)
+		}
+		return false
+	})
+	g.Node(2).StallDisk(time.Minute)
+	g.Node(3).StallDisk(time.Minute)
+	g.kill(1)
+	g.await("a candidate", func() bool { return max(g.status(2).Term, g.status(3).Term) > 2 })
+	g.Run(time.Second)
 }

@@ -30,11 +30,13 @@ type disk struct {
 	lock    *pebble.Lock
 	db      *pebble.DB
 	flushes uint64
+
+	repeatable bool
 }
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
-	d := &disk{fs: newGuardedFS(fs, g), dir: dir, guard: g}
+	d := &disk{fs: newGuardedFS(fs, g), dir: dir, guard: g, repeatable: opts.Repeatable}
 	if err := makeDir(fs, dir); err != nil {
 		return nil, 0, err
 	}
@@ -42,7 +44,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 		return nil, 0, err
 	}
 	if err = d.removeOptions(); err == nil {
-		d.db, err = pebble.Open(dir, pebbleOptions(d, opts.BlockCache))
+		d.db, err = pebble.Open(dir, pebbleOptions(d, opts))
 	}
 	if err != nil {
 		return nil, 0, errors.Join(cmp.Or(g.err(), markDamage(err)), d.lock.Close())
@@ -52,6 +54,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 		return nil, 0, errors.Join(err, d.close())
 	}
 	g.Done() // compactions may start
+	d.settle()
 	return d, digest, nil
 }
 
@@ -105,7 +108,7 @@ func (d *disk) mark(dir string) error {
 }
 
 func (d *disk) write(f *Flush) error {
-	for d.db.Metrics().Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {
+	for !d.repeatable && d.db.Metrics().Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {
 	}
 	if err := d.guard.err(); err != nil {
 		return err
@@ -133,7 +136,15 @@ func (d *disk) write(f *Flush) error {
 	if err := d.guard.err(); err != nil {
 		return err
 	}
+	d.settle()
 	return d.mark(d.dir)
+}
+
+// settle makes a repeatable store wait for Pebble to delete the files that it is done with.
+func (d *disk) settle() {
+	if d.repeatable {
+		d.db.TestOnlyWaitForCleaning()
+	}
 }
 
 // anchor restates one key at the far end of the layer's table, without changing it.

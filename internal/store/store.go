@@ -36,7 +36,9 @@ type Options struct {
 	RowCacheBytes int
 	// CheckInserts makes Insert panic if its key exists, at the cost of a read.
 	CheckInserts bool
-	Logger       *slog.Logger
+	// Repeatable lets Pebble do nothing in the background, not even compact, so that a simulation can be replayed.
+	Repeatable bool
+	Logger     *slog.Logger
 }
 
 // Store is used from one goroutine, the replica's loop. Only a Flush leaves it.

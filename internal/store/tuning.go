@@ -22,13 +22,13 @@ const (
 	never = 1 << 20
 )
 
-func pebbleOptions(d *disk, cache *pebble.Cache) *pebble.Options {
+func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 d.fs,
 		Lock:               d.lock,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
-		Cache:              cache,
+		Cache:              opts.BlockCache,
 		CacheSize:          defaultBlockCacheBytes,
 		Logger:             d.guard,
 		EventListener: &pebble.EventListener{
@@ -48,6 +48,7 @@ func pebbleOptions(d *disk, cache *pebble.Cache) *pebble.Options {
 		LBaseMaxBytes:             256 << 20,
 		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
 	}
+	o.DisableAutomaticCompactions, o.DisableTableStats = opts.Repeatable, opts.Repeatable
 	for i := range o.TargetFileSizes {
 		o.TargetFileSizes[i] = fileBytes
 	}

@@ -38,7 +38,8 @@ func (n *Node) Disk() vfs.FS { return n.disk }
 // Process returns the running process, or nil.
 func (n *Node) Process() *Process { return n.process }
 
-// Kill ends the process, if there is one. All that it wrote stays, and its peers see their connections break.
+// Kill ends the process, if there is one, and its peers see their connections break.
+// All that it wrote stays, though a file whose removal it had not synced comes back.
 func (n *Node) Kill() { n.end(n.CopyDisk(), false) }
 
 // PowerCut ends the process silently, and loses unsynced writes and shared memory.
