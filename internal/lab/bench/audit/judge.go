@@ -23,13 +23,16 @@ type Observed struct {
 
 // judge checks the evidence, which must be complete.
 func (a *Audit) judge(o Observed) {
-	held := make([]int64, len(a.free))
+	held, unsettled := make([]int64, len(a.free)), map[int]bool{}
 	steps, unobserved := 0, 0
 	var room [timeline.Steps]timeline.Step
 	for i := range a.bookings {
 		b, e, seen := a.schedule.Booking(i), &a.bookings[i], &o.Timeline.Bookings[i]
 		if legs := len(b.Trucks()); e.status == 0 || int(e.reserved) > legs || (e.status == tidewell.Full) != (int(e.reserved) < legs) {
 			a.breach(oneBooking, "booking %d is %s, with %d of %d legs reserved", i, e.status, e.reserved, legs)
+			for _, truck := range b.Trucks() {
+				unsettled[truck] = true
+			}
 			e.status = 0
 			continue
 		}
@@ -50,7 +53,7 @@ func (a *Audit) judge(o Observed) {
 		a.breach(enoughWasSeen, "%d of %d steps went unobserved", unobserved, steps)
 	}
 	for truck, free := range a.free {
-		if want := a.schedule.TruckPallets - held[truck]; free != want || free < 0 {
+		if want := a.schedule.TruckPallets - held[truck]; free != want && !unsettled[truck] || free < 0 {
 			a.breach(capacityAdds, "truck %d has %d pallets free, and its bookings leave %d", truck, free, want)
 		}
 	}

@@ -3,18 +3,15 @@ package part
 import (
 	"context"
 	"net"
-	"runtime/debug"
+	"runtime"
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell/gateway"
 )
 
-// harnessGC trades memory for CPU in the parts that are not being measured.
-const harnessGC = 400
-
 // RunGateway is the payment gateway for the benchmark at an address.
 func RunGateway(ctx context.Context, bench, listen, ledger string) error {
-	debug.SetGCPercent(harnessGC)
+	defer runtime.KeepAlive(ballast())
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ const (
 	// wait, which shows as generator lag, and in their latency all the same.
 	maxUnanswered = 400_000
 	// keepSenders is how many goroutines stay for the next request, with the stack that they have grown.
-	keepSenders = 512
+	keepSenders = 4096
 )
 
 // pace calls send for each of n requests when it is due, whether or not the earlier ones have

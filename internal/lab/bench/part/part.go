@@ -29,6 +29,7 @@ const (
 	maxUnreported = 1 << 22
 	// maxFindings bounds those of one Report. The first is enough to fail the audit.
 	maxFindings = 10
+	dialTimeout = 2 * time.Minute
 	// connectTimeout lets a part that starts during an outage sit it out.
 	connectTimeout = time.Hour
 )
@@ -104,7 +105,7 @@ type link struct {
 
 // serve runs a part until the benchmark hangs up. work returns after the order to finish.
 func serve(ctx context.Context, bench string, hello Hello, work func(context.Context, *link) error) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", bench)
+	conn, err := dial(ctx, bench)
 	if err != nil {
 		return fmt.Errorf("reach the benchmark: %w", err)
 	}
@@ -132,6 +133,16 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 		<-ctx.Done() // the audit still needs the gateway
 	}
 	return err
+}
+
+// dial keeps trying, so that the parts and the benchmark can be started in any order.
+func dial(ctx context.Context, bench string) (net.Conn, error) {
+	for began := time.Now(); ; time.Sleep(10 * reportEvery) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", bench)
+		if !errors.Is(err, syscall.ECONNREFUSED) || time.Since(began) > dialTimeout {
+			return conn, err
+		}
+	}
 }
 
 func (l *link) obey(in *gob.Decoder) {
@@ -166,6 +177,10 @@ func (l *link) report(out *gob.Encoder) error {
 		}
 	}
 }
+
+// ballast makes collections rare in a part that is not being measured. It is never touched, so only
+// the garbage takes memory.
+func ballast() []byte { return make([]byte, 256<<20) }
 
 // OwnCPU is what this process has used.
 func OwnCPU() time.Duration {

@@ -1,0 +1,174 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// story is the evidence of a run on one truck and one stream, for a test to tamper with.
+type story struct {
+	*workload.Schedule
+	Observed
+	receipts []tidewell.Receipt
+	strays   []string // ids of runs
+	records  [][]byte
+	payments []gateway.Entry
+	free     int64
+
+	// One booking that ended in each way.
+	carried, timedOut, declined, full int
+}
+
+func (s *story) observe(kind timeline.Kind, step timeline.Step, number int, at time.Duration) {
+	if _, err := s.Timeline.Add(timeline.Observation{Kind: kind, Step: step, Number: uint32(number), Micros: at.Microseconds()}); err != nil {
+		panic(err)
+	}
+}
+
+// newStory plays the bookings faultlessly. Every third is declined.
+func newStory(t *testing.T) *story {
+	w, err := workload.Parse([]byte(`{"trucks": 1, "truck_pallets": 40, "shippers": 1, "second_leg_share": 0, "events": [2, 2],
+		"signal_share": 0.5, "signal_after_s": [1, 1], "timeout_s": [2, 2], "stream_readers": 1,
+		"leased_jobs": {"count": 1, "expire_at_s": 5}, "phases": [{"seconds": 40, "bookings_per_s": 1}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &story{Schedule: w.Schedule(), free: w.TruckPallets}
+	s.Timeline, s.Readings = timeline.New(s.Schedule), make([]timeline.Reading, 1)
+	s.Timeline.Start = time.UnixMicro(0)
+	for i := range s.Len() {
+		s.play(i)
+	}
+	s.observe(timeline.JobPopped, 0, 0, 6*time.Second)
+	s.observe(timeline.JobAcked, 0, 0, 7*time.Second)
+	return s
+}
+
+func (s *story) play(i int) {
+	b := s.Booking(i)
+	receipt, wake := tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, b.Deadline
+	payment := gateway.Entry{Key: "key" + workload.BookingName(i), Reference: workload.BookingName(i), Outcome: gateway.Charged}
+	if b.Signaled {
+		receipt.Carrier, wake = part.Carrier, b.SignalAt
+		s.observe(timeline.Signaled, 0, i, wake)
+	}
+	switch {
+	case b.Pallets > s.free:
+		receipt, s.full = tidewell.Receipt{Status: tidewell.Full}, i
+	case i%3 == 0:
+		receipt.Status, payment.Outcome, s.declined = tidewell.Declined, gateway.Declined, i
+	case b.Signaled:
+		s.free, s.carried = s.free-b.Pallets, i
+	default:
+		s.free, s.timedOut = s.free-b.Pallets, i
+	}
+	if s.receipts = append(s.receipts, receipt); receipt.Status != tidewell.Full {
+		s.payments = append(s.payments, payment)
+		for _, event := range s.EventsOf(i) {
+			s.Readings[0].Add(uint64(len(s.records)), event)
+			s.records = append(s.records, event)
+		}
+	}
+	at := b.Arrival
+	for _, step := range timeline.Path(&b, receipt, nil) {
+		if s.observe(timeline.Started, step, i, at); step == timeline.Wait {
+			s.observe(timeline.Waiting, step, i, at)
+			at = wake
+		}
+		at += time.Millisecond
+		s.observe(timeline.Acked, step, i, at)
+	}
+}
+
+func (s *story) audit() *Audit {
+	a := New(s.Schedule)
+	for i, receipt := range s.receipts {
+		result, _ := receipt.EncodeKeelson()
+		a.noteRun(&api.RunInfo{RunId: a.runID(i), Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: result})
+	}
+	for _, id := range s.strays {
+		a.noteRun(&api.RunInfo{RunId: id})
+	}
+	for offset, record := range s.records {
+		if record != nil {
+			a.noteRecord(0, uint64(offset), record)
+		}
+	}
+	for _, payment := range s.payments {
+		a.notePayment(payment)
+	}
+	a.free[0] = s.free
+	a.judge(s.Observed)
+	return a
+}
+
+func TestAFaultlessStoryPasses(t *testing.T) {
+	s := newStory(t)
+	if min(s.carried, s.timedOut, s.declined, s.full) == 0 {
+		t.Fatal("the story lacks one of the ways to end")
+	}
+	// So it does if a killed worker took some of its observations with it.
+	s.Timeline.Bookings[s.full], s.Timeline.Bookings[s.declined] = timeline.Booking{}, timeline.Booking{}
+	if verdict := s.audit().Verdict(); verdict != "ok" {
+		t.Error(verdict)
+	}
+}
+
+func TestEachLieIsCaught(t *testing.T) {
+	const hour = time.Hour
+	for name, lie := range map[string]struct {
+		promise promise
+		tell    func(s *story)
+	}{
+		"a lost job":           {oneBooking, func(s *story) { s.receipts = s.receipts[:len(s.receipts)-1] }},
+		"a second run":         {oneBooking, func(s *story) { s.strays = []string{"{t1}/b1"} }},
+		"paid with no room":    {oneBooking, func(s *story) { s.receipts[s.carried].Reserved = 0 }},
+		"a double reservation": {capacityAdds, func(s *story) { s.free-- }},
+		"a lost reservation":   {capacityAdds, func(s *story) { s.free++ }},
+		"an overbooked truck":  {capacityAdds, func(s *story) { s.free, s.TruckPallets = s.free-10, s.TruckPallets-10 }},
+		"full with room":       {fullWasFull, func(s *story) { s.free, s.TruckPallets = s.free+4, s.TruckPallets+4 }},
+		"a lost event":         {eventsOnce, func(s *story) { s.records = s.records[:len(s.records)-1] }},
+		"a lost announcement":  {eventsOnce, func(s *story) { s.records = s.records[2:] }},
+		"announced twice":      {eventsOnce, func(s *story) { s.records = append(s.records, s.records[:2]...) }},
+		"events out of order":  {eventsOnce, func(s *story) { slices.Reverse(s.records[:2]) }},
+		"a changed byte":       {eventsOnce, func(s *story) { s.records[3][20]++ }},
+		"a gap in the offsets": {eventsOnce, func(s *story) { s.records = slices.Insert(s.records, 2, nil) }},
+		"announced when full":  {eventsOnce, func(s *story) { s.records = append(s.records, s.EventsOf(s.full)...) }},
+		"another order":        {readersAgree, func(s *story) { s.records = slices.Concat(s.records[2:], s.records[:2]) }},
+		"a silent reader":      {readersAgree, func(s *story) { s.Readings = nil }},
+		"a step run again":     {stepsOnce, func(s *story) { s.observe(timeline.Started, timeline.Charge, s.carried, hour) }},
+		"committed twice":      {stepsOnce, func(s *story) { s.observe(timeline.Acked, timeline.Reserve, s.carried, hour) }},
+		"a step too many":      {stepsOnce, func(s *story) { s.observe(timeline.Acked, timeline.GiveBack, s.carried, hour) }},
+		"an early timer": {timersKeep, func(s *story) {
+			s.observe(timeline.Found, timeline.Wait, s.timedOut, s.Booking(s.timedOut).Deadline-time.Millisecond)
+		}},
+		"a lost signal":      {timersKeep, func(s *story) { s.observe(timeline.Signaled, 0, s.timedOut, s.Arrival(s.timedOut)) }},
+		"an invented signal": {timersKeep, func(s *story) { s.receipts[s.timedOut].Carrier = part.Carrier }},
+		"a late signal wins": {timersKeep, func(s *story) { s.Timeout = workload.Range{0.5, 0.5} }},
+		"a second charge":    {chargedOnce, func(s *story) { s.payments = append(s.payments, s.payments[1]) }},
+		"a second key": {chargedOnce, func(s *story) {
+			s.payments = append(s.payments, gateway.Entry{Key: "new", Reference: s.payments[1].Reference})
+		}},
+		"paid for nothing":     {chargedOnce, func(s *story) { s.payments = slices.Delete(s.payments, 1, 2) }},
+		"declined and charged": {chargedOnce, func(s *story) { s.payments[0].Outcome = gateway.Charged }},
+		"an early lease":       {leasesKeep, func(s *story) { s.observe(timeline.JobPopped, 0, 0, 4*time.Second) }},
+		"an acked job is back": {leasesKeep, func(s *story) { s.observe(timeline.JobPopped, 0, 0, hour) }},
+		"acked twice":          {leasesKeep, func(s *story) { s.observe(timeline.JobAcked, 0, 0, hour) }},
+		"a client's finding":   {clientsAgree, func(s *story) { s.Findings = []string{"a follower read went back"} }},
+		"a deaf observer":      {enoughWasSeen, func(s *story) { clear(s.Timeline.Bookings) }},
+	} {
+		s := newStory(t)
+		lie.tell(s)
+		if a := s.audit(); a.breaches[lie.promise] == nil {
+			t.Errorf("%s did not break %q. The verdict: %s", name, lie.promise, a.Verdict())
+		}
+	}
+}

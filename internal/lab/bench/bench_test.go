@@ -1,0 +1,200 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/audit"
+	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/workloads"
+)
+
+// small is a workload without its closing brace.
+const small = `{"shippers": 20, "trucks": 20, "truck_pallets": 30, "second_leg_share": 0.3, "duplicate_share": 0.2,
+	"signal_after_s": [0, 1], "timeout_s": [0.2, 1], "stream_readers": 2, "stale_reads_per_s": 20, "workers": 2,
+	"gateway": {"latency_ms": [1, 5], "fail_before": 0.1, "fail_after": 0.1, "decline": 0.2},
+	"phases": [{"seconds": 3, "bookings_per_s": 60, "measure": true}]`
+
+func options(t *testing.T, file string) Options {
+	t.Helper()
+	w, err := workload.Parse([]byte(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Options{Workload: w, Nodes: 3, Partitions: 2, Dir: t.TempDir(), Progress: t.Output()}
+}
+
+func pass(t *testing.T, opts Options) *figures.Result {
+	t.Helper()
+	result, err := Run(t.Context(), opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Audit != "ok" {
+		t.Fatal(result.Audit)
+	}
+	if len(result.Faults) != len(opts.Workload.Faults) {
+		t.Errorf("%d of %d faults were injected", len(result.Faults), len(opts.Workload.Faults))
+	}
+	return result
+}
+
+func TestSmoke(t *testing.T) {
+	t.Parallel()
+	opts := options(t, string(workloads.Smoke))
+	result := pass(t, opts)
+	paid, full, declined := result.Bookings["paid"], result.Bookings["full"], result.Bookings["declined"]
+	if want := opts.Workload.Schedule().Len(); min(paid, full, declined) == 0 || paid+full+declined != want {
+		t.Errorf("the %d bookings ended as %v", want, result.Bookings)
+	}
+
+	text, err := json.Marshal(result)
+	var fields map[string]any
+	if err := errors.Join(err, json.Unmarshal(text, &fields)); err != nil {
+		t.Fatal(err)
+	}
+	for _, field := range strings.Fields(`audit bookings.paid steps_per_s in_flight_max time_to_reserve_ms.p999 wake_lag_ms.p50
+		step_ms.take.p99 step_ms.reserve.max step_ms.second_leg.max step_ms.announce.max step_ms.wait.max step_ms.charge.max
+		generator_lag_ms.max lease_lag_ms longest_gap_ms cpu_s_per_1000_steps.nodes cpu_s_per_1000_steps.workers node_rss_mb_max phases seconds`) {
+		var value any = fields
+		for name := range strings.SplitSeq(field, ".") {
+			object, _ := value.(map[string]any)
+			value = object[name]
+		}
+		if value == nil || value == 0.0 {
+			t.Errorf("the result has %v for %s", value, field)
+		}
+	}
+}
+
+func TestEveryKindOfFault(t *testing.T) {
+	for name, faults := range map[string]string{
+		"network": `{"at_s": 1, "do": "isolate", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "isolate_one_way", "who": "leader", "for_s": 2},
+			{"at_s": 7, "do": "drop_replies", "who": "all_nodes", "for_s": 2}, {"at_s": 0, "do": "skew_clock", "who": "any_node", "by_s": 3600, "for_s": 9}`,
+		"disk": `{"at_s": 1, "do": "slow_disk", "who": "all_leaders", "for_s": 2}, {"at_s": 3, "do": "disk_full", "who": "leader", "for_s": 3},
+			{"at_s": 8, "do": "power_loss", "who": "all_nodes", "for_s": 1}`,
+		"files": `{"at_s": 2, "do": "rewind", "who": "leader", "for_s": 1}, {"at_s": 4, "do": "pause", "who": "worker", "for_s": 5},
+			{"at_s": 4, "do": "stop_gateway", "for_s": 1}, {"at_s": 8, "do": "wipe", "who": "follower", "for_s": 1}`,
+		"processes": `{"at_s": 1, "do": "pause", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "kill", "who": "all_workers", "for_s": 1},
+			{"at_s": 8, "do": "corrupt", "who": "leader", "for_s": 1}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pass(t, options(t, small+`, "trucks": 200, "phases": [{"seconds": 10, "bookings_per_s": 40}], "faults": [`+faults+`]}`))
+		})
+	}
+}
+
+func TestGuardedAddsLeasedJobsAndRetention(t *testing.T) {
+	t.Parallel()
+	result := pass(t, options(t, small+`, "reserve": "add", "leased_jobs": {"count": 100, "expire_at_s": 12}, "retention_s": 9,
+		"phases": [{"seconds": 3, "bookings_per_s": 60, "measure": true}, {"seconds": 12, "bookings_per_s": 5, "hot_shift": 7, "measure": true}]}`))
+	if result.LeaseLag.Samples != 100 || result.Bookings["full"] == 0 {
+		t.Errorf("%d leases came back, and the bookings ended as %v", result.LeaseLag.Samples, result.Bookings)
+	}
+}
+
+func TestARunningClusterAndPartsStartedByHand(t *testing.T) {
+	t.Parallel()
+	port, err := process.ReservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Release()
+	opts := options(t, small+`}`)
+	opts.Addr, opts.Listen = clustertest.Start(t, cluster.Options{Nodes: 1}).Nodes[0].Addr, port.Addr
+	ledger, ended := filepath.Join(t.TempDir(), "ledger"), make(chan error)
+	go func() {
+		ended <- process.Each([]func() error{
+			func() error { return part.RunWorker(t.Context(), port.Addr, "a") },
+			func() error { return part.RunWorker(t.Context(), port.Addr, "b") },
+			func() error { return part.RunGenerator(t.Context(), port.Addr) },
+			func() error { return part.RunGateway(t.Context(), port.Addr, "127.0.0.1:0", ledger) },
+		}, func(run func() error) error { return run() })
+	}()
+	if result := pass(t, opts); result.CPU.Nodes != nil {
+		t.Errorf("the cost of somebody else's nodes is given as %v", *result.CPU.Nodes)
+	}
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
+
+	opts.Workload.Faults = []workload.Fault{{Do: "kill", Who: "leader"}}
+	if _, err := Run(t.Context(), opts); err == nil {
+		t.Error("a fault that could not be injected was skipped")
+	}
+}
+
+// TestTheAuditFindsWhatIsPlanted does real damage after a good run. audit's own tests cover every check.
+func TestTheAuditFindsWhatIsPlanted(t *testing.T) {
+	t.Parallel()
+	r := &run{Options: options(t, small+`}`)}
+	r.schedule = r.Workload.Schedule()
+	ctx, abort := context.WithCancelCause(t.Context())
+	r.abort = abort
+	defer r.close(true)
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(r.setUp(ctx))
+	check(r.play(ctx))
+	observed, err := r.crew.finish(ctx)
+	check(err)
+
+	// Damage adds up, so each plant must break one more promise.
+	var broken []string
+	expect := func(promises ...string) {
+		t.Helper()
+		a := audit.New(r.schedule)
+		check(a.AwaitEnds(ctx, r.source, time.Now().Add(drainLimit)))
+		check(a.Judge(ctx, r.source, observed))
+		broken = append(broken, promises...)
+		verdict := a.Verdict()
+		for _, promise := range broken {
+			if !strings.Contains(verdict, promise) {
+				t.Errorf("the verdict has nothing on %q: %s", promise, verdict)
+			}
+		}
+		if strings.Count(verdict, "FAILED") != len(broken) {
+			t.Errorf("want %d broken promises: %s", len(broken), verdict)
+		}
+	}
+	expect()
+
+	paid := 0
+	for receipt, _ := r.audit.Outcome(0); receipt.Status != tidewell.Paid; receipt, _ = r.audit.Outcome(paid) {
+		paid++
+	}
+	b, client := r.schedule.Booking(paid), r.source.Client
+	check(tidewell.Capacity.Add(client.With(ctx), tidewell.Truck(workload.TruckName(b.Trucks()[0])), -b.Pallets).Err())
+	expect("each truck's capacity")
+
+	for r.source.Gateway.Charge(ctx, "another-key", workload.BookingName(paid)) != nil {
+		check(ctx.Err())
+	}
+	expect("charged once")
+
+	stream := workload.ShipperName(0)
+	info, err := tidewell.Events.Describe(ctx, client, stream)
+	check(errors.Join(err, tidewell.Events.Retain(ctx, client, stream, keelson.Retention{MaxBytes: info.Bytes - 1})))
+	for info.First == 0 {
+		info, err = tidewell.Events.Describe(ctx, client, stream)
+		check(err)
+	}
+	expect("each booking's events once", "every reader saw the same")
+}

@@ -1,0 +1,89 @@
+package figures
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+const ms = time.Millisecond
+
+func TestQuantilesAreNeverLowAndBarelyHigh(t *testing.T) {
+	var h Histogram
+	var samples []time.Duration
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 10_000 {
+		d := time.Duration(math.Exp(random.Float64()*20)) * time.Microsecond
+		samples = append(samples, d)
+		h.Add(d)
+	}
+	slices.Sort(samples)
+	for rank := 100; rank <= len(samples); rank += 100 {
+		got, want := h.quantile(float64(rank)/float64(len(samples))-1e-9), samples[rank-1]
+		if got < want || got > want+want/128+time.Microsecond {
+			t.Errorf("rank %d is %s, want %s", rank, got, want)
+		}
+	}
+}
+
+// A made-up cluster answers each step after a fixed time, but nothing from 2.5 s to 3.2 s.
+func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"second_leg_share": 0, "signal_share": 0, "timeout_s": [10, 10],
+		"phases": [{"seconds": 2, "bookings_per_s": 1000}, {"seconds": 2, "bookings_per_s": 1000, "measure": true}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := w.Schedule()
+	seen := timeline.New(s)
+	seen.Start = time.UnixMicro(0)
+	for i := range s.Len() {
+		at := s.Arrival(i)
+		after := func(took time.Duration, kind timeline.Kind, step timeline.Step) {
+			if at += took; at > 2500*ms && at < 3200*ms {
+				at = 3200 * ms
+			}
+			if i != 0 || step != timeline.Reserve {
+				_, _ = seen.Add(timeline.Observation{Kind: kind, Step: step, Number: uint32(i), Micros: at.Microseconds()})
+			}
+		}
+		after(1*ms, timeline.Acked, timeline.Take)
+		after(2*ms, timeline.Acked, timeline.Reserve)
+		after(4*ms, timeline.Acked, timeline.Announce)
+		after(5*ms, timeline.Waiting, timeline.Wait)
+		at = s.Booking(i).Deadline
+		after(7*ms, timeline.Found, timeline.Wait)
+		after(108*ms, timeline.Acked, timeline.Charge)
+	}
+	r := Compute(Run{
+		Schedule: s, Timeline: seen, Home: func(int) uint32 { return 1 },
+		Outcome: func(int) (tidewell.Receipt, time.Duration) {
+			return tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, 100 * ms
+		},
+		Costs: []Cost{{}, {Workers: time.Hour}, {Nodes: process.Usage{CPU: 6 * time.Second, PeakRSSBytes: 1 << 30}, Workers: time.Hour + 3*time.Second}},
+	})
+
+	calm := r.Phases[0]
+	for name, figure := range map[string][2]float64{
+		"time to reserve, calm": {calm.TimeToReserve.P99, 3}, "take": {calm.Step["take"].P50, 1}, "reserve": {calm.Step["reserve"].P50, 2},
+		"announce": {calm.Step["announce"].P50, 4}, "wait": {calm.Step["wait"].P50, 5},
+		"wake lag": {r.Seconds[11].WakeLag.P50, 7}, "charge": {r.Seconds[11].Step["charge"].P50, 8},
+		"unobserved":        {float64(calm.UnobservedSteps), 1},
+		"worst in second 2": {r.Seconds[2].TimeToReserve.Max, 702}, "worst in second 3": {r.Seconds[3].TimeToReserve.Max, 202},
+		"gap": {r.LongestGap, 700}, "steps a second": {r.StepsPerS, 3000}, "in flight": {float64(r.InFlightMax), 4000},
+		"paid": {float64(r.Bookings["paid"]), 2000}, "node CPU": {*r.CPU.Nodes, 1}, "worker CPU": {r.CPU.Workers, 0.5}, "memory": {*r.NodeRSSMax, 1024},
+	} {
+		if got, want := figure[0], figure[1]; math.Abs(got/want-1) > 0.05 {
+			t.Errorf("%s: got %v, want about %v", name, got, want)
+		}
+	}
+	if calm.LongestGap > 2.1 || !calm.Healthy || r.Healthy {
+		t.Errorf("the calm phase has a gap of %v ms and health %t, and the measured one has health %t", calm.LongestGap, calm.Healthy, r.Healthy)
+	}
+}
