@@ -137,7 +137,8 @@ func (c *Client) PauseRun(ctx context.Context, id, reason string) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason})
 }
 
-// ResumeRun undoes a pause, also one for a mismatch, and cuts short the back-off after a panic.
+// ResumeRun undoes a pause, also one for a mismatch, and cuts short the back-off after a panic. The
+// run goes on once the worker that it was taken from has noticed, or has lost its lease.
 func (c *Client) ResumeRun(ctx context.Context, id string) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME})
 }

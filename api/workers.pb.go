@@ -900,7 +900,8 @@ func (x *AwaitStep) GetPlace() *Place {
 	return nil
 }
 
-// Yield lets go of a run.
+// Yield lets go of a run. A worker that is told LEASE_LOST about a run must still yield it: after a
+// pause, that is what lets another worker have it.
 type Yield struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hold  *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`

@@ -40,6 +40,17 @@ and the step's place, and not the id of the worker's request, which would differ
 A cancel does not fence. It would lose the result of a call that is under way, and then nothing would know to
 compensate it. For the same reason it ends a retry that is backing off, but not one whose attempt may have begun.
 
+## A pause fences at once, but frees the run later
+
+A pause first released the run outright. That fenced the worker's steps, but left its lease alive, and the lease is all
+that a worker checks before it starts a step's code. So after a pause and a resume, a second activation could record a
+call while the first was still slow between two steps, and the first then made that call again. We found it by reading,
+and `TestResumedRunWaitsForTheWorkerThatItWasTakenFrom` failed on the first try.
+
+Now a pause only revokes the hold: nothing is accepted under it but a yield, and the run can be claimed once that has
+come or the lease has ended. The price is that a resume waits for a call in progress. The alternative, naming revoked
+runs in each renewal's answer and holding a resumed run back for one lease length, was not built.
+
 ## Letting go without losing a wake-up
 
 A worker yields because every branch waits, and at that moment a signal may have just ended one of those waits. So the

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,6 +174,28 @@ func TestConflictRunsTheCodeAgainAndLeavesNothing(t *testing.T) {
 		want(t, "value read", got, "3")
 		want(t, "commits", count(t, env, "{a}commits"), 1)
 	})
+}
+
+func TestStepThatKeepsLosingIsPutOffAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	env := keelsontest.New(t, keelsontest.Options{})
+	var calmed atomic.Bool
+	start(t, env, func(run *keelson.Run) (string, error) {
+		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) {
+			_, err := counts.Lookup(tx, "busy")
+			if !calmed.Load() {
+				err = errors.Join(err, counts.Add(env.Client.With(tx.Context()), "busy", 1).Err())
+			}
+			return "", err
+		}, keelson.StepOptions{MaxAttempts: 1})
+	})
+	env.Sleep(0)
+	if step := describe(t, env, "r").OpenSteps[0]; step.Attempts != 0 || !strings.Contains(step.LastError, "32 conflicts in a row") {
+		t.Errorf("the open step is %+v", step)
+	}
+	calmed.Store(true)
+	_, err := flow.Await(t.Context(), env.Client, "r")
+	check(t, err)
 }
 
 func TestErrorsMatchTheSameWayInTheRunAndForItsCaller(t *testing.T) {

@@ -18,7 +18,8 @@ import (
 //     counts from just before it first sent the last renewal that was granted, on its monotonic
 //     clock, which is earlier than the partition can have begun to count.
 //   - While a lease lives, nobody else can take its runs. So each run that was claimed under it is
-//     finished or yielded, and if the worker cannot be sure of that, it ends the lease.
+//     finished or yielded, even one that is said to be lost, since a pause leaves it with its
+//     worker until then. If the worker cannot be sure of that, it ends the lease.
 //   - The lease ends here before the partition is told so.
 type lease struct {
 	*worker
@@ -171,9 +172,13 @@ func (l *lease) release(r *run) {
 		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "cause", failure.Message)
 	}
 	_, err := l.do(l.ctx, r.parting, 0)
-	if finish := r.parting.GetFinish(); finish != nil && err != nil && isFinal(driver.Refusal(err)) {
-		finish.Outcome = &api.Finish_Failure{Failure: refused(driver.Refusal(err))}
+	finish, refusal := r.parting.GetFinish(), driver.Refusal(err)
+	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {
+		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
 		_, err = l.do(l.ctx, r.parting, 0)
+	}
+	if finish != nil && err != nil {
+		_, err = l.do(l.ctx, r.handBack(), 0)
 	}
 	if err != nil && !isGone(driver.Refusal(err)) {
 		l.end(err)

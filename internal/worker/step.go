@@ -102,7 +102,7 @@ func (s *step) failed(failure *api.Failure) *api.Command {
 // abandon leaves a run in which not even the step's failure can be recorded.
 func (s *step) abandon(refusal *api.Error) {
 	if isGone(refusal) {
-		s.run.leave(nil)
+		s.run.leave(s.run.handBack())
 	}
 	failure := refused(api.Errorf(refusal.Code, "step %s, %s, cannot be recorded: %s", PlaceName(&s.place), s.identity, refusal.Message))
 	s.run.finish(&api.Finish{Outcome: &api.Finish_Failure{Failure: failure}})

@@ -358,3 +358,27 @@ func TestControlsRaceAStepInAnotherPartition(t *testing.T) {
 	}
 	all.Wait()
 }
+
+// A worker checks only its lease before a step, and a pause leaves that lease alive.
+func TestResumedRunWaitsForTheWorkerThatItWasTakenFrom(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	slow, resumed := make(chan struct{}), make(chan struct{})
+	var activations atomic.Int32
+	s.serve(keelson.WorkerOptions{Observe: audit(t)}, func(run *keelson.Run, in string) (string, error) {
+		if in == "slow" && activations.Add(1) == 1 {
+			close(slow)
+			<-resumed
+		}
+		return keelson.Call(run, "charge", func(context.Context, string) (string, error) { return "paid", nil })
+	})
+	id, later := s.name("slow", 0), s.name("later", 0)
+	s.start(id, "slow")
+	<-slow
+	check(t, errors.Join(s.client.PauseRun(t.Context(), id, ""), s.client.ResumeRun(t.Context(), id)))
+	s.start(later, "")
+	s.await(later)
+	want(t, "activations while the first is in the way", activations.Load(), 1)
+	close(resumed)
+	want(t, "result", s.await(id), "paid")
+}

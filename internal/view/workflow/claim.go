@@ -171,7 +171,7 @@ func (r *run) forgetAnswers() {
 // moved on from its hold, as one may have before a retry gets the stored reply.
 func Complete(tx *state.Tx, result *api.ClaimResult) {
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
-		r, err := loadHeld(tx, a.Hold)
+		r, err := loadClaimed(tx, a.Hold)
 		if err != nil {
 			return true
 		}

@@ -150,13 +150,15 @@ func TestAClaimThatFindsNothingWritesNothing(t *testing.T) {
 func TestARetriedClaimGetsTheRunsThatItStillHolds(t *testing.T) {
 	c := newCluster(t)
 	w := c.worker(home, longLease)
-	c.startMany("b", 2, "order")
-	claim := w.claimCommand(2)
+	c.startMany("b", 3, "order")
+	claim := w.claimCommand(3)
 	c.try(claim)
-	c.control(in(home, "b0"), pause)
+	c.control(in(home, "b0"), terminate)
+	c.control(in(home, "b2"), pause)
 	runs := c.try(claim).Results[0].GetClaim().Runs
-	want(t, "runs", len(runs), 1)
+	want(t, "runs", len(runs), 2)
 	want(t, "run", runs[0].Hold.RunId+" "+string(runs[0].Input), in(home, "b1")+" order")
+	want(t, "the paused run, which only this worker can yield", runs[1].Hold.RunId, in(home, "b2"))
 }
 
 func TestAJobStartsItsRunOnce(t *testing.T) {

@@ -25,11 +25,24 @@ func errLeaseEnded(number uint64) *api.Error {
 
 // loadHeld is the fence that everything from a worker must pass.
 func loadHeld(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
+	r, err := loadClaimed(tx, hold)
+	if err == nil && r.Revoked {
+		return nil, errNotHeld(hold)
+	}
+	return r, err
+}
+
+// loadClaimed also passes a hold that was revoked, which its worker has yet to yield.
+func loadClaimed(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
 	r := load(tx, hold.RunId)
 	if r.Lease == 0 || r.Epoch != hold.Epoch || !leaseLives(tx, r.Lease) {
-		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the worker no longer holds run %q", hold.RunId)
+		return nil, errNotHeld(hold)
 	}
 	return r, nil
+}
+
+func errNotHeld(hold *api.Hold) *api.Error {
+	return api.Errorf(api.Code_CODE_LEASE_LOST, "the worker no longer holds run %q", hold.RunId)
 }
 
 // Renew opens, renews or gives up a worker's lease.

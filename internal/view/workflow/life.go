@@ -37,9 +37,12 @@ func (r *run) start(s *api.Start, origin []byte) {
 
 // Yield lets go of a run.
 func Yield(tx *state.Tx, y *api.Yield) *api.Error {
-	r, err := loadHeld(tx, y.Hold)
+	r, err := loadClaimed(tx, y.Hold)
 	if err != nil {
 		return err
+	}
+	if r.Revoked {
+		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
 	r.release(true)
 	switch reason := y.Reason.(type) {
@@ -142,7 +145,8 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 
 func (r *run) pause(why *api.Failure) {
 	if r.Lease != 0 {
-		r.release(true)
+		r.Revoked = true
+		r.tell()
 	}
 	if !r.Paused {
 		r.Paused, r.Trouble = true, why

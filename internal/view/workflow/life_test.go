@@ -85,8 +85,21 @@ func TestAPausedRunsWaitsStillEnd(t *testing.T) {
 	c.signal(h.id(), "s", "x")
 	c.wantHistory(h.id(), "0:s=x")
 	w.findsNothing()
+	c.ok(h.handBack())
+	w.findsNothing()
 	c.control(h.id(), cancel)
 	want(t, "a cancel resumes it", w.take().CancelRequested, true)
+}
+
+func TestAResumedRunIsFreedByTheEndOfItsFormerLease(t *testing.T) {
+	c, w, h := story(t)
+	other := c.worker(home, longLease)
+	c.control(h.id(), pause)
+	c.control(h.id(), resume)
+	c.refused(h.try("0", call("a", "1")), api.Code_CODE_LEASE_LOST)
+	other.findsNothing()
+	w.giveUp()
+	other.take().step("0", call("a", "1"))
 }
 
 func TestAReadyRunLeavesTheLineWhenItIsStopped(t *testing.T) {
@@ -136,6 +149,7 @@ func TestFork(t *testing.T) {
 	h.step("1.0/0", call("b", "2"))
 	c.refused(fork("f", 1), api.Code_CODE_WRONG_STATUS)
 	c.control(h.id(), pause)
+	c.ok(h.handBack())
 	c.refused(fork("f", 2), api.Code_CODE_INVALID)
 	c.refused(fork("b1", 1), api.Code_CODE_CONFLICT)
 	c.ok(fork("f", 1))

@@ -253,7 +253,11 @@ func (s *simulation) move(h *hold) bool {
 }
 
 func (s *simulation) accepted(h *hold, reply *api.Reply) bool {
-	if code := reply.Error.GetCode(); code == api.Code_CODE_LEASE_LOST || code == api.Code_CODE_CONFLICT {
+	switch reply.Error.GetCode() {
+	case api.Code_CODE_LEASE_LOST:
+		h.handBack()
+		return false
+	case api.Code_CODE_CONFLICT:
 		return false
 	}
 	s.ok(reply)
@@ -270,7 +274,7 @@ func (s *simulation) leave(h *hold, done bool) bool {
 	case s.oneIn(2):
 		s.accepted(h, s.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Panic{Panic: new(api.Failure)}}))
 	default:
-		s.accepted(h, s.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_HandBack{HandBack: true}}))
+		s.accepted(h, h.handBack())
 	}
 	return false
 }

@@ -96,6 +96,8 @@ func TestPauseRacesARemoteStep(t *testing.T) {
 		c.wantStatus(h.id(), paused)
 		c.refused(h.await("0.1/0"), api.Code_CODE_LEASE_LOST)
 		c.control(h.id(), resume)
+		c.worker(home, longLease).findsNothing()
+		c.ok(h.handBack())
 		want(c.t, "history", show(c.worker(home, longLease).take().History...), fencedHistory[stage])
 	})
 }

@@ -85,10 +85,10 @@ func (r *run) status() api.RunStatus {
 	switch {
 	case r.ended():
 		return r.Ending.Status
-	case r.Lease != 0:
-		return api.RunStatus_RUN_STATUS_RUNNING
 	case r.Paused && !r.hasRemoteStep():
 		return api.RunStatus_RUN_STATUS_PAUSED
+	case r.Lease != 0:
+		return api.RunStatus_RUN_STATUS_RUNNING
 	case r.claimable():
 		return api.RunStatus_RUN_STATUS_READY
 	}
@@ -111,7 +111,7 @@ func (r *run) tell() {
 
 // release ends the hold, if there is one.
 func (r *run) release(wanted bool) {
-	r.Lease, r.Epoch, r.Wanted = 0, 0, wanted
+	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
 }
 
 func (r *run) standing() standing {

@@ -137,6 +137,10 @@ func (h *held) continueAsNew(input string) {
 	h.c.do(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte(input)}})
 }
 
+func (h *held) handBack() *api.Reply {
+	return h.c.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_HandBack{HandBack: true}})
+}
+
 func (h *held) yield(news uint64) {
 	h.c.t.Helper()
 	h.c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Waiting{Waiting: news}})

@@ -42,6 +42,9 @@ type Run struct {
 	// The hold. Both are 0 when no worker has it.
 	Lease uint64 `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
 	Epoch uint64 `protobuf:"varint,12,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A pause has ended the hold, but its worker may not know yet, and may still start a step's code.
+	// So nobody else gets the run until that worker yields it, or its lease ends.
+	Revoked bool `protobuf:"varint,33,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// Its place in line, while it is ready.
 	Ticket []byte `protobuf:"bytes,13,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// When it is on an agenda.
@@ -189,6 +192,13 @@ func (x *Run) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Run) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
 }
 
 func (x *Run) GetTicket() []byte {
@@ -893,7 +903,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\"\x8a\t\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\"\xa4\t\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -907,7 +917,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06wanted\x18\n" +
 	" \x01(\bR\x06wanted\x12\x14\n" +
 	"\x05lease\x18\v \x01(\x04R\x05lease\x12\x14\n" +
-	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x05epoch\x18\f \x01(\x04R\x05epoch\x12\x18\n" +
+	"\arevoked\x18! \x01(\bR\arevoked\x12\x16\n" +
 	"\x06ticket\x18\r \x01(\fR\x06ticket\x12!\n" +
 	"\fscheduled_ms\x18\x0e \x01(\x03R\vscheduledMs\x12\x14\n" +
 	"\x05begun\x18\x0f \x01(\bR\x05begun\x12<\n" +
