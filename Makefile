@@ -1,4 +1,4 @@
-.PHONY: build demo test lint generate help
+.PHONY: build chaos demo test lint generate help
 
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/faultynode
@@ -9,6 +9,12 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 
 test: ## Run every test
 	go test ./...
+
+CHAOS_SECONDS ?= 300
+CHAOS_SEED ?= 0
+chaos: ## Check every promise on real processes under random faults (CHAOS_SECONDS, CHAOS_SEED)
+	go build -o bin/ ./internal/lab/chaosrun ./internal/lab/faultynode
+	bin/chaosrun --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED)
 
 lint: ## Run the linter
 	go tool -modfile=tools/lint/go.mod golangci-lint run

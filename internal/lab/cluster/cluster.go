@@ -36,6 +36,8 @@ type Options struct {
 	// Faulty runs internal/lab/faultynode in place of keelson. Faults of the network, the disk
 	// and the clock need it. Killing, pausing and changing a dead node's files do not.
 	Faulty bool
+	// ShortLog makes faulty nodes flush often and keep little log, so that snapshots are common.
+	ShortLog bool
 }
 
 // Cluster is safe for concurrent use.
@@ -43,14 +45,15 @@ type Cluster struct {
 	Nodes  []*Node
 	Layout *api.Layout // as it was founded
 
-	program string
-	faulty  bool
-	http    *http.Client
+	program  string
+	faulty   bool
+	shortLog bool
+	http     *http.Client
 }
 
 // Start returns once the new cluster is healthy. The caller must Close it.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{faulty: opts.Faulty, http: &http.Client{Transport: &http.Transport{}}}
+	c := &Cluster{faulty: opts.Faulty, shortLog: opts.ShortLog, http: &http.Client{Transport: &http.Transport{}}}
 	if err := c.start(ctx, opts); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

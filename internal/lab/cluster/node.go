@@ -50,6 +50,9 @@ func (n *Node) spawn() error {
 	if n.control == nil {
 		return n.Process.Start(n.cluster.program, append([]string{"node"}, args...)...)
 	}
+	if n.cluster.shortLog {
+		args = append(args, "--short-log")
+	}
 	conditions, _ := json.Marshal(n.conditions()) // it has nothing that JSON cannot hold
 	return n.Process.Start(n.cluster.program, append(args, "--control", n.control.Addr, "--conditions", string(conditions))...)
 }

@@ -12,17 +12,31 @@ import (
 	"keelson.dev/keelson/internal/cli"
 	"keelson.dev/keelson/internal/lab/fault"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/replica"
 )
 
 func main() {
 	var control, conditions string
-	cmd := cli.NodeCommand(func(cfg *node.Config) error { return makeFaulty(cfg, control, conditions) })
+	var shortLog bool
+	cmd := cli.NodeCommand(func(cfg *node.Config) error {
+		if shortLog {
+			cfg.Tune = shortenLog
+		}
+		return makeFaulty(cfg, control, conditions)
+	})
 	cmd.Use, cmd.SilenceUsage = "faultynode", true
 	cmd.Flags().StringVar(&control, "control", "127.0.0.1:0", "the address on which to take orders")
 	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
+	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
 	if cmd.Execute() != nil {
 		os.Exit(1)
 	}
+}
+
+// shortenLog also shrinks the caches, so that reads reach the disk.
+func shortenLog(cfg *replica.Config) {
+	cfg.FlushBytes, cfg.KeepLogBytes = 256<<10, 64<<10
+	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCacheBytes = 128<<10, 32<<10, 64<<10
 }
 
 func makeFaulty(cfg *node.Config, control, conditions string) error {

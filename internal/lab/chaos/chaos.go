@@ -1,0 +1,163 @@
+// Package chaos runs clients and workers of every kind against real node processes under random
+// faults, records every call and answer, and holds the record to each of Keelson's promises.
+//
+// A seed fixes the cluster's shape and the order of faults, but not how processes interleave. So a
+// failed run keeps its record, logs and disks.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+const (
+	// leastChecked is how many operations a verdict needs to count.
+	leastChecked = 20
+	// shownBreaches bounds what is printed of one broken promise.
+	shownBreaches = 3
+)
+
+// shapes are taken in turn by seeds. Their number is odd, since each other seed has a short log.
+var shapes = []cluster.Options{
+	{Nodes: 3, Partitions: 2, Replicas: 3},
+	{Nodes: 5, Partitions: 3, Replicas: 3},
+	{Nodes: 5, Partitions: 2, Replicas: 5},
+}
+
+// Options describe a run.
+type Options struct {
+	Seed     uint64
+	Duration time.Duration // for which faults begin
+	// Dir is an empty folder for the record, the logs and the nodes' disks. The caller removes it.
+	Dir string
+	Out io.Writer
+}
+
+// Run fails if a promise was broken, if too little got through to judge one, if a fault missed, if a
+// process crashed, if replicas disagreed, or if the cluster did not heal by itself.
+func Run(ctx context.Context, opts Options) error {
+	shape := shapes[opts.Seed%uint64(len(shapes))]
+	shape.Dir, shape.Faulty, shape.ShortLog = opts.Dir, true, opts.Seed%2 == 1
+	fmt.Fprintf(opts.Out, "seed %d: %d nodes, %d partitions of %d replicas, short log %t, faults for %s\n",
+		opts.Seed, shape.Nodes, shape.Partitions, shape.Replicas, shape.ShortLog, opts.Duration)
+	c, err := cluster.Start(ctx, shape)
+	if err != nil {
+		return err
+	}
+	workers := &crew{dir: opts.Dir, addrs: c.Addrs()}
+	var ops []history.Op
+	if err = workers.start(opts.Seed); err == nil {
+		ops, err = storm(ctx, c, workers, opts)
+	}
+	complete := err == nil
+	steps, crashed := workers.close()
+	ops = append(ops, steps...)
+	err = errors.Join(err, crashed, c.Close(), CheckLogs(c), save(filepath.Join(opts.Dir, "record.jsonl"), ops))
+	if !complete {
+		return err // without the final reads, every write would look lost
+	}
+	return errors.Join(err, Judge(opts.Out, ops))
+}
+
+// storm returns the clients' record, which is complete unless there is an error.
+func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options) (ops []history.Op, err error) {
+	load, err := StartLoad(ctx, c.Addrs(), opts.Seed,
+		Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Bookings(gateway.NewClient(workers.gatewayAddr)))
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		load.Close()
+		ops = load.Ops()
+	}()
+	began := history.Now()
+	report := func(op history.Op) {
+		load.record(op)
+		fmt.Fprintf(opts.Out, "  %s +%5.1fs for %4.1fs  %s: %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
+			time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0],
+			map[history.Outcome]string{history.NotApplied: " (it harmed nothing, so it is tried again)"}[op.Outcome])
+	}
+	until, random := time.Now().Add(opts.Duration), func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(opts.Seed, ^n)) }
+	err = process.Each([]func() error{
+		func() error { return newNemesis(c, load, report).run(ctx, random(0), 1+len(c.Nodes)/2, until) },
+		func() error { return workers.harass(ctx, random(1), until, report) },
+	}, func(harm func() error) error { return harm() })
+	if err != nil {
+		return nil, err
+	}
+	return nil, Settle(ctx, c, load)
+}
+
+// Settle waits for a cluster to heal by itself and to serve its clients again, and completes their record.
+func Settle(ctx context.Context, c *cluster.Cluster, load *Load) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, healTimeout, fmt.Errorf("%s have passed since the last fault", healTimeout))
+	defer cancel()
+	if err := c.AwaitHealthy(ctx); err != nil {
+		return fmt.Errorf("the cluster did not heal: %w", err)
+	}
+	return load.Finish(ctx)
+}
+
+// alarms are what no fault excuses in a node's log.
+var alarms = regexp.MustCompile(`.*(replicas disagree|met a bug|DATA RACE).*`)
+
+// CheckLogs fails if replicas found that their digests differ, or a request met a bug.
+func CheckLogs(c *cluster.Cluster) error {
+	return process.Each(c.Nodes, func(n *cluster.Node) error {
+		log, err := os.ReadFile(n.Log)
+		if alarm := alarms.Find(log); alarm != nil {
+			return fmt.Errorf("%s logged: %s", n.Name, alarm)
+		}
+		return err
+	})
+}
+
+func save(path string, ops []history.Op) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(history.Write(file, ops...), file.Close())
+}
+
+// Judge prints a line for each promise, and fails unless the record shows that all were kept.
+func Judge(out io.Writer, ops []history.Op) (err error) {
+	outcomes, struck := map[history.Outcome]int{}, map[string]bool{}
+	for _, op := range ops {
+		if outcomes[op.Outcome]++; op.Kind == history.Fault {
+			struck[op.Name] = true
+		}
+	}
+	fmt.Fprintf(out, "%d operations: %d done, %d not applied, %d with an unknown outcome; %d kinds of fault\n",
+		len(ops), outcomes[history.Done], outcomes[history.NotApplied], outcomes[history.Unknown], len(struck))
+	for _, v := range history.Check(ops) {
+		// Two promises are put to the test only by their own faults, which a short run may not come to.
+		probed := v.Promise == history.CatchesUp || v.Promise == history.Minority
+		word := "kept"
+		switch {
+		case len(v.Broken) > 0:
+			word, err = "BROKEN", errors.Join(err, fmt.Errorf("broken %d times: %s", len(v.Broken), v.Promise))
+		case probed && v.Checked == 0:
+			word = "untried"
+		case !probed && v.Checked < leastChecked:
+			word, err = "UNJUDGED", errors.Join(err, fmt.Errorf("too little work got through to judge: %s", v.Promise))
+		}
+		fmt.Fprintf(out, "%-8s %-46s %8d checked\n", word, v.Promise, v.Checked)
+		for _, breach := range v.Broken[:min(len(v.Broken), shownBreaches)] {
+			fmt.Fprintf(out, "    %s\n", breach)
+		}
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+// workerProgram calls Work when it is given --work.
+const workerProgram = "internal/lab/chaosrun"
+
+// crew is the worker processes, and the payment gateway that they call.
+type crew struct {
+	dir         string
+	addrs       []string
+	gateway     *gateway.Server
+	gatewayAddr string
+	workers     []*process.Process
+	lives       int
+}
+
+// start leaves the crew to be closed, also if it fails.
+func (c *crew) start(seed uint64) (err error) {
+	behavior := gateway.Behavior{MaxLatency: 30 * time.Millisecond, FailBefore: 0.1, FailAfter: 0.1, Decline: 0.1}
+	if c.gateway, err = gateway.Open(filepath.Join(c.dir, "ledger"), seed, func() gateway.Behavior { return behavior }); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	c.gatewayAddr = listener.Addr().String()
+	go c.gateway.Serve(listener)
+	for i := range 3 {
+		name := fmt.Sprint("worker", i+1)
+		c.workers = append(c.workers, &process.Process{Name: name, Log: filepath.Join(c.dir, name+".log")})
+		err = errors.Join(err, c.spawn(c.workers[i]))
+	}
+	return err
+}
+
+// spawn gives each life of a worker its own record, and another node to try first.
+func (c *crew) spawn(worker *process.Process) error {
+	program, err := process.Program(workerProgram)
+	if err != nil {
+		return err
+	}
+	c.lives++
+	addrs := c.addrs[c.lives%len(c.addrs)] + "," + strings.Join(c.addrs, ",")
+	record := filepath.Join(c.dir, fmt.Sprint(worker.Name, "-", c.lives, ".steps"))
+	return worker.Start(program, "--work", record, "--addr", addrs, "--gateway", c.gatewayAddr)
+}
+
+// harass kills and freezes workers, one at a time. A freeze may outlast the worker's leases.
+func (c *crew) harass(ctx context.Context, random *rand.Rand, until time.Time, report func(history.Op)) error {
+	upTo := func(d time.Duration) { sleep(ctx, time.Duration(random.Int64N(int64(d)))) }
+	for upTo(4 * time.Second); ctx.Err() == nil && time.Now().Before(until); upTo(4 * time.Second) {
+		worker := c.workers[random.IntN(len(c.workers))]
+		op := history.Op{Kind: history.Fault, Name: "kill a worker", Values: []string{worker.Name}, Call: history.Now()}
+		down, up := worker.Kill, func() error { return c.spawn(worker) }
+		if random.IntN(2) == 0 {
+			op.Name, down, up = "freeze a worker", worker.Pause, worker.Resume
+		}
+		if err := down(); err != nil {
+			return errors.Join(err, worker.Crash())
+		}
+		upTo(8 * time.Second)
+		if err := up(); err != nil {
+			return err
+		}
+		report(shown(op))
+	}
+	return nil
+}
+
+// close returns all that the workers wrote down. Its error tells of workers that had ended by themselves.
+func (c *crew) close() (ops []history.Op, err error) {
+	for _, worker := range c.workers {
+		err = errors.Join(err, worker.Crash())
+		_ = worker.Kill() // it may be down already
+	}
+	if c.gateway != nil {
+		err = errors.Join(err, c.gateway.Close())
+	}
+	records, _ := filepath.Glob(filepath.Join(c.dir, "*.steps")) // the pattern is well-formed
+	for _, path := range records {
+		lines, unreadable := os.ReadFile(path)
+		steps, malformed := history.Read(lines)
+		ops, err = append(ops, steps...), errors.Join(err, unreadable, malformed)
+	}
+	return ops, err
+}

@@ -1,0 +1,113 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+func (s *strike) wipe() error {
+	s.corrupted = nil
+	return s.node.Wipe()
+}
+
+func (s *strike) corrupt() error {
+	s.corrupted = s.node
+	_, err := s.node.Corrupt(s.Rand)
+	return err
+}
+
+// rewind goes back a second or two, or to the node's last rewind, which may be from before a wipe.
+func (s *strike) rewind() error {
+	backup, kept := s.backups[s.node]
+	fresh, err := s.node.Backup()
+	if err != nil {
+		return err
+	}
+	switch delete(s.backups, s.node); {
+	case !kept:
+		backup = fresh
+	case s.corrupted == nil: // or the copy would bring the damage back after a wipe
+		s.backups[s.node] = fresh
+	}
+	s.last()
+	return s.loseDisk(func() error { return s.node.Rewind(backup) })
+}
+
+// damage does something to the disk of a node that is down, and reboots its machine or not.
+func (s *strike) damage(harm func() error) error {
+	if err := errors.Join(s.node.Kill(), harm()); err != nil || s.IntN(2) == 0 {
+		return err
+	}
+	return s.node.Reboot()
+}
+
+// loseDisk lasts until the node has rebuilt its replicas, and sometimes kills it while it does.
+func (s *strike) loseDisk(harm func() error) error {
+	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, time.Second)
+	if err := errors.Join(s.damage(harm), s.start(s.node)); err != nil {
+		return err
+	}
+	if s.IntN(3) == 0 {
+		sleep(s.ctx, s.upTo(time.Second))
+		if err := errors.Join(s.node.Kill(), s.start(s.node)); err != nil {
+			return err
+		}
+	}
+	s.load.ProbeComeback(s.ctx, s.node, canaries, time.Second)
+	return s.awaitRebuilt()
+}
+
+// awaitRebuilt waits until the node votes in all of its groups.
+func (s *strike) awaitRebuilt() error {
+	return await(s.ctx, func() error {
+		status, err := s.node.Status(s.ctx)
+		lacking := func(r *api.ReplicaStatus) bool { return r.Problem != "" || r.Role != "follower" && r.Role != "leader" }
+		if err == nil && (len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacking)) {
+			err = fmt.Errorf("%s has not recovered: %v", s.node.Name, status)
+		}
+		return err
+	})
+}
+
+// trap makes the newest writes while as many nodes as can be spared are cut off, and then brings
+// together those nodes and one that has lost the writes. They are a majority, and must not act as one.
+func (s *strike) trap() error {
+	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
+		return err
+	}
+	others := s.others()
+	spare := len(s.cluster.Layout.Partitions[0].Nodes) / 2
+	behind, witnesses := others[:spare], others[spare:]
+	harm := s.wipe
+	if s.IntN(3) > 0 {
+		backup, err := s.node.Backup()
+		if err != nil {
+			return err
+		}
+		harm = func() error { return s.node.Rewind(backup) }
+	}
+	heal, err := s.cluster.Partition(s.ctx, behind, append(s.only(), witnesses...))
+	if err != nil {
+		return err
+	}
+	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, 10*time.Second)
+	err = errors.Join(process.Each(witnesses, (*cluster.Node).Kill), s.damage(harm))
+	if healed := heal(s.ctx); !errors.Is(healed, cluster.ErrMissed) {
+		err = errors.Join(err, healed)
+	}
+	if err = errors.Join(err, s.start(s.node)); err != nil {
+		return err
+	}
+	s.load.ProbeComeback(s.ctx, s.node, canaries, 3*time.Second)
+	if err := s.start(witnesses...); err != nil {
+		return err
+	}
+	s.load.ProbeComeback(s.ctx, s.node, canaries, 5*time.Second)
+	return s.cluster.AwaitHealthy(s.ctx)
+}

@@ -1,0 +1,198 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+const (
+	// Few keys are in use at a time, so that requests contend. They are replaced after keyTurns,
+	// since the search for a linearization takes memory by the square of a key's history.
+	liveKeys = 6
+	keyTurns = 3000
+	// sealPrefix begins the last value of a key or stream, at which its readers stop.
+	sealPrefix = "end of "
+)
+
+var (
+	registers = keelson.NewKeys[string]("register/")
+	counters  = keelson.NewKeys[int64]("counter/")
+	loans     = keelson.NewKeys[string]("loan/")
+)
+
+// Keys reads, writes, swaps and deletes a few keys, and watches them.
+func Keys(ctx context.Context, l *Load) (func(context.Context) error, error) {
+	var turns, unsealed atomic.Int64 // unsealed is how many keys there are, once that is known
+	var watchers []func(context.Context) error
+	for range 2 {
+		watch, err := registers.Watch(ctx, l.sessions[0], keelson.WatchOptions{})
+		if err != nil {
+			return nil, err
+		}
+		watchers = append(watchers, l.read("a watch", func(a *actor) error { return a.watch(watch.Cursor(), &unsealed) }))
+	}
+	l.write(4*len(l.sessions), 20*time.Millisecond, func(a *actor) {
+		a.useKey(fmt.Sprint(turns.Add(1)/keyTurns*liveKeys + a.Int64N(liveKeys)))
+	})
+	return func(ctx context.Context) error {
+		unsealed.Store((turns.Load()/keyTurns + 1) * liveKeys)
+		a := l.newActor()
+		for n := range unsealed.Load() {
+			key := fmt.Sprint(n)
+			err := errors.Join(
+				a.must(ctx, history.Op{Kind: history.Get, Name: key}, a.lookup),
+				a.must(ctx, history.Op{Kind: history.Put, Name: key, Value: sealPrefix + key}, a.put))
+			if err != nil {
+				return err
+			}
+		}
+		return all(ctx, watchers)
+	}, nil
+}
+
+func (a *actor) useKey(key string) {
+	write := history.Op{Kind: history.Put, Name: key, Value: a.token()}
+	if a.oneIn(8) {
+		write.Value = ""
+	}
+	switch a.IntN(4) {
+	case 0:
+		a.try(history.Op{Kind: history.Get, Name: key}, a.lookup)
+	case 1:
+		a.try(write, a.put)
+	case 2:
+		if read := a.try(history.Op{Kind: history.Get, Name: key}, a.lookup); read.Outcome == history.Done {
+			write.Kind, write.Expect = history.Swap, read.Value
+			a.try(write, a.swap(read.Number))
+		}
+	}
+	a.try(history.Op{Kind: history.StaleGet, Name: key}, a.lookup)
+}
+
+func (a *actor) lookup(ctx context.Context, op *history.Op) error {
+	scope := a.client.With(ctx)
+	if op.Kind == history.StaleGet {
+		scope = scope.Stale()
+	}
+	entry, err := registers.Lookup(scope, op.Name)
+	op.Value, op.Number = entry.Value, entry.Version
+	return err
+}
+
+func (a *actor) put(ctx context.Context, op *history.Op) error {
+	if op.Value == "" {
+		return registers.Delete(a.client.With(ctx), op.Name)
+	}
+	return registers.Put(a.client.With(ctx), op.Name, op.Value)
+}
+
+// swap uses each of the ways to write a key only if it is as it was read.
+func (a *actor) swap(version uint64) request {
+	return func(ctx context.Context, op *history.Op) (err error) {
+		switch scope := a.client.With(ctx); {
+		case op.Value == "":
+			err = registers.DeleteVersion(scope, op.Name, version)
+		case op.Expect == "":
+			err = registers.Create(scope, op.Name, op.Value)
+		case a.oneIn(2):
+			op.Number, err = registers.SwapValue(scope, op.Name, op.Expect, op.Value).Get()
+		default:
+			op.Number, err = registers.Swap(scope, op.Name, version, op.Value).Get()
+		}
+		return err
+	}
+}
+
+// watch reads changes until every key is sealed. Now and then it takes its cursor to another session.
+func (a *actor) watch(cursor string, keys *atomic.Int64) error {
+	for sealed := map[string]bool{}; ; {
+		watch, err := registers.Watch(a.ctx, a.sessions[a.IntN(len(a.sessions))], keelson.WatchOptions{Cursor: cursor})
+		if err != nil {
+			return err
+		}
+		for change, err := range watch.Changes(a.ctx) {
+			if err != nil {
+				return err
+			}
+			if !sealed[change.Key] {
+				a.note(history.Op{Kind: history.Change, Client: a.id, Name: change.Key, Value: change.Value, Number: change.Version})
+			}
+			if strings.HasPrefix(change.Value, sealPrefix) {
+				if sealed[change.Key] = true; int64(len(sealed)) == keys.Load() {
+					return nil
+				}
+			}
+			if a.oneIn(300) {
+				break
+			}
+		}
+		cursor = watch.Cursor()
+	}
+}
+
+// Counters adds to a few keys under idempotency keys, which other sessions repeat at once and later.
+func Counters(_ context.Context, l *Load) (func(context.Context) error, error) {
+	names := []string{"a", "b", "c"}
+	var rounds atomic.Int64
+	l.write(len(l.sessions), 20*time.Millisecond, func(a *actor) {
+		n := rounds.Add(1) / 2
+		if a.oneIn(4) {
+			n = a.Int64N(n + 1)
+		}
+		add := history.Op{Kind: history.Add, Name: names[n%int64(len(names))], Value: fmt.Sprint("add-", n)}
+		a.try(add, func(ctx context.Context, op *history.Op) error {
+			sum, err := counters.Add(a.client.With(ctx).Once(op.Value), op.Name, 1).Get()
+			op.Number = uint64(sum)
+			return err
+		})
+	})
+	return func(ctx context.Context) error {
+		return process.Each(names, func(name string) error {
+			a := l.newActor()
+			return a.must(ctx, history.Op{Kind: history.Sum, Name: name}, func(ctx context.Context, op *history.Op) error {
+				entry, err := counters.Lookup(a.client.With(ctx), name)
+				op.Number = uint64(entry.Value)
+				return err
+			})
+		})
+	}, nil
+}
+
+// Expiries puts keys with a TTL, and reads each until it is gone.
+func Expiries(_ context.Context, l *Load) (func(context.Context) error, error) {
+	var lingering sync.Map
+	l.write(8, 20*time.Millisecond, func(a *actor) {
+		lend := history.Op{Kind: history.Lend, Name: a.token(), Span: time.Millisecond + a.upTo(3*time.Second)}
+		lend = a.try(lend, func(ctx context.Context, op *history.Op) error {
+			return loans.WithTTL(op.Span).Put(a.client.With(ctx), op.Name, op.Name)
+		})
+		if lend.Outcome != history.Done {
+			return
+		}
+		err := await(a.ctx, func() error {
+			if _, err := loans.Get(a.client.With(a.ctx), lend.Name); !errors.Is(err, keelson.ErrNotFound) {
+				return errors.Join(err, fmt.Errorf("a key outlived its TTL: %v", lend))
+			}
+			a.note(history.Op{Kind: history.Expiry, Name: lend.Name})
+			return nil
+		})
+		if err != nil {
+			lingering.Store(lend.Name, err)
+		}
+	})
+	return func(context.Context) (err error) {
+		for _, failure := range lingering.Range {
+			err = errors.Join(err, failure.(error))
+		}
+		return err
+	}, nil
+}

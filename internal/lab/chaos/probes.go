@@ -1,0 +1,94 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+// The probes ask one node over HTTP, since the SDK would move on to another.
+
+// KeyIn finds a name with the given prefix that lives in a partition.
+func KeyIn(layout *api.Layout, partition uint32, prefix string) string {
+	p := layout.Partitions[slices.IndexFunc(layout.Partitions, func(p *api.Partition) bool { return p.Id == partition })]
+	for i := 0; ; i++ {
+		key := fmt.Sprint(prefix, i)
+		if slot := api.NameSlot(api.DefaultNamespace, key); p.Slot <= slot && slot < p.SlotEnd {
+			return key
+		}
+	}
+}
+
+// PlantCanaries writes a new key in each partition, and returns those that were acknowledged in time.
+// Each holds its own name.
+func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience time.Duration) []string {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	partitions := layout.Partitions[:len(layout.Partitions)-1] // the last is the directory
+	planted := make([]string, len(partitions))
+	_ = process.Each(partitions, func(p *api.Partition) error {
+		key := KeyIn(layout, p.Id, "canary/"+l.token()+"/")
+		if plainKeys.Put(l.newActor().client.With(ctx), key, key) == nil {
+			planted[p.Id-1] = key
+		}
+		return nil
+	})
+	return slices.DeleteFunc(planted, func(key string) bool { return key == "" })
+}
+
+// ProbeComeback asks a node for the canaries. It may fail to answer, but must not answer wrongly.
+func (l *Load) ProbeComeback(ctx context.Context, node *cluster.Node, canaries []string, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = process.Each(canaries, func(key string) error {
+		op := history.Op{Kind: history.Comeback, Name: node.Name, Expect: key, Call: history.Now()}
+		read, err := keysOf(node).Get(ctx, &api.Get{Key: key})
+		op.Value = string(read.GetValue())
+		l.record(probed(op, err))
+		return nil
+	})
+}
+
+// ProbeIsolated asks a node that is cut off to write, and to read linearizably, in whatever partitions.
+func (l *Load) ProbeIsolated(ctx context.Context, node *cluster.Node, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = process.Each(slices.Repeat([]string{"put", "get"}, 8), func(verb string) (err error) {
+		op := history.Op{Kind: history.Isolated, Name: node.Name, Value: verb, Call: history.Now()}
+		if key := "probe/" + l.token(); verb == "put" {
+			_, err = keysOf(node).Put(ctx, &api.Put{Key: key})
+		} else {
+			_, err = keysOf(node).Get(ctx, &api.Get{Key: key})
+		}
+		l.record(probed(op, err))
+		return nil
+	})
+}
+
+var plainKeys = keelson.NewKeys[string]("")
+
+func keysOf(node *cluster.Node) apiconnect.KeysClient {
+	return apiconnect.NewKeysClient(probeClient, "http://"+node.Addr)
+}
+
+// probeClient keeps no connections, which a restart of their node would leave dead.
+var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// probed takes "not found" for an answer like any other.
+func probed(op history.Op, err error) history.Op {
+	if op = shown(op); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		op.Outcome = history.Unknown
+	}
+	return op
+}

@@ -1,0 +1,190 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+var (
+	streams = keelson.NewStreams[string]("")
+	// counts holds, under a stream's own name, how many records tally has appended to it.
+	counts = keelson.NewKeys[uint64]("count/")
+)
+
+// routed makes names that each have a route of their own.
+func routed(what string, n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprintf("{%s-%d}", what, i))
+	}
+	return names
+}
+
+func (a *actor) pick(names []string) string { return names[a.IntN(len(names))] }
+
+// Streams appends to a few streams, which followers and a consumer group read.
+func Streams(_ context.Context, l *Load) (func(context.Context) error, error) {
+	names := routed("stream", 4)
+	var readers []func(context.Context) error
+	for _, name := range names {
+		for _, stale := range []bool{false, true} {
+			readers = append(readers, l.read("a follower of "+name, func(a *actor) error { return a.follow(name, stale) }))
+		}
+	}
+	group := &consumerGroup{streams: names, sealed: map[string]bool{}}
+	group.ctx, group.finished = context.WithCancel(l.ctx)
+	for range 3 {
+		readers = append(readers, l.read("a member of the consumer group", group.join))
+	}
+	l.write(2*len(l.sessions), 30*time.Millisecond, func(a *actor) { a.useStream(a.pick(names)) })
+	return func(ctx context.Context) error {
+		if err := l.seal(ctx, names); err != nil {
+			return err
+		}
+		return all(ctx, readers)
+	}, nil
+}
+
+func (a *actor) useStream(name string) {
+	write := history.Op{Kind: history.Append, Name: name}
+	for range 1 + a.IntN(3) {
+		write.Values = append(write.Values, a.token())
+	}
+	if !a.oneIn(3) {
+		a.try(write, a.append)
+		return
+	}
+	end := a.try(history.Op{Kind: history.End, Name: name}, func(ctx context.Context, op *history.Op) (err error) {
+		op.Number, err = streams.End(a.client.With(ctx), name)
+		return err
+	})
+	if end.Outcome == history.Done {
+		write.Expect = strconv.FormatUint(end.Number, 10)
+		a.try(write, func(ctx context.Context, op *history.Op) (err error) {
+			op.Number, err = streams.AppendAt(a.client.With(ctx), name, end.Number, op.Values...).Get()
+			return err
+		})
+	}
+}
+
+func (a *actor) append(ctx context.Context, op *history.Op) (err error) {
+	op.Number, err = streams.Append(a.client.With(ctx), op.Name, op.Values...).Get()
+	return err
+}
+
+func (a *actor) follow(name string, stale bool) error {
+	for record, err := range streams.Follow(a.ctx, a.client, name, keelson.ReadOptions{Stale: stale}) {
+		if err != nil {
+			return err
+		}
+		a.note(history.Op{Kind: history.Record, Client: a.id, Name: name, Value: record.Value, Number: record.Offset})
+		if record.Value == sealPrefix+name {
+			return nil
+		}
+	}
+	return errors.New("it stopped without an error")
+}
+
+// consumerGroup is finished once its members have handled the seal of every stream.
+type consumerGroup struct {
+	streams  []string
+	ctx      context.Context
+	finished context.CancelFunc
+
+	mu     sync.Mutex
+	sealed map[string]bool
+}
+
+// join is a member that leaves and comes back, so that streams keep moving.
+func (g *consumerGroup) join(a *actor) error {
+	opts := keelson.GroupOptions{Streams: g.streams, Lease: 2 * time.Second}
+	for g.ctx.Err() == nil {
+		ctx, leave := context.WithTimeout(g.ctx, time.Second+a.upTo(10*time.Second))
+		err := streams.Consume(ctx, a.client, "group", opts, func(_ context.Context, r keelson.Record[string]) error {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if !g.sealed[r.Stream] {
+				a.note(history.Op{Kind: history.Handled, Client: a.id, Name: r.Stream, Value: r.Value, Number: r.Offset})
+			}
+			if r.Value == sealPrefix+r.Stream {
+				if g.sealed[r.Stream] = true; len(g.sealed) == len(g.streams) {
+					g.finished()
+				}
+			}
+			return nil
+		})
+		if leave(); err != nil {
+			return err
+		}
+	}
+	return a.ctx.Err()
+}
+
+// seal ends some streams, and records all that they hold. An append that nobody waits for any more may
+// still land after the seal, and then counts as not applied.
+func (l *Load) seal(ctx context.Context, names []string) error {
+	return process.Each(names, func(name string) error {
+		a, seal := l.newActor(), sealPrefix+name
+		if err := a.must(ctx, history.Op{Kind: history.Append, Name: name, Values: []string{seal}}, a.append); err != nil {
+			return err
+		}
+		return a.must(ctx, history.Op{Kind: history.Kept, Name: name}, func(ctx context.Context, op *history.Op) error {
+			for record, err := range streams.Read(ctx, a.client, name, keelson.ReadOptions{}) {
+				if op.Values = append(op.Values, record.Value); err != nil || record.Value == seal {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// tally reads a stream's count, raises it, and appends a record. Its result is the count that it read,
+// which is the record's offset only if every tally was atomic, applied once, and read the latest count.
+func tally(tx *keelson.Tx, stream, value string) (uint64, error) {
+	count, err := counts.Lookup(tx, stream)
+	if err == nil {
+		err = counts.Put(tx, stream, count.Value+1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return count.Value, streams.Append(tx, stream, value).Err()
+}
+
+// Transactions contend to tally a few streams, and compare each with its count.
+func Transactions(_ context.Context, l *Load) (func(context.Context) error, error) {
+	names := routed("tally", 3)
+	l.write(len(l.sessions), 30*time.Millisecond, func(a *actor) {
+		name := a.pick(names)
+		if a.oneIn(3) {
+			a.try(history.Op{Kind: history.Tally, Name: name}, a.compareTally)
+			return
+		}
+		a.try(history.Op{Kind: history.Append, Name: name, Values: []string{a.token()}}, func(ctx context.Context, op *history.Op) error {
+			return a.client.Transact(ctx, func(tx *keelson.Tx) (err error) {
+				op.Number, err = tally(tx, name, op.Values[0])
+				op.Expect = strconv.FormatUint(op.Number, 10)
+				return err
+			})
+		})
+	})
+	return func(ctx context.Context) error { return l.seal(ctx, names) }, nil
+}
+
+func (a *actor) compareTally(ctx context.Context, op *history.Op) error {
+	return a.client.Transact(ctx, func(tx *keelson.Tx) error {
+		count, err := counts.Lookup(tx, op.Name)
+		if op.Expect = strconv.FormatUint(count.Value, 10); err == nil {
+			op.Number, err = streams.End(tx, op.Name)
+		}
+		return err
+	})
+}
