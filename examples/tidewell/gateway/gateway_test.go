@@ -20,7 +20,7 @@ func serve(t *testing.T, ledger string, behavior Behavior, use func(*Client)) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	use(NewClient(listener.Addr().String()))
 }

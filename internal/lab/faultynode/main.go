@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"log"
 	"net"
 	"net/http"
 	"os"
@@ -54,7 +55,7 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 	if err != nil {
 		return err
 	}
-	go http.Serve(orders, fault.Handler(in, disk))
+	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
 	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener = disk, in.Now, in.Dial, in.Listen(cfg.Listener)
 	return nil
 }

@@ -115,10 +115,11 @@ func (a *Audit) Verdict() string {
 
 // Checklist has a line for each promise that the workload puts to the test.
 func (a *Audit) Checklist() (lines []string) {
+	untested := map[promise]bool{leasesKeep: a.schedule.LeasedJobs.Count == 0, readersAgree: a.schedule.StreamReaders == 0}
 	for _, p := range promises {
 		if b := a.breaches[p]; b != nil {
 			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s", p, b.count, strings.Join(b.examples, "; ")))
-		} else if !(p == leasesKeep && a.schedule.LeasedJobs.Count == 0 || p == readersAgree && a.schedule.StreamReaders == 0) {
+		} else if !untested[p] {
 			lines = append(lines, "ok      "+string(p))
 		}
 	}

@@ -41,7 +41,7 @@ func RunGenerator(ctx context.Context, bench string) error {
 		if err != nil {
 			return err
 		}
-		g := &generator{l, l.Assignment.Workload.Schedule(), clients[0], clients[1], clients[2], clients[3], nil}
+		g := &generator{l, l.Workload.Schedule(), clients[0], clients[1], clients[2], clients[3], nil}
 		if err := g.prepare(ctx); err != nil {
 			return err
 		}

@@ -18,14 +18,14 @@ const consumerWidth = 2048
 var LeasedJobs = keelson.NewQueue[int]("leased")
 
 func (g *generator) pushLeasedJobs(ctx context.Context) error {
-	return process.Count(g.Schedule.LeasedJobs.Count, setUpWidth, func(job int) error {
+	return process.Count(g.LeasedJobs.Count, setUpWidth, func(job int) error {
 		return LeasedJobs.Push(g.shippers.With(ctx), job, keelson.PushOptions{}).Err()
 	})
 }
 
 // leaseJobs pops every job and abandons it. Then it is another client's consumer, which waits for them.
 func (g *generator) leaseJobs(ctx context.Context) {
-	jobs := g.Schedule.LeasedJobs
+	jobs := g.LeasedJobs
 	if jobs.Count == 0 {
 		return
 	}
