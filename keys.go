@@ -47,9 +47,10 @@ func (k Keys[T]) entry(kv *api.KeyValue) (entry Entry[T], err error) {
 	return entry, err
 }
 
-// Get returns a key's value, or ErrNotFound.
+// Get returns a key's value, or ErrNotFound. Transactions that Get and then write a busy key take
+// turns, and so rarely conflict. Those that Lookup its version cannot.
 func (k Keys[T]) Get(s Scope, key string) (T, error) {
-	entry, err := k.Lookup(s, key)
+	entry, err := k.read(s, key, false)
 	if err == nil && entry.Version == 0 {
 		err = publicError(api.Errorf(api.Code_CODE_NOT_FOUND, "there is no key %q", k.prefix+key))
 	}
@@ -58,8 +59,10 @@ func (k Keys[T]) Get(s Scope, key string) (T, error) {
 
 // Lookup returns a key with its version. An absent key has version 0 and the zero value. One that
 // the Tx itself has written has the highest version there is, until the commit.
-func (k Keys[T]) Lookup(s Scope, key string) (Entry[T], error) {
-	kv, err := s.readKey(k.prefix + key)
+func (k Keys[T]) Lookup(s Scope, key string) (Entry[T], error) { return k.read(s, key, true) }
+
+func (k Keys[T]) read(s Scope, key string, withVersion bool) (Entry[T], error) {
+	kv, err := s.readKey(k.prefix+key, withVersion)
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
 	}

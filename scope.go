@@ -11,7 +11,8 @@ import (
 // of a [*Tx]. Every operation that can be part of a transaction takes a Scope. The others take a
 // context and a Client.
 type Scope interface {
-	readKey(key string) (*api.KeyValue, error)
+	// Without withVersion, a key that exists may have any version but 0.
+	readKey(key string, withVersion bool) (*api.KeyValue, error)
 	readEnd(stream string) (uint64, error)
 	// apply takes the error from making the effect, so that a Tx fails even if nobody looks.
 	apply(effect *api.Effect, err error) receipt
@@ -43,7 +44,7 @@ func (d Direct) Stale() Direct {
 	return d
 }
 
-func (d Direct) readKey(key string) (*api.KeyValue, error) {
+func (d Direct) readKey(key string, _ bool) (*api.KeyValue, error) {
 	reply, err := d.client.ask(d.ctx, &api.Query{Consistency: d.consistency, Kind: &api.Query_Get{Get: &api.Get{Key: key}}})
 	return reply.GetKey(), err
 }

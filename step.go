@@ -45,18 +45,18 @@ func policyOf(options []StepOptions) worker.Policy {
 // writes. If fn fails, or Keelson refuses a write, none of the writes applies.
 func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...StepOptions) (T, error) {
 	var tx *Tx
-	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context) worker.Attempt {
+	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
 			tx = newTx(ctx, run.client, true)
 		}
-		tx.hints.ctx = ctx
+		tx.hints.ctx, tx.stepSlot = ctx, slot
 		var result []byte
 		cmd, err := tx.run(func(tx *Tx) (err error) {
 			result, err = encoded(fn(tx))
 			return err
 		})
 		attempt := attemptOf(result, err)
-		attempt.Conditions, attempt.Effects, attempt.Sent = cmd.GetConditions(), cmd.GetEffects(), tx.sent
+		attempt.Conditions, attempt.Effects, attempt.Sent, attempt.Turn = cmd.GetConditions(), cmd.GetEffects(), tx.sent, tx.turn
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {
 		if tx != nil {

@@ -4,19 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"strconv"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
 
-const (
-	// eagerReruns is how often a Tx may lose a conflict before it starts to back off.
-	eagerReruns = 4
-	// uncommitted is the version of a key that the Tx itself has written.
-	uncommitted = math.MaxUint64
-)
+// eagerReruns is how often a Tx may lose a conflict before it starts to back off.
+const eagerReruns = 4
 
 // Tx is the Scope of one transaction or workflow step: all of its writes apply in one log entry, or
 // none does. Its names must share a route, as {truck-7}/capacity and {truck-7}/manifest do.
@@ -30,6 +25,8 @@ type Tx struct {
 	// without writes too: "the truck is full" may rest on an old value until its reads are checked.
 	hints  Direct
 	inStep bool
+	// stepSlot is where a step's command will be sent.
+	stepSlot uint32
 
 	// What one run of the function has gathered.
 	running    bool
@@ -38,13 +35,15 @@ type Tx struct {
 	conditions []*api.Condition
 	effects    []*api.Effect
 	sent       []*api.Effect
+	turn       *driver.Turn
 	committed  *api.Reply // filled in after the commit, for the run's Results
 	err        error      // the first operation that could not be carried out
 
 	// What the next run knows of the last.
-	winner *api.KeyValue
-	losses int
-	pause  driver.Backoff
+	contended     string // the key of the last conflict
+	needsVersions bool
+	losses        int
+	pause         driver.Backoff
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
@@ -58,13 +57,14 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
 			return failure
 		}
-		reply, err := c.do(ctx, cmd)
+		cmd.Namespace = c.namespace
+		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
 		if err == nil {
 			tx.committed.Results = reply.Results
 			return failure
 		}
 		if !tx.lost(driver.Refusal(err)) {
-			return err
+			return publicError(err)
 		}
 	}
 }
@@ -81,8 +81,15 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	clear(tx.keys)
 	clear(tx.ends)
 	tx.running, tx.conditions, tx.effects, tx.sent, tx.committed, tx.err = true, nil, nil, nil, new(api.Reply), nil
-	defer func() { tx.running, tx.winner = false, nil }()
+	tx.turn = nil
+	returned := false
+	defer func() {
+		if tx.running = false; !returned || tx.err != nil {
+			tx.turn.Pass()
+		}
+	}()
 	failure := fn(tx)
+	returned = true
 	if tx.err != nil {
 		return nil, tx.err
 	}
@@ -98,9 +105,8 @@ func (tx *Tx) lost(refusal *api.Error) bool {
 	if refusal.GetCode() != api.Code_CODE_CONFLICT {
 		return false
 	}
-	if tx.losses++; tx.losses <= eagerReruns {
-		tx.winner = refusal.Current
-	} else {
+	tx.contended = refusal.Current.GetKey()
+	if tx.losses++; tx.losses > eagerReruns {
 		_ = tx.pause.Wait(tx.hints.ctx) // the next request looks at the context
 	}
 	return true
@@ -122,10 +128,11 @@ func (tx *Tx) fail(err error) error {
 	return tx.err
 }
 
-func (tx *Tx) readKey(key string) (*api.KeyValue, error) {
+func (tx *Tx) readKey(key string, withVersion bool) (*api.KeyValue, error) {
 	if err := tx.fail(nil); err != nil {
 		return nil, err
 	}
+	tx.needsVersions = tx.needsVersions || withVersion
 	return tx.keyAfter(key, tx.effects)
 }
 
@@ -137,7 +144,7 @@ func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error)
 		}
 		switch effect := effects[i].Kind.(type) {
 		case *api.Effect_Put:
-			return &api.KeyValue{Key: key, Value: effect.Put.Value, Version: uncommitted}, nil
+			return &api.KeyValue{Key: key, Value: effect.Put.Value, Version: api.Uncommitted}, nil
 		case *api.Effect_Delete:
 			return &api.KeyValue{Key: key}, nil
 		case *api.Effect_Add:
@@ -146,27 +153,39 @@ func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error)
 				return nil, err
 			}
 			number, _ := strconv.ParseInt(string(before.Value), 10, 64) // the commit refuses an add to anything else
-			return &api.KeyValue{Key: key, Value: strconv.AppendInt(nil, number+effect.Add.Delta, 10), Version: uncommitted}, nil
+			return &api.KeyValue{Key: key, Value: strconv.AppendInt(nil, number+effect.Add.Delta, 10), Version: api.Uncommitted}, nil
 		}
 	}
 	return tx.storedKey(key)
 }
 
 func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
-	if kv = tx.keys[key]; kv != nil {
+	if kv = tx.keys[key]; kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersions) {
 		return kv, nil
 	}
-	if kv = tx.winner; kv == nil || kv.Key != key {
-		if kv, err = tx.hints.readKey(key); err != nil {
-			return nil, tx.fail(err)
-		}
+	if kv, err = tx.fetch(key); err != nil {
+		return nil, tx.fail(err)
 	}
 	if tx.keys == nil {
 		tx.keys = map[string]*api.KeyValue{}
 	}
 	tx.keys[key] = kv
-	tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: key, Version: &kv.Version}}})
+	tx.conditions = append(tx.conditions, kv.Unchanged())
 	return kv, nil
+}
+
+// fetch takes a turn on one key of each run: the one that it last lost on, or else its first. It
+// takes none if the function looks at versions, which swaps on their way don't have yet, or if the
+// command will reach the key only through the relay, which would keep the others waiting.
+func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
+	c := tx.hints.client
+	layout := c.driver.Layout()
+	if key != tx.contended && (tx.contended != "" || len(tx.keys) > 0) || tx.needsVersions ||
+		tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+		return tx.hints.readKey(key, true)
+	}
+	kv, tx.turn, err = c.driver.TakeTurn(tx.hints.ctx, c.namespace, key, key == tx.contended)
+	return kv, publicError(err)
 }
 
 func (tx *Tx) readEnd(stream string) (end uint64, err error) {
@@ -224,7 +243,7 @@ func (tx *Tx) expectKey(key string, version *uint64, value []byte) error {
 	if version == nil && value == nil {
 		return nil
 	}
-	kv, err := tx.readKey(key)
+	kv, err := tx.readKey(key, version != nil && *version != 0)
 	if err != nil {
 		return err
 	}
@@ -249,7 +268,7 @@ func (tx *Tx) expectEnd(stream string, want *uint64) error {
 
 type outbox struct{ tx *Tx }
 
-func (o outbox) readKey(key string) (*api.KeyValue, error) {
+func (o outbox) readKey(key string, _ bool) (*api.KeyValue, error) {
 	_, err := o.readEnd(key)
 	return nil, err
 }

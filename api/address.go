@@ -149,7 +149,7 @@ func (c *Command) Address(anyRoute func() string) *Error {
 		}
 	}
 	switch {
-	case c.Step != nil:
+	case c.Step != nil && !c.Step.AtSite:
 		c.Slot = RouteSlot(c.Namespace, home)
 	case site != "":
 		c.Slot = RouteSlot(c.Namespace, site)

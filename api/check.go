@@ -41,7 +41,7 @@ func (c *Command) checkSlot() *Error {
 	if err != nil {
 		return err
 	}
-	if c.Step != nil {
+	if c.Step != nil && !c.Step.AtSite {
 		route = Route(c.Step.Hold.RunId)
 	}
 	var k checker
@@ -65,6 +65,8 @@ func (q *Query) Check() *Error {
 	} else {
 		k.require(q.Slot < q.SlotEnd && q.SlotEnd <= Slots, "the query needs a range of slots")
 	}
+	k.require(q.Turn == Turn_TURN_UNSPECIFIED || q.GetGet() != nil && q.Consistency == Consistency_CONSISTENCY_HINT,
+		"only a get that is a hint can take a turn")
 	switch kind := q.Kind.(type) {
 	case *Query_Scan:
 		k.optionalName("prefix", kind.Scan.Prefix)

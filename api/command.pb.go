@@ -73,6 +73,59 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 	return file_api_command_proto_rawDescGZIP(), []int{0}
 }
 
+// Turn is for a Get with CONSISTENCY_HINT whose reader will go on to swap the key. On a busy key
+// such readers are answered one at a time, each with the key as the swaps on their way will leave
+// it, and the next when the last has sent its command. That is only a hint: the log judges every swap.
+type Turn int32
+
+const (
+	Turn_TURN_UNSPECIFIED Turn = 0
+	Turn_TURN_IF_BUSY     Turn = 1
+	// The reader has lost a conflict on the key, so it is busy.
+	Turn_TURN_AFTER_CONFLICT Turn = 2
+)
+
+// Enum value maps for Turn.
+var (
+	Turn_name = map[int32]string{
+		0: "TURN_UNSPECIFIED",
+		1: "TURN_IF_BUSY",
+		2: "TURN_AFTER_CONFLICT",
+	}
+	Turn_value = map[string]int32{
+		"TURN_UNSPECIFIED":    0,
+		"TURN_IF_BUSY":        1,
+		"TURN_AFTER_CONFLICT": 2,
+	}
+)
+
+func (x Turn) Enum() *Turn {
+	p := new(Turn)
+	*p = x
+	return p
+}
+
+func (x Turn) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Turn) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_command_proto_enumTypes[1].Descriptor()
+}
+
+func (Turn) Type() protoreflect.EnumType {
+	return &file_api_command_proto_enumTypes[1]
+}
+
+func (x Turn) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Turn.Descriptor instead.
+func (Turn) EnumDescriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{1}
+}
+
 // Command is every write: all of its conditions hold and all of its effects apply, in one log
 // entry, or nothing happens.
 type Command struct {
@@ -89,7 +142,9 @@ type Command struct {
 	Effects    []*Effect    `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The workflow step that this command records. The slot is then the run's, while the conditions
 	// and effects may have any one route.
-	Step          *Step `protobuf:"bytes,8,opt,name=step,proto3" json:"step,omitempty"`
+	Step *Step `protobuf:"bytes,8,opt,name=step,proto3" json:"step,omitempty"`
+	// Ends the turn with this number, as soon as the leader has the command. See Turn.
+	EndsTurn      uint64 `protobuf:"varint,9,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +233,13 @@ func (x *Command) GetStep() *Step {
 		return x.Step
 	}
 	return nil
+}
+
+func (x *Command) GetEndsTurn() uint64 {
+	if x != nil {
+		return x.EndsTurn
+	}
+	return 0
 }
 
 // RequestId lets a partition apply a command once, and give each retry the first reply.
@@ -1000,7 +1062,10 @@ type Step struct {
 	// If a wait or retry leaves the step open, let go of the run in the same entry.
 	Yield bool `protobuf:"varint,10,opt,name=yield,proto3" json:"yield,omitempty"`
 	// A cancel does not stop this step.
-	Compensating  bool `protobuf:"varint,11,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	Compensating bool `protobuf:"varint,11,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	// The command is for the slot of its conditions and effects, where the step is open: see
+	// StepOutcome.open_at_site. Any error leaves it open. After success, await the event at home.
+	AtSite        bool `protobuf:"varint,12,opt,name=at_site,json=atSite,proto3" json:"at_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1177,13 @@ func (x *Step) GetCompensating() bool {
 	return false
 }
 
+func (x *Step) GetAtSite() bool {
+	if x != nil {
+		return x.AtSite
+	}
+	return false
+}
+
 // Query is every read.
 type Query struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1124,6 +1196,9 @@ type Query struct {
 	MinIndex    uint64      `protobuf:"varint,5,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// How long a query that can wait may do so. After that it answers with what there is.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Turn   Turn   `protobuf:"varint,20,opt,name=turn,proto3,enum=keelson.v1.Turn" json:"turn,omitempty"`
+	// Ends a turn for which no command will come.
+	EndsTurn uint64 `protobuf:"varint,21,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_Get
@@ -1212,6 +1287,20 @@ func (x *Query) GetMinIndex() uint64 {
 func (x *Query) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *Query) GetTurn() Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return Turn_TURN_UNSPECIFIED
+}
+
+func (x *Query) GetEndsTurn() uint64 {
+	if x != nil {
+		return x.EndsTurn
 	}
 	return 0
 }
@@ -1428,6 +1517,9 @@ type Reply struct {
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// One for each effect of a command without a step.
 	Results []*Result `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// The reader has this turn. If the key's version is 2^64-1, its value is not committed yet, and a
+	// swap must compare the value.
+	Turn uint64 `protobuf:"varint,20,opt,name=turn,proto3" json:"turn,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Reply_Step
@@ -1490,6 +1582,13 @@ func (x *Reply) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Reply) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
 }
 
 func (x *Reply) GetKind() isReply_Kind {
@@ -1886,7 +1985,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xaf\x02\n" +
+	"keelson.v1\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xcc\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -1897,7 +1996,8 @@ const file_api_command_proto_rawDesc = "" +
 	"conditions\x18\x06 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\a \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12$\n" +
-	"\x04step\x18\b \x01(\v2\x10.keelson.v1.StepR\x04step\"\x80\x01\n" +
+	"\x04step\x18\b \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x1b\n" +
+	"\tends_turn\x18\t \x01(\x04R\bendsTurn\"\x80\x01\n" +
 	"\tRequestId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -1949,7 +2049,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
-	"\x04kind\"\x8b\x03\n" +
+	"\x04kind\"\xa4\x03\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -1962,14 +2062,17 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05retry\x18\t \x01(\v2\x11.keelson.v1.RetryR\x05retry\x12\x14\n" +
 	"\x05yield\x18\n" +
 	" \x01(\bR\x05yield\x12\"\n" +
-	"\fcompensating\x18\v \x01(\bR\fcompensating\"\x97\a\n" +
+	"\fcompensating\x18\v \x01(\bR\fcompensating\x12\x17\n" +
+	"\aat_site\x18\f \x01(\bR\x06atSite\"\xda\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\x129\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x17.keelson.v1.ConsistencyR\vconsistency\x12\x1b\n" +
 	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12#\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12$\n" +
+	"\x04turn\x18\x14 \x01(\x0e2\x10.keelson.v1.TurnR\x04turn\x12\x1b\n" +
+	"\tends_turn\x18\x15 \x01(\x04R\bendsTurn\x12#\n" +
 	"\x03get\x18\a \x01(\v2\x0f.keelson.v1.GetH\x00R\x03get\x12&\n" +
 	"\x04scan\x18\b \x01(\v2\x10.keelson.v1.ScanH\x00R\x04scan\x12/\n" +
 	"\achanges\x18\t \x01(\v2\x13.keelson.v1.ChangesH\x00R\achanges\x12&\n" +
@@ -1985,10 +2088,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\ahistory\x18\x11 \x01(\v2\x13.keelson.v1.HistoryH\x00R\ahistory\x123\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x14.keelson.v1.ListRunsH\x00R\blistRuns\x12B\n" +
 	"\x0elist_schedules\x18\x13 \x01(\v2\x19.keelson.v1.ListSchedulesH\x00R\rlistSchedulesB\x06\n" +
-	"\x04kind\"\x82\x06\n" +
+	"\x04kind\"\x96\x06\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
-	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12-\n" +
+	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
+	"\x04turn\x18\x14 \x01(\x04R\x04turn\x12-\n" +
 	"\x04step\x18\x03 \x01(\v2\x17.keelson.v1.StepOutcomeH\x00R\x04step\x12(\n" +
 	"\x03key\x18\a \x01(\v2\x14.keelson.v1.KeyValueH\x00R\x03key\x12,\n" +
 	"\x04scan\x18\b \x01(\v2\x16.keelson.v1.ScanResultH\x00R\x04scan\x125\n" +
@@ -2021,7 +2125,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
-	"\x10CONSISTENCY_HINT\x10\x02B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x10CONSISTENCY_HINT\x10\x02*G\n" +
+	"\x04Turn\x12\x14\n" +
+	"\x10TURN_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fTURN_IF_BUSY\x10\x01\x12\x17\n" +
+	"\x13TURN_AFTER_CONFLICT\x10\x02B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once
@@ -2035,174 +2143,176 @@ func file_api_command_proto_rawDescGZIP() []byte {
 	return file_api_command_proto_rawDescData
 }
 
-var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_command_proto_goTypes = []any{
 	(Consistency)(0),            // 0: keelson.v1.Consistency
-	(*Command)(nil),             // 1: keelson.v1.Command
-	(*RequestId)(nil),           // 2: keelson.v1.RequestId
-	(*Condition)(nil),           // 3: keelson.v1.Condition
-	(*Effect)(nil),              // 4: keelson.v1.Effect
-	(*Result)(nil),              // 5: keelson.v1.Result
-	(*Step)(nil),                // 6: keelson.v1.Step
-	(*Query)(nil),               // 7: keelson.v1.Query
-	(*Reply)(nil),               // 8: keelson.v1.Reply
-	(*Call)(nil),                // 9: keelson.v1.Call
-	(*Answer)(nil),              // 10: keelson.v1.Answer
-	(*KeyCondition)(nil),        // 11: keelson.v1.KeyCondition
-	(*StreamCondition)(nil),     // 12: keelson.v1.StreamCondition
-	(*LeaseCondition)(nil),      // 13: keelson.v1.LeaseCondition
-	(*Put)(nil),                 // 14: keelson.v1.Put
-	(*Delete)(nil),              // 15: keelson.v1.Delete
-	(*Add)(nil),                 // 16: keelson.v1.Add
-	(*Append)(nil),              // 17: keelson.v1.Append
-	(*Push)(nil),                // 18: keelson.v1.Push
-	(*Pop)(nil),                 // 19: keelson.v1.Pop
-	(*Ack)(nil),                 // 20: keelson.v1.Ack
-	(*Extend)(nil),              // 21: keelson.v1.Extend
-	(*Release)(nil),             // 22: keelson.v1.Release
-	(*Start)(nil),               // 23: keelson.v1.Start
-	(*Signal)(nil),              // 24: keelson.v1.Signal
-	(*Claim)(nil),               // 25: keelson.v1.Claim
-	(*Renew)(nil),               // 26: keelson.v1.Renew
-	(*Yield)(nil),               // 27: keelson.v1.Yield
-	(*Finish)(nil),              // 28: keelson.v1.Finish
-	(*Retain)(nil),              // 29: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 30: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 31: keelson.v1.Redrive
-	(*Control)(nil),             // 32: keelson.v1.Control
-	(*Fork)(nil),                // 33: keelson.v1.Fork
-	(*Schedule)(nil),            // 34: keelson.v1.Schedule
-	(*PutResult)(nil),           // 35: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 36: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 37: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 38: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 39: keelson.v1.PushResult
-	(*PopResult)(nil),           // 40: keelson.v1.PopResult
-	(*StartResult)(nil),         // 41: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 42: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 43: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 44: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 45: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 46: keelson.v1.RedriveResult
-	(*Hold)(nil),                // 47: keelson.v1.Hold
-	(*Place)(nil),               // 48: keelson.v1.Place
-	(StepKind)(0),               // 49: keelson.v1.StepKind
-	(*Failure)(nil),             // 50: keelson.v1.Failure
-	(*Wait)(nil),                // 51: keelson.v1.Wait
-	(*Retry)(nil),               // 52: keelson.v1.Retry
-	(*Get)(nil),                 // 53: keelson.v1.Get
-	(*Scan)(nil),                // 54: keelson.v1.Scan
-	(*Changes)(nil),             // 55: keelson.v1.Changes
-	(*Read)(nil),                // 56: keelson.v1.Read
-	(*AwaitStep)(nil),           // 57: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 58: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 59: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 60: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 61: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 62: keelson.v1.ListDead
-	(*History)(nil),             // 63: keelson.v1.History
-	(*ListRuns)(nil),            // 64: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 65: keelson.v1.ListSchedules
-	(*Error)(nil),               // 66: keelson.v1.Error
-	(*StepOutcome)(nil),         // 67: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 68: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 69: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 70: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 71: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 72: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 73: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 74: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 75: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 76: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 77: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 78: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 79: keelson.v1.ListSchedulesResult
-	(*Layout)(nil),              // 80: keelson.v1.Layout
+	(Turn)(0),                   // 1: keelson.v1.Turn
+	(*Command)(nil),             // 2: keelson.v1.Command
+	(*RequestId)(nil),           // 3: keelson.v1.RequestId
+	(*Condition)(nil),           // 4: keelson.v1.Condition
+	(*Effect)(nil),              // 5: keelson.v1.Effect
+	(*Result)(nil),              // 6: keelson.v1.Result
+	(*Step)(nil),                // 7: keelson.v1.Step
+	(*Query)(nil),               // 8: keelson.v1.Query
+	(*Reply)(nil),               // 9: keelson.v1.Reply
+	(*Call)(nil),                // 10: keelson.v1.Call
+	(*Answer)(nil),              // 11: keelson.v1.Answer
+	(*KeyCondition)(nil),        // 12: keelson.v1.KeyCondition
+	(*StreamCondition)(nil),     // 13: keelson.v1.StreamCondition
+	(*LeaseCondition)(nil),      // 14: keelson.v1.LeaseCondition
+	(*Put)(nil),                 // 15: keelson.v1.Put
+	(*Delete)(nil),              // 16: keelson.v1.Delete
+	(*Add)(nil),                 // 17: keelson.v1.Add
+	(*Append)(nil),              // 18: keelson.v1.Append
+	(*Push)(nil),                // 19: keelson.v1.Push
+	(*Pop)(nil),                 // 20: keelson.v1.Pop
+	(*Ack)(nil),                 // 21: keelson.v1.Ack
+	(*Extend)(nil),              // 22: keelson.v1.Extend
+	(*Release)(nil),             // 23: keelson.v1.Release
+	(*Start)(nil),               // 24: keelson.v1.Start
+	(*Signal)(nil),              // 25: keelson.v1.Signal
+	(*Claim)(nil),               // 26: keelson.v1.Claim
+	(*Renew)(nil),               // 27: keelson.v1.Renew
+	(*Yield)(nil),               // 28: keelson.v1.Yield
+	(*Finish)(nil),              // 29: keelson.v1.Finish
+	(*Retain)(nil),              // 30: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 31: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 32: keelson.v1.Redrive
+	(*Control)(nil),             // 33: keelson.v1.Control
+	(*Fork)(nil),                // 34: keelson.v1.Fork
+	(*Schedule)(nil),            // 35: keelson.v1.Schedule
+	(*PutResult)(nil),           // 36: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 37: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 38: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 39: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 40: keelson.v1.PushResult
+	(*PopResult)(nil),           // 41: keelson.v1.PopResult
+	(*StartResult)(nil),         // 42: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 43: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 44: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 45: keelson.v1.RenewResult
+	(*SyncGroupResult)(nil),     // 46: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 47: keelson.v1.RedriveResult
+	(*Hold)(nil),                // 48: keelson.v1.Hold
+	(*Place)(nil),               // 49: keelson.v1.Place
+	(StepKind)(0),               // 50: keelson.v1.StepKind
+	(*Failure)(nil),             // 51: keelson.v1.Failure
+	(*Wait)(nil),                // 52: keelson.v1.Wait
+	(*Retry)(nil),               // 53: keelson.v1.Retry
+	(*Get)(nil),                 // 54: keelson.v1.Get
+	(*Scan)(nil),                // 55: keelson.v1.Scan
+	(*Changes)(nil),             // 56: keelson.v1.Changes
+	(*Read)(nil),                // 57: keelson.v1.Read
+	(*AwaitStep)(nil),           // 58: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 59: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 60: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 61: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 62: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 63: keelson.v1.ListDead
+	(*History)(nil),             // 64: keelson.v1.History
+	(*ListRuns)(nil),            // 65: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 66: keelson.v1.ListSchedules
+	(*Error)(nil),               // 67: keelson.v1.Error
+	(*StepOutcome)(nil),         // 68: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 69: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 70: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 71: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 72: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 73: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 74: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 75: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 76: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 77: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 78: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 79: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 80: keelson.v1.ListSchedulesResult
+	(*Layout)(nil),              // 81: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
-	2,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
-	3,  // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
-	4,  // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
-	6,  // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
-	11, // 4: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
-	12, // 5: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
-	13, // 6: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
-	14, // 7: keelson.v1.Effect.put:type_name -> keelson.v1.Put
-	15, // 8: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
-	16, // 9: keelson.v1.Effect.add:type_name -> keelson.v1.Add
-	17, // 10: keelson.v1.Effect.append:type_name -> keelson.v1.Append
-	18, // 11: keelson.v1.Effect.push:type_name -> keelson.v1.Push
-	19, // 12: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
-	20, // 13: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
-	21, // 14: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
-	22, // 15: keelson.v1.Effect.release:type_name -> keelson.v1.Release
-	23, // 16: keelson.v1.Effect.start:type_name -> keelson.v1.Start
-	24, // 17: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	25, // 18: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	26, // 19: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	27, // 20: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	28, // 21: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	29, // 22: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	30, // 23: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	31, // 24: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	32, // 25: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	33, // 26: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	34, // 27: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	35, // 28: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	36, // 29: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	37, // 30: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	38, // 31: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	39, // 32: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	40, // 33: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	41, // 34: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	42, // 35: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	43, // 36: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	44, // 37: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	45, // 38: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	46, // 39: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	47, // 40: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	48, // 41: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	49, // 42: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	50, // 43: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	4,  // 44: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	51, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	52, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
+	4,  // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
+	5,  // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
+	7,  // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
+	12, // 4: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
+	13, // 5: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
+	14, // 6: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
+	15, // 7: keelson.v1.Effect.put:type_name -> keelson.v1.Put
+	16, // 8: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
+	17, // 9: keelson.v1.Effect.add:type_name -> keelson.v1.Add
+	18, // 10: keelson.v1.Effect.append:type_name -> keelson.v1.Append
+	19, // 11: keelson.v1.Effect.push:type_name -> keelson.v1.Push
+	20, // 12: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
+	21, // 13: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
+	22, // 14: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
+	23, // 15: keelson.v1.Effect.release:type_name -> keelson.v1.Release
+	24, // 16: keelson.v1.Effect.start:type_name -> keelson.v1.Start
+	25, // 17: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
+	26, // 18: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	27, // 19: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	28, // 20: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	29, // 21: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	30, // 22: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	31, // 23: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	32, // 24: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	33, // 25: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	34, // 26: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	35, // 27: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	36, // 28: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	37, // 29: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	38, // 30: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	39, // 31: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	40, // 32: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	41, // 33: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	42, // 34: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	43, // 35: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	44, // 36: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	45, // 37: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	46, // 38: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	47, // 39: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	48, // 40: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	49, // 41: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	50, // 42: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	51, // 43: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,  // 44: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	52, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	53, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
 	0,  // 47: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	53, // 48: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	54, // 49: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	55, // 50: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	56, // 51: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	57, // 52: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	58, // 53: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	59, // 54: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	60, // 55: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	61, // 56: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	62, // 57: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	63, // 58: keelson.v1.Query.history:type_name -> keelson.v1.History
-	64, // 59: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	65, // 60: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	66, // 61: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	5,  // 62: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	67, // 63: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	68, // 64: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	69, // 65: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	70, // 66: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	71, // 67: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	72, // 68: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	73, // 69: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	74, // 70: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	75, // 71: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	76, // 72: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	77, // 73: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	78, // 74: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	79, // 75: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	80, // 76: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	1,  // 48: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	54, // 49: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	55, // 50: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	56, // 51: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	57, // 52: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	58, // 53: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	59, // 54: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	60, // 55: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	61, // 56: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	62, // 57: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	63, // 58: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	64, // 59: keelson.v1.Query.history:type_name -> keelson.v1.History
+	65, // 60: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	66, // 61: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	67, // 62: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 63: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	68, // 64: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	69, // 65: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	70, // 66: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	71, // 67: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	72, // 68: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	73, // 69: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	74, // 70: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	75, // 71: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	76, // 72: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	77, // 73: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	78, // 74: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	79, // 75: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	80, // 76: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	81, // 77: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2294,7 +2404,7 @@ func file_api_command_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -771,8 +771,11 @@ type StepOutcome struct {
 	Yielded         bool   `protobuf:"varint,4,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	CancelRequested bool   `protobuf:"varint,5,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	News            uint64 `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The refusal is a conflict on a key, and the site keeps the step open for a moment, so that
+	// further attempts can go straight there. The place is not free until that is over.
+	OpenAtSite    bool `protobuf:"varint,7,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StepOutcome) Reset() {
@@ -847,11 +850,20 @@ func (x *StepOutcome) GetNews() uint64 {
 	return 0
 }
 
+func (x *StepOutcome) GetOpenAtSite() bool {
+	if x != nil {
+		return x.OpenAtSite
+	}
+	return false
+}
+
 // AwaitStep waits for an open step's outcome while the worker keeps the run.
 type AwaitStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	Place         *Place                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hold  *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Place *Place                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	// The worker knows that the step is open at its site, and waits for what comes of that.
+	PastSite      bool `protobuf:"varint,3,opt,name=past_site,json=pastSite,proto3" json:"past_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +910,13 @@ func (x *AwaitStep) GetPlace() *Place {
 		return x.Place
 	}
 	return nil
+}
+
+func (x *AwaitStep) GetPastSite() bool {
+	if x != nil {
+		return x.PastSite
+	}
+	return false
 }
 
 // Yield lets go of a run. A worker that is told LEASE_LOST about a run must still yield it: after a
@@ -1371,17 +1390,20 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
-	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xd9\x01\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xfb\x01\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +
 	"\tretry_now\x18\x03 \x01(\bR\bretryNow\x12\x18\n" +
 	"\ayielded\x18\x04 \x01(\bR\ayielded\x12)\n" +
 	"\x10cancel_requested\x18\x05 \x01(\bR\x0fcancelRequested\x12\x12\n" +
-	"\x04news\x18\x06 \x01(\x04R\x04news\"Z\n" +
+	"\x04news\x18\x06 \x01(\x04R\x04news\x12 \n" +
+	"\fopen_at_site\x18\a \x01(\bR\n" +
+	"openAtSite\"w\n" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
-	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\"\xcc\x01\n" +
+	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +
+	"\tpast_site\x18\x03 \x01(\bR\bpastSite\"\xcc\x01\n" +
 	"\x05Yield\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
 	"\awaiting\x18\x02 \x01(\x04H\x00R\awaiting\x12\x1d\n" +

@@ -29,6 +29,8 @@ type call struct {
 	doubt bool
 	// orphan, if set, is given the reply to an attempt whose caller has gone.
 	orphan func(*api.Reply)
+	// sent, if set, is called whenever the call has its place on a connection.
+	sent func()
 
 	// Of the current attempt.
 	link  *link
@@ -110,6 +112,9 @@ func (d *Driver) sitOut(ctx context.Context, attempt time.Duration) {
 func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, error) {
 	if err := d.send(ctx, lane, c); err != nil {
 		return nil, err
+	}
+	if c.sent != nil {
+		c.sent()
 	}
 	var a answer
 	select {

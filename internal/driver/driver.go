@@ -42,6 +42,7 @@ type Driver struct {
 	trouble  streak
 	calls    sync.Pool
 	lookouts lookouts
+	lines    lines
 
 	life     context.Context // ends at Close
 	end      context.CancelFunc

@@ -23,6 +23,13 @@ var noSession = make([]byte, api.SessionBytes)
 // Every error holds an *api.Error whose OutcomeUnknown can be trusted: it is false only if no
 // attempt went unanswered, or if the refusal is the one that the partition recorded.
 func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
+	return d.DoInTurn(ctx, cmd, nil)
+}
+
+// DoInTurn is Do for the command that a turn was taken for, and passes the turn on. That may be nil.
+func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*api.Reply, error) {
+	defer turn.Pass()
+	cmd.EndsTurn = turn.ending()
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, refusal
@@ -39,7 +46,7 @@ func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
 
 	var pause Backoff
 	for {
-		reply, doubt, err := d.submit(ctx, lane, cmd)
+		reply, doubt, err := d.submit(ctx, lane, cmd, turn)
 		if err == nil {
 			return reply, nil
 		}
@@ -82,12 +89,15 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 }
 
 // submit gives the command a new id, and settles it under that id.
-func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command) (reply *api.Reply, doubt bool, err error) {
+func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn *Turn) (reply *api.Reply, doubt bool, err error) {
 	defer lane.retire(cmd, lane.identify(cmd))
 	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockMs.Load()
 	c := d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
 	c.wire.Command = c.encode(cmd)
+	if turn != nil {
+		c.sent = func() { turn.passAfter(cmd) }
+	}
 	if len(cmd.Effects) == 1 && cmd.Effects[0].GetPop() != nil && cmd.IdempotencyKey == "" {
 		namespace := cmd.Namespace
 		c.orphan = func(reply *api.Reply) { d.giveBack(namespace, poppedJobs(reply)) }

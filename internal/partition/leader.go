@@ -36,6 +36,7 @@ type leader struct {
 	arrivals []*Request
 
 	courier *courier
+	turns   *turns
 }
 
 // batch is the requests of one entry, in the entry's order.
@@ -45,7 +46,7 @@ type batch struct {
 }
 
 func newLeader(p *Partition) *leader {
-	return &leader{Partition: p, polls: newLot(), courier: newCourier(p)}
+	return &leader{Partition: p, polls: newLot(), courier: newCourier(p), turns: newTurns(p)}
 }
 
 func (l *leader) submit(r *Request) {
@@ -62,6 +63,7 @@ func (l *leader) submit(r *Request) {
 func (l *leader) enqueue(r *Request) {
 	l.queue = append(l.queue, r)
 	l.queuedBytes += len(r.body)
+	l.turns.queued(r.command)
 }
 
 // propose makes the entries whose time has come, and says how long the next can wait.
@@ -141,6 +143,7 @@ func (l *leader) turnAway(b *batch, entry *viewpb.Entry, cause error) {
 	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)
 	for _, r := range slices.Concat(b.relayed, b.commands, b.polls) {
 		l.refuse(r, err)
+		l.turns.settled(r.command)
 	}
 	l.courier.delivered = append(l.courier.delivered, entry.Delivered...)
 }
@@ -156,6 +159,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.out.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
 	}
 	for i, r := range b.commands {
+		l.turns.settled(r.command)
 		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Commands[i]), Index: index})
 	}
 	for i, r := range b.polls {

@@ -26,6 +26,13 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
+	// A key stays busy for this long after readers last met on it.
+	busyTime = 10 * time.Second
+	// Past these, readers are answered without a turn.
+	busyKeys     = 4096
+	turnsInLine  = 4096
+	turnPatience = time.Second
+
 	// A relay channel holds this many messages or bytes in memory. The rest stay in the outbox.
 	channelMessages = 8192
 	channelBytes    = 8 << 20

@@ -121,6 +121,9 @@ func (p *Partition) serve() (wait time.Duration) {
 		}
 	}()
 	p.answerReads()
+	if p.leader != nil {
+		p.leader.turns.grant()
+	}
 	// Answers go first, so that their callers are at work while the next entry is made.
 	p.out.flush()
 	if p.leader == nil {

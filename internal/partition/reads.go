@@ -25,6 +25,9 @@ func (p *Partition) admitReads() {
 	var linearizable []*Request
 	for _, r := range rs.arrived {
 		r.deadline = now
+		if p.leader != nil {
+			p.leader.turns.end(r.query.EndsTurn)
+		}
 		switch consistency := r.query.Consistency; {
 		case rs.confirming+len(linearizable)+len(rs.early)+rs.parked.len() >= parkedRequests:
 			p.refuse(r, errOverloaded)
@@ -32,6 +35,7 @@ func (p *Partition) admitReads() {
 			rs.early = append(rs.early, r)
 		case p.leader == nil:
 			p.refuse(r, errNotLeader)
+		case r.query.Turn != api.Turn_TURN_UNSPECIFIED && p.leader.turns.join(r):
 		case consistency == api.Consistency_CONSISTENCY_HINT:
 			rs.admit(r)
 		default:

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 const (
@@ -47,11 +49,14 @@ type Attempt struct {
 	// Only a commit has these.
 	Conditions    []*api.Condition
 	Effects, Sent []*api.Effect
+	Turn          *driver.Turn
 }
 
 // Commit does a step whose result and effects are recorded together. After a conflict it calls
-// lost, which may pause, and then code again.
-func (b *Branch) Commit(name string, policy Policy, code func(context.Context) Attempt, lost func(context.Context, *api.Error)) *api.Event {
+// lost, which may pause, and then code again. code is told the slot that its command will be sent to.
+func (b *Branch) Commit(
+	name string, policy Policy, code func(ctx context.Context, slot uint32) Attempt, lost func(context.Context, *api.Error),
+) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
 	return b.take(s, func() *api.Event {
 		return s.persist(func(conflict *api.Error) *api.Command {
@@ -61,7 +66,8 @@ func (b *Branch) Commit(name string, policy Policy, code func(context.Context) A
 				}
 				lost(b.run.ctx, conflict)
 			}
-			return s.judge(policy, s.try(policy, code))
+			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))
+			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) }))
 		})
 	})
 }
@@ -134,6 +140,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 // judge gives the command that records an attempt: as the step's outcome, or as one more failure.
 func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
+	s.turn = attempt.Turn
 	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
 	case attempt.Failure == nil:
 		cmd.Step.Result, cmd.Conditions, cmd.Effects, cmd.Step.Sent = attempt.Result, attempt.Conditions, attempt.Effects, attempt.Sent

@@ -22,6 +22,10 @@ type step struct {
 	failures uint32
 	// conflicts counts the lost attempts of this activation.
 	conflicts int
+	// site is the route at which the step is open for further attempts, if any.
+	site string
+	// turn is the last attempt's.
+	turn *driver.Turn
 }
 
 // Record does a step whose result is known at once: a value, or the start of a child.
@@ -111,24 +115,56 @@ func (s *step) abandon(refusal *api.Error) {
 
 // send returns an outcome with an event, a refusal or a retry_now.
 func (s *step) send(cmd *api.Command) *api.StepOutcome {
-	r := s.run
-	patience := s.patienceFor(cmd.Step)
-	cmd.Step.Yield = patience == 0 && r.alone()
-	reply, err := r.worker.Driver.Do(r.ctx, cmd)
-	if err != nil {
-		r.leaveIfStopped()
-		if refusal := driver.Refusal(err); isFinal(refusal) {
-			return &api.StepOutcome{Refusal: refusal}
+	if s.site != "" {
+		if outcome := s.sendToSite(cmd); outcome != nil {
+			return outcome
 		}
-		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
 	}
-	if cmd.Step.Wait != nil {
+	patience := s.patienceFor(cmd.Step)
+	cmd.Step.Yield = patience == 0 && s.run.alone()
+	outcome := s.do(cmd)
+	if cmd.Step.Wait != nil && outcome.Refusal == nil {
 		s.observe(Waiting, nil)
 	}
-	if outcome := reply.GetStep(); s.decided(outcome) {
-		return outcome
+	if !s.decided(outcome) {
+		outcome = s.await(outcome.GetNews(), patience)
 	}
-	return s.await(reply.GetStep().GetNews(), patience)
+	if outcome.OpenAtSite {
+		s.site, _ = cmd.Site()
+	}
+	return outcome
+}
+
+// sendToSite returns nil once the step has closed at its site with nothing applied. An attempt that
+// does not belong there, or fails there for another reason than a conflict, waits for that.
+func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
+	if route, _ := cmd.Site(); route == s.site && len(cmd.Conditions) > 0 {
+		cmd.Step.AtSite = true
+		outcome := s.do(cmd)
+		if cmd.Step.AtSite = false; outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
+			return outcome
+		}
+	}
+	s.turn.Pass()
+	outcome := s.await(s.run.News, remotePatience)
+	if s.site = ""; outcome.Event == nil {
+		return nil
+	}
+	return outcome
+}
+
+func (s *step) do(cmd *api.Command) *api.StepOutcome {
+	r := s.run
+	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
+	if err == nil {
+		return reply.GetStep()
+	}
+	r.leaveIfStopped()
+	refusal := driver.Refusal(err)
+	if !isFinal(refusal) {
+		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
+	}
+	return &api.StepOutcome{Refusal: refusal}
 }
 
 func (s *step) decided(outcome *api.StepOutcome) bool {
@@ -153,7 +189,7 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 		}
 		reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{
 			Namespace: r.worker.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(Millis(patience)),
-			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place}},
+			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place, PastSite: s.site != "" || s.open.GetRemote()}},
 		})
 		r.wake(s.Branch)
 		r.leaveIfStopped()

@@ -48,8 +48,13 @@ func serve(tx *state.Tx, request *pb.Request, execute Executor) {
 	})
 	if outcome.Refusal != nil {
 		outcome.Step = &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}
+		outcome.OpenAtSite = beginVisit(tx, request, outcome)
 	}
-	if home := api.NameSlot(tx.Namespace, request.Step.Hold.RunId); tx.Owns(home) {
+	sendHome(tx, outcome, execute)
+}
+
+func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
+	if home := api.NameSlot(tx.Namespace, outcome.Step.Hold.RunId); tx.Owns(home) {
 		settle(tx, outcome, execute)
 	} else {
 		relay.Send(tx, home, api.Encode(&pb.Message{Kind: &pb.Message_Outcome{Outcome: outcome}}))
@@ -68,7 +73,9 @@ func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		r.succeed(outcome.Step, outcome.Records, execute)
 		return
 	}
-	o.Step.Remote, o.ReservedBytes, o.Refusal = false, 0, outcome.Refusal
+	if o.Refusal = outcome.Refusal; !outcome.OpenAtSite {
+		o.Step.Remote, o.ReservedBytes = false, 0
+	}
 	r.save()
 }
 

@@ -14,6 +14,9 @@ import (
 // is already written answers with what is there. The caller undoes a failure.
 func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
+	if step.AtSite {
+		return new(api.StepOutcome), revisit(tx, cmd, execute)
+	}
 	r, err := loadHeld(tx, step.Hold)
 	if err != nil {
 		return nil, err
@@ -240,6 +243,8 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil {
 			return nil, 0, api.Errorf(api.Code_CODE_NOT_FOUND, "run %q has no step at %s", r.id, placeName(q.Place))
 		}
+	case o.Step.Remote && o.Refusal != nil && !q.PastSite:
+		outcome.Refusal, outcome.OpenAtSite = o.Refusal, true
 	case pending(o):
 		return outcome, stepTopic(tx, r.id), nil
 	case o.Refusal != nil:

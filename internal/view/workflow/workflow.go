@@ -27,6 +27,7 @@ const (
 	listed                                  // creation time reversed, run id
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
+	Visits                                  // run id, branch, number
 	readyRuns                               // and the rest of ready.Tables
 )
 
@@ -35,11 +36,14 @@ const (
 type Executor func(*state.Tx, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
 
 // Due is the state.Due of this view's tables.
-func Due(tx *state.Tx, row state.Key, at int64) int {
+func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	parts := row.Parts()
 	switch row.Table() {
 	case Leases:
 		return leaseDue(tx, parts.Uint(), at)
+	case Visits:
+		visitDue(tx, row, at, execute)
+		return 1
 	case Schedules:
 		scheduleDue(tx, parts.Name(), at)
 		return 1

@@ -219,10 +219,12 @@ func (x *Request) GetRoom() uint32 {
 
 // Outcome answers a Request.
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          *api.Step              `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Records       []*api.EffectRecord    `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Refusal       *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Step    *api.Step              `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Records []*api.EffectRecord    `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Refusal *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Another Outcome will follow.
+	OpenAtSite    bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,84 @@ func (x *Outcome) GetRefusal() *api.Error {
 	return nil
 }
 
+func (x *Outcome) GetOpenAtSite() bool {
+	if x != nil {
+		return x.OpenAtSite
+	}
+	return false
+}
+
+// Visit is the row of a step that is open at its site.
+type Visit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its hold and place, and nothing else.
+	Step   *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Origin []byte    `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// How many bytes the step's event may take.
+	Room          uint32 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	UntilMs       int64  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Visit) Reset() {
+	*x = Visit{}
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Visit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Visit) ProtoMessage() {}
+
+func (x *Visit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Visit.ProtoReflect.Descriptor instead.
+func (*Visit) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Visit) GetStep() *api.Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Visit) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Visit) GetRoom() uint32 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *Visit) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Notice passes between a run and one that follows it, such as its parent.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +378,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +390,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +403,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Notice) GetRunId() string {
@@ -430,11 +510,18 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04room\x18\x04 \x01(\rR\x04room\"\x90\x01\n" +
+	"\x04room\x18\x04 \x01(\rR\x04room\"\xb2\x01\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x122\n" +
 	"\arecords\x18\x02 \x03(\v2\x18.keelson.v1.EffectRecordR\arecords\x12+\n" +
-	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\"\x90\x02\n" +
+	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
+	"\fopen_at_site\x18\x04 \x01(\bR\n" +
+	"openAtSite\"t\n" +
+	"\x05Visit\x12$\n" +
+	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
+	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\x90\x02\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -456,42 +543,44 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 	return file_internal_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),          // 0: keelson.view.workflow.Message
 	(*Request)(nil),          // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),          // 2: keelson.view.workflow.Outcome
-	(*Notice)(nil),           // 3: keelson.view.workflow.Notice
-	(*api.Effect)(nil),       // 4: keelson.v1.Effect
-	(*api.Step)(nil),         // 5: keelson.v1.Step
-	(*api.Condition)(nil),    // 6: keelson.v1.Condition
-	(*api.EffectRecord)(nil), // 7: keelson.v1.EffectRecord
-	(*api.Error)(nil),        // 8: keelson.v1.Error
-	(*Follower)(nil),         // 9: keelson.view.workflow.Follower
-	(*api.Start)(nil),        // 10: keelson.v1.Start
-	(*api.Failure)(nil),      // 11: keelson.v1.Failure
-	(*Arrival)(nil),          // 12: keelson.view.workflow.Arrival
+	(*Visit)(nil),            // 3: keelson.view.workflow.Visit
+	(*Notice)(nil),           // 4: keelson.view.workflow.Notice
+	(*api.Effect)(nil),       // 5: keelson.v1.Effect
+	(*api.Step)(nil),         // 6: keelson.v1.Step
+	(*api.Condition)(nil),    // 7: keelson.v1.Condition
+	(*api.EffectRecord)(nil), // 8: keelson.v1.EffectRecord
+	(*api.Error)(nil),        // 9: keelson.v1.Error
+	(*Follower)(nil),         // 10: keelson.view.workflow.Follower
+	(*api.Start)(nil),        // 11: keelson.v1.Start
+	(*api.Failure)(nil),      // 12: keelson.v1.Failure
+	(*Arrival)(nil),          // 13: keelson.view.workflow.Arrival
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	4,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
-	3,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	5,  // 4: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	6,  // 5: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	4,  // 6: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	5,  // 7: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	7,  // 8: keelson.view.workflow.Outcome.records:type_name -> keelson.v1.EffectRecord
-	8,  // 9: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	9,  // 10: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	10, // 11: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	11, // 12: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	12, // 13: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
+	6,  // 4: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	7,  // 5: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	5,  // 6: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	6,  // 7: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	8,  // 8: keelson.view.workflow.Outcome.records:type_name -> keelson.v1.EffectRecord
+	9,  // 9: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	6,  // 10: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	10, // 11: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	11, // 12: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	12, // 13: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	13, // 14: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -506,7 +595,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Sent)(nil),
 		(*Message_Notice)(nil),
 	}
-	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{
 		(*Notice_Start)(nil),
 		(*Notice_Follow)(nil),
 		(*Notice_Cancel)(nil),
@@ -518,7 +607,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,184 @@
+package driver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// The leader gives turns on a busy key one round trip apart, which alone would cap the key at about
+// a thousand swaps a second. So a Driver asks for one turn for all of its readers of the key. Each
+// sends its command, and hands the next the value that the command will leave. The last one's
+// command ends the turn.
+
+const (
+	// shareTime is for how long one turn is handed on.
+	shareTime = api.TurnTime / 2
+	// linePatience is how long a reader waits behind others of this Driver before it asks for itself.
+	linePatience = 2 * time.Second
+)
+
+// lines are the readers that wait behind the one who is asking for a turn, or has it.
+type lines struct {
+	mu      sync.Mutex
+	waiting map[lineName][]chan baton
+}
+
+type lineName struct{ namespace, key string }
+
+// baton is what a reader gets from the one before. Without a key, it is to ask the leader itself.
+type baton struct {
+	key    *api.KeyValue
+	number uint64
+	since  time.Time
+	// sharers is how many more of those who were waiting when the turn came may have it.
+	sharers int
+}
+
+// Turn is one reader's, and is for one goroutine. It must be given to DoInTurn, or passed.
+type Turn struct {
+	baton
+	driver *Driver
+	name   lineName
+	// inLine is false for a reader who has left its line, and has nobody to pass to.
+	inLine bool
+	passed bool
+}
+
+// TakeTurn reads a key for a swap, as a hint. The Turn is nil unless the key is busy.
+func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConflict bool) (*api.KeyValue, *Turn, error) {
+	name := lineName{namespace, key}
+	b, inLine := d.lines.wait(ctx, name)
+	if b.key == nil {
+		q := name.get()
+		if q.Turn = api.Turn_TURN_IF_BUSY; afterConflict {
+			q.Turn = api.Turn_TURN_AFTER_CONFLICT
+		}
+		reply, err := d.Ask(ctx, q)
+		if reply.GetTurn() == 0 {
+			if inLine {
+				d.lines.dissolve(name)
+			}
+			return reply.GetKey(), nil, err
+		}
+		if b = (baton{key: reply.GetKey(), number: reply.Turn, since: time.Now()}); inLine {
+			b.sharers = d.lines.length(name)
+		}
+	}
+	return b.key, &Turn{baton: b, driver: d, name: name, inLine: inLine}, nil
+}
+
+func (n lineName) get() *api.Query {
+	return &api.Query{Namespace: n.namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Kind: &api.Query_Get{Get: &api.Get{Key: n.key}}}
+}
+
+func (t *Turn) shared() bool { return t.sharers > 0 && time.Since(t.since) < shareTime }
+
+// ending gives the number that the turn's command must carry: 0 if others will share the turn.
+func (t *Turn) ending() uint64 {
+	if t == nil || t.passed || t.shared() {
+		return 0
+	}
+	return t.number
+}
+
+// passAfter passes the turn once its command has a place on the connection.
+func (t *Turn) passAfter(cmd *api.Command) {
+	if !t.passed {
+		if t.key = cmd.Leaves(t.key); cmd.EndsTurn != 0 {
+			t.baton = baton{}
+		}
+		t.Pass()
+	}
+}
+
+// Pass lets the next reader go on. It does nothing the second time, or to a nil Turn.
+func (t *Turn) Pass() {
+	if t == nil || t.passed {
+		return
+	}
+	t.passed = true
+	var next baton
+	if t.shared() {
+		next = t.baton
+		next.sharers--
+	}
+	if taken := t.inLine && t.driver.lines.pass(t.name, next); t.number != 0 && (!taken || next.number == 0) {
+		go t.driver.endTurn(t.name, t.number)
+	}
+}
+
+func (d *Driver) endTurn(name lineName, number uint64) {
+	ctx, cancel := context.WithTimeout(d.life, api.TurnTime)
+	defer cancel()
+	q := name.get()
+	q.EndsTurn = number
+	_, _ = d.Ask(ctx, q) // it runs out in any case
+}
+
+// wait returns at once for the first in line. It reports false for one who has left the line.
+func (l *lines) wait(ctx context.Context, name lineName) (b baton, inLine bool) {
+	l.mu.Lock()
+	before, taken := l.waiting[name]
+	if !taken {
+		if l.waiting == nil {
+			l.waiting = map[lineName][]chan baton{}
+		}
+		l.waiting[name] = nil
+		l.mu.Unlock()
+		return baton{}, true
+	}
+	own := make(chan baton, 1)
+	l.waiting[name] = append(before, own)
+	l.mu.Unlock()
+
+	patience := time.NewTimer(linePatience)
+	defer patience.Stop()
+	select {
+	case b, inLine = <-own:
+		return b, inLine
+	case <-patience.C:
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.waiting[name], own); i >= 0 {
+		l.waiting[name] = slices.Delete(l.waiting[name], i, i+1)
+		return baton{}, false
+	}
+	b, inLine = <-own
+	return b, inLine
+}
+
+func (l *lines) length(name lineName) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting[name])
+}
+
+// pass reports whether anyone was waiting.
+func (l *lines) pass(name lineName, b baton) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting := l.waiting[name]
+	if len(waiting) == 0 {
+		delete(l.waiting, name)
+		return false
+	}
+	waiting[0] <- b
+	l.waiting[name] = waiting[1:]
+	return true
+}
+
+// dissolve sends everyone in a line to ask for themselves, as nobody needs to wait for a key that is not busy.
+func (l *lines) dissolve(name lineName) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, own := range l.waiting[name] {
+		close(own)
+	}
+	delete(l.waiting, name)
+}

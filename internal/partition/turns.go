@@ -1,0 +1,142 @@
+package partition
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// turns keep read-then-swap loops on a busy key from undoing each other.
+//
+// Left alone, only one swap of a key can win in each commit, since all who read before it lose. So
+// readers of a busy key are answered one at a time, each with the key as the commands on their way
+// through the log will leave it. A turn ends when the reader's command arrives, and not when it
+// commits. Nothing here is needed for a right answer: a wrong guess costs one conflict.
+type turns struct {
+	*Partition
+	busy map[keyName]*busyKey
+	// wanted are the keys with readers in line, and held those with a turn out, by its number.
+	wanted []*busyKey
+	held   map[uint64]*busyKey
+
+	last    uint64
+	sweptAt time.Duration
+}
+
+type keyName struct{ namespace, key string }
+
+type busyKey struct {
+	line []*Request
+	// writes are queued or in flight, in the order of the log.
+	writes []*api.Command
+	// turn is the one that is out, or 0.
+	turn      uint64
+	turnUntil time.Duration
+	busyUntil time.Duration
+}
+
+func newTurns(p *Partition) *turns {
+	return &turns{Partition: p, busy: map[keyName]*busyKey{}, held: map[uint64]*busyKey{}}
+}
+
+// join puts a reader in line, and reports false if it should simply be answered.
+func (t *turns) join(r *Request) bool {
+	name, lost := keyName{r.query.Namespace, r.query.GetGet().Key}, r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
+	k := t.busy[name]
+	if k == nil && lost && len(t.busy) < busyKeys {
+		k = new(busyKey)
+		// The names lie in a buffer that should not be kept for long.
+		t.busy[keyName{strings.Clone(name.namespace), strings.Clone(name.key)}] = k
+	}
+	if k == nil || len(k.line) >= turnsInLine {
+		return false
+	}
+	if lost || len(k.writes) > 0 {
+		k.busyUntil = t.host.Mono() + busyTime
+	}
+	if len(k.line) == 0 {
+		t.wanted = append(t.wanted, k)
+	}
+	k.line = append(k.line, r)
+	return true
+}
+
+// grant answers the first in each line whose turn is free.
+func (t *turns) grant() {
+	now := t.host.Mono()
+	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
+		// One that has waited this long is about to be sent again, and would leave its turn unused.
+		for len(k.line) > 0 && now-k.line[0].deadline >= turnPatience {
+			t.answerFirst(k, 0)
+		}
+		if len(k.line) > 0 && (k.turn == 0 || now >= k.turnUntil) {
+			t.end(k.turn)
+			t.last++
+			k.turn, k.turnUntil, t.held[t.last] = t.last, now+api.TurnTime, k
+			t.answerFirst(k, k.turn)
+		}
+		return len(k.line) == 0
+	})
+	if now-t.sweptAt >= time.Second {
+		t.sweptAt = now
+		for name, k := range t.busy {
+			if now >= k.busyUntil && len(k.line) == 0 {
+				t.end(k.turn)
+				delete(t.busy, name)
+			}
+		}
+	}
+}
+
+func (t *turns) answerFirst(k *busyKey, turn uint64) {
+	r := k.line[0]
+	k.line = slices.Delete(k.line, 0, 1)
+	reply, _ := t.views.Query(r.query)
+	if found, ok := reply.Kind.(*api.Reply_Key); ok {
+		for _, write := range k.writes {
+			found.Key = write.Leaves(found.Key)
+		}
+		reply.Turn = turn
+	}
+	t.out.add(r, &api.Answer{Reply: api.Encode(reply), Index: t.Applied()})
+}
+
+func (t *turns) end(turn uint64) {
+	if k := t.held[turn]; k != nil {
+		delete(t.held, turn)
+		k.turn = 0
+	}
+}
+
+// queued takes note of a command that is on its way into the log.
+func (t *turns) queued(cmd *api.Command) {
+	t.end(cmd.GetEndsTurn())
+	t.eachWritten(cmd, func(k *busyKey) {
+		if n := len(k.writes); n == 0 || k.writes[n-1] != cmd {
+			k.writes = append(k.writes, cmd)
+		}
+	})
+}
+
+// settled undoes queued, for a command that has been applied or turned away.
+func (t *turns) settled(cmd *api.Command) {
+	t.eachWritten(cmd, func(k *busyKey) {
+		if i := slices.Index(k.writes, cmd); i >= 0 {
+			k.writes = slices.Delete(k.writes, i, i+1)
+		}
+	})
+}
+
+func (t *turns) eachWritten(cmd *api.Command, do func(*busyKey)) {
+	if len(t.busy) == 0 {
+		return
+	}
+	for _, effect := range cmd.GetEffects() {
+		_, name := effect.Describe()
+		if k := t.busy[keyName{cmd.Namespace, name}]; k != nil {
+			do(k)
+		}
+	}
+}
