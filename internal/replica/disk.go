@@ -219,7 +219,7 @@ func (r *Replica) openDisk() error {
 	if err := r.setAside(r.home); err != nil {
 		return err
 	}
-	*r = Replica{cfg: r.cfg, host: r.host, machine: r.machine, logger: r.logger, rand: r.rand, ticket: r.ticket}
+	*r = Replica{cfg: r.cfg, host: r.host, machine: r.machine, logger: r.logger, rand: r.rand, life: r.life}
 	return r.openDisk()
 }
 
@@ -227,7 +227,7 @@ func (r *Replica) openEmpty() error {
 	if !r.hasPeers() {
 		return fmt.Errorf("%s is empty, and group %d has no other replica to copy; restore it from a backup", r.cfg.Dir, r.cfg.Group)
 	}
-	r.doubt = newDoubt("this disk is empty", r.ticks)
+	r.doubt = r.newDoubt("this disk is empty")
 	r.doubt.lost = true
 	r.store = store.NewMemory()
 	r.machine.Load(r.store)

@@ -68,7 +68,7 @@ func wellFormedOffer(offer *replicapb.Offer) bool {
 // wants reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
 func (r *Replica) wants(offer *replicapb.Offer) bool {
 	if r.standsAside() {
-		return findMember(offer.State.Members, offer.To).Ticket == r.ticket
+		return findMember(offer.State.Members, offer.To).Ticket == r.doubt.ticket
 	}
 	return offer.To == r.home.member && offer.State.Applied.Index > r.raft.BasicStatus().GetCommit()
 }
@@ -88,7 +88,7 @@ func (r *Replica) tickIncoming() {
 		return
 	}
 	in.allowance = fetchBytesPerTick
-	if r.ticks-in.heardAt > abandonTicks {
+	if r.ticks-in.heardAt > abandonTicks || !r.wants(in.offer) {
 		r.logger.Warn("gave up on a snapshot", "from", nodeOf(in.offer.From))
 		r.dropIncoming()
 	} else if !in.asked || r.ticks-in.askedAt >= refetchTicks {

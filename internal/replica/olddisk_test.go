@@ -448,7 +448,7 @@ func TestLearnerThatAppliesItsOwnRemovalJoinsAgain(t *testing.T) {
 		}
 		return false
 	})
-	leader.Do(func() { leader.r.Receive(3, &replicapb.Message{RollCall: &replicapb.RollCall{Ticket: 1, Join: true}}) })
+	leader.Do(func() { leader.r.Receive(3, &replicapb.Message{RollCall: &replicapb.RollCall{Ticket: 1}}) })
 	g.await("the removal", func() bool { return g.status(1).Applied > s.LastIndex })
 	removal.Raft.To, removal.Raft.Commit = g.status(3).Member, s.LastIndex+1
 	g.procs[3].Do(func() { g.procs[3].r.Receive(1, removal) })

@@ -65,7 +65,7 @@ type Replica struct {
 	clock    clock
 	digests  digests
 
-	ticket   uint64
+	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven
 	incoming *incoming // the snapshot being fetched
 	leftover []string  // folders set aside, to delete once this replica is whole
@@ -83,7 +83,7 @@ func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 		cfg: cfg, host: host, machine: m, rand: newRand(),
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("group", cfg.Group),
 	}
-	r.ticket = r.rand.Uint64()
+	r.life = r.rand.Uint64()
 	if err := r.openDisk(); err != nil {
 		return nil, err
 	}

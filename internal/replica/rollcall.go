@@ -17,16 +17,21 @@ const patienceTicks = 5 * second
 // doubt is the state of a replica that may have forgotten something that it
 // acknowledged. journal/old-disks.md proves the rule. There are two ways out.
 //
-// As the same member: it stands aside until every other node has reported.
-// Then it adopts the highest term, with its vote spent, and takes appends. Until
-// its own log has reached the best one reported, the floor, it helps to elect
-// no log below that, its own included.
+// As the same member: it stands aside until every other node has reported, in a
+// round that began after each of them had started. Then it adopts the highest
+// term, with its vote spent, and takes appends. Until its own log has reached
+// the best one reported, the floor, it helps to elect no log below that, its
+// own included.
 //
 // As a new member: if a leader is at work and the first way is shut, it joins
 // as a learner. The old disk stays in use, for reports, until a snapshot is here.
 type doubt struct {
-	why     string
-	since   int64 // tick
+	why    string
+	since  int64  // tick
+	ticket uint64 // marks the new member that it may ask to become
+
+	// The latest report from each node. Only those of the current round are enough to go on.
+	round   uint64
 	reports map[NodeID]*replicapb.Report
 
 	lost     bool     // it is certain that the disk is old or empty
@@ -45,23 +50,23 @@ func (r *Replica) checkWitness() {
 	keptVote := have.Term > seen.Term || have.Term == seen.Term && (seen.Vote == raft.None || seen.Vote == have.Vote)
 	switch {
 	case seen.Disk != have.Disk:
-		r.doubt = newDoubt("nothing shows that this disk is up to date", r.ticks)
+		r.doubt = r.newDoubt("nothing shows that this disk is up to date")
 	case !keptVote || !r.holds(promised):
-		r.doubt = newDoubt("this disk has lost writes that it acknowledged", r.ticks)
+		r.doubt = r.newDoubt("this disk has lost writes that it acknowledged")
 		r.doubt.lost, r.doubt.promised = true, promised
 		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
 	}
 }
 
-func newDoubt(why string, tick int64) *doubt {
-	return &doubt{why: why, since: tick, reports: map[NodeID]*replicapb.Report{}}
+func (r *Replica) newDoubt(why string) *doubt {
+	return &doubt{why: why, since: r.ticks, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]*replicapb.Report{}}
 }
 
 // startDoubt takes a running replica out of Raft.
 func (r *Replica) startDoubt(why string) {
 	r.logger.Warn(why)
 	r.cfg.Witness.Store(witness.Mark{})
-	r.doubt, r.ticket = newDoubt(why, r.ticks), r.rand.Uint64()
+	r.doubt = r.newDoubt(why)
 	r.doubt.lost = true
 	r.callRoll()
 }
@@ -79,9 +84,9 @@ func (r *Replica) mayElect(last position) bool {
 func (r *Replica) Vouch() {
 	if d := r.doubt; d != nil {
 		r.logger.Warn("an operator vouched for this disk")
-		d.vouched = true
-		if d.resumed {
-			d.floor = position{}
+		d.vouched, d.floor = true, position{}
+		for _, report := range d.reports {
+			report.Acknowledged = nil // a leader that is still there will say so again
 		}
 	}
 }
@@ -95,7 +100,13 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Ticket: r.ticket, Join: r.mustJoin()}
+	call := new(replicapb.RollCall)
+	if r.doubt != nil {
+		call.Round = r.doubt.round
+	}
+	if r.mustJoin() {
+		call.Ticket = r.doubt.ticket
+	}
 	for _, node := range r.groupNodes() {
 		r.send(node, &replicapb.Message{RollCall: call})
 	}
@@ -122,39 +133,41 @@ func (r *Replica) newestMembers() *replicapb.Members {
 }
 
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
-	report := &replicapb.Report{Ticket: call.Ticket, Members: r.members, Lost: r.doubt != nil && r.doubt.lost}
+	report := &replicapb.Report{Round: call.Round, Life: r.life, Members: r.members, Lost: r.doubt != nil && r.doubt.lost}
 	if r.log != nil {
 		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
 	}
 	for _, p := range r.progress() {
-		report.Leading = true
 		if term, err := r.log.Term(p.match); err == nil && !p.learner && nodeOf(p.id) == from {
 			report.Acknowledged = position{term, p.match}.proto()
 		}
 	}
 	r.send(from, &replicapb.Message{Report: report})
-	if call.Join && r.leader.leading {
+	if call.Ticket != 0 && r.leader.leading {
 		r.admit(from, call.Ticket)
 	}
 }
 
 func (r *Replica) receiveReport(from NodeID, report *replicapb.Report) {
-	if report.Ticket != r.ticket {
+	removed := report.Members.GetVersion() >= r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
+	if removed && !r.standsAside() {
+		r.startDoubt("the group has removed this member")
+	}
+	d := r.doubt
+	if d == nil || report.Round != d.round {
 		return
 	}
-	removed := report.Members.GetVersion() >= r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
-	switch d := r.doubt; {
-	case r.standsAside():
-		d.reports[from] = report
-	case removed:
-		r.startDoubt("the group has removed this member")
-	case d != nil:
-		// The best log may have ended in entries that never committed, and be
-		// gone by now. Any full set of reports gives a sound floor, so the lowest will do.
-		d.reports[from] = report
-		if best := d.bestLog(); best.before(d.floor) {
-			d.floor = best
-		}
+	restarted := report.Life != d.reports[from].GetLife()
+	d.reports[from] = report
+	if restarted {
+		// That node's last process may have committed something after the others reported.
+		d.round = r.rand.Uint64()
+		r.callRoll()
+	}
+	// The best log may have ended in entries that never committed, and be gone
+	// by now. Any full round gives a sound floor, so the lowest will do.
+	if best := d.bestLog(); best.before(d.floor) && len(r.unheard()) == 0 {
+		d.floor = best
 	}
 }
 
@@ -167,10 +180,10 @@ func (d *doubt) bestLog() (best position) {
 	return best
 }
 
-// unheard lists the nodes whose report is missing.
+// unheard lists the nodes that have not reported in this round.
 func (r *Replica) unheard() []NodeID {
 	return slices.DeleteFunc(slices.Clone(r.groupNodes()), func(node NodeID) bool {
-		return node == r.cfg.Node || r.doubt.reports[node] != nil
+		return node == r.cfg.Node || r.doubt.reports[node].GetRound() == r.doubt.round
 	})
 }
 

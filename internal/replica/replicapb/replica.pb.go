@@ -314,10 +314,10 @@ func (x *Entry) GetData() []byte {
 // RollCall asks a node what it holds of the group.
 type RollCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, and new each time that a replica starts or comes to doubt its disk.
-	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// The caller asks the leader to add it as a new member.
-	Join          bool `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`
+	// Random. The answer repeats it, which shows that it was made after the round began.
+	Round uint64 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Unless 0, the caller asks the leader to add it as a new member, and will know that member by this.
+	Ticket        uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +352,13 @@ func (*RollCall) Descriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *RollCall) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 func (x *RollCall) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -359,25 +366,19 @@ func (x *RollCall) GetTicket() uint64 {
 	return 0
 }
 
-func (x *RollCall) GetJoin() bool {
-	if x != nil {
-		return x.Join
-	}
-	return false
-}
-
 // Report answers a RollCall.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
-	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Round  uint64                 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last   *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Commit uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Absent if the node's disk is empty.
 	Members *Members `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	// The node knows that it has lost writes.
-	Lost    bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
-	Leading bool `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
+	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Random, and new each time that the replica is opened.
+	Life uint64 `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
 	// From a leader: the last entry that the voter on the caller's node acknowledged.
 	Acknowledged  *Position `protobuf:"bytes,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -414,9 +415,9 @@ func (*Report) Descriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Report) GetTicket() uint64 {
+func (x *Report) GetRound() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Round
 	}
 	return 0
 }
@@ -456,11 +457,11 @@ func (x *Report) GetLost() bool {
 	return false
 }
 
-func (x *Report) GetLeading() bool {
+func (x *Report) GetLife() uint64 {
 	if x != nil {
-		return x.Leading
+		return x.Life
 	}
-	return false
+	return 0
 }
 
 func (x *Report) GetAcknowledged() *Position {
@@ -1129,18 +1130,18 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"6\n" +
-	"\bRollCall\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x12\n" +
-	"\x04join\x18\x02 \x01(\bR\x04join\"\x9c\x02\n" +
-	"\x06Report\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"8\n" +
+	"\bRollCall\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"\x94\x02\n" +
+	"\x06Report\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
 	"\x04last\x18\x03 \x01(\v2\x19.keelson.replica.PositionR\x04last\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x122\n" +
 	"\amembers\x18\x05 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x18\n" +
-	"\aleading\x18\a \x01(\bR\aleading\x12=\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x12\n" +
+	"\x04life\x18\a \x01(\x06R\x04life\x12=\n" +
 	"\facknowledged\x18\b \x01(\v2\x19.keelson.replica.PositionR\facknowledged\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
