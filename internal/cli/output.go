@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
@@ -12,8 +11,9 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
 )
 
 const (
@@ -25,15 +25,10 @@ const (
 
 // printJSON writes a message on one line.
 func printJSON(out io.Writer, m proto.Message) error {
-	data, err := protojson.Marshal(m)
-	if err != nil {
-		return err
+	line, err := api.EncodeJSON(m)
+	if err == nil {
+		_, err = fmt.Fprintf(out, "%s\n", line)
 	}
-	var line bytes.Buffer
-	if err := json.Compact(&line, data); err != nil { // protojson varies its spaces on purpose
-		return err
-	}
-	_, err = fmt.Fprintln(out, &line)
 	return err
 }
 

@@ -76,7 +76,7 @@ type strictJSON string
 
 func (name strictJSON) Name() string { return string(name) }
 
-func (strictJSON) Marshal(m any) ([]byte, error) { return protojson.Marshal(m.(proto.Message)) }
+func (strictJSON) Marshal(m any) ([]byte, error) { return api.EncodeJSON(m.(proto.Message)) }
 
 func (strictJSON) Unmarshal(data []byte, m any) error {
 	return protojson.Unmarshal(data, m.(proto.Message))

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"fmt"
+	"go/ast"
+	"go/constant"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func readDoc(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile("../docs/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestEveryCodeIsDocumented(t *testing.T) {
+	doc := readDoc(t, "errors.md")
+	for number := range Code_name {
+		if name := Code(number).Name(); number != 0 && !strings.Contains(doc, "\n| `"+name+"` |") {
+			t.Errorf("docs/errors.md has no row for %s", name)
+		}
+	}
+}
+
+func TestEveryLimitIsDocumentedWithItsValue(t *testing.T) {
+	files := token.NewFileSet()
+	file, err := parser.ParseFile(files, "limits.go", nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The rest of the package is left out, which costs the constants nothing.
+	config := types.Config{Importer: importer.ForCompiler(files, "source", nil), Error: func(error) {}}
+	pkg, _ := config.Check("api", files, []*ast.File{file}, nil)
+	doc, limits := readDoc(t, "limits.md"), 0
+	for _, name := range pkg.Scope().Names() {
+		if limit, ok := pkg.Scope().Lookup(name).(*types.Const); ok {
+			limits++
+			if row := fmt.Sprintf("\n| `%s` | %s |", name, spell(limit)); !strings.Contains(doc, row) {
+				t.Errorf("docs/limits.md lacks the row %q", row)
+			}
+		}
+	}
+	if rows := strings.Count(doc, "\n| `") - strings.Count(doc, "\n| `--"); rows != limits {
+		t.Errorf("docs/limits.md has %d rows for %d limits", rows, limits)
+	}
+}
+
+// spell gives a limit in the largest unit that divides it.
+func spell(limit *types.Const) string {
+	type unit struct {
+		size int64
+		name string
+	}
+	var units []unit
+	if limit.Type().String() == "time.Duration" {
+		units = []unit{{int64(365 * 24 * time.Hour), "years"}, {int64(time.Hour), "h"}, {int64(time.Minute), "min"}, {int64(time.Second), "s"}}
+	} else if strings.HasSuffix(limit.Name(), "Bytes") {
+		units = []unit{{1 << 20, "MiB"}, {1 << 10, "KiB"}}
+	}
+	value, _ := constant.Int64Val(limit.Val())
+	for _, u := range units {
+		if value%u.size == 0 {
+			return fmt.Sprint(value/u.size, " ", u.name)
+		}
+	}
+	return fmt.Sprint(value)
+}

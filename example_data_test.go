@@ -1,0 +1,152 @@
+package keelson_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"os"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node"
+)
+
+// exampleClient stands in for `keelson dev` and keelson.Connect.
+func exampleClient() (client *keelson.Client, stop func()) {
+	dir, err := os.MkdirTemp("", "keelson-example-")
+	exitOn(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	exitOn(err)
+	n, err := node.Start(node.Config{Dir: dir, Listener: listener})
+	exitOn(err)
+	_, err = n.Init(context.Background(), &api.Init{Addrs: []string{n.Addr()}, Partitions: 2})
+	exitOn(err)
+	client, err = keelson.Connect(context.Background(), keelson.Options{Addr: n.Addr()})
+	exitOn(err)
+	return client, func() { exitOn(errors.Join(client.Close(), n.Close(), os.RemoveAll(dir))) }
+}
+
+func exitOn(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func ExampleKeys() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	capacity := keelson.NewKeys[int]("capacity/")
+
+	exitOn(capacity.Put(client.With(ctx), "truck-7", 24))
+	exitOn(capacity.Put(client.With(ctx), "truck-9", 2))
+
+	// A guarded add needs no read, and never goes below its bound.
+	err := capacity.AddWithin(client.With(ctx), "truck-9", -3, 0, 24).Err()
+	fmt.Println(errors.Is(err, keelson.ErrOutOfBounds), errors.Is(err, keelson.ErrNotApplied))
+
+	for truck, err := range capacity.Scan(ctx, client, keelson.ScanOptions{}) {
+		exitOn(err)
+		fmt.Println(truck.Key, truck.Value)
+	}
+	// Output:
+	// true true
+	// truck-7 24
+	// truck-9 2
+}
+
+func ExampleKeys_Watch() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	ports := keelson.NewKeys[string]("ports/")
+
+	watch, err := ports.Watch(ctx, client, keelson.WatchOptions{})
+	exitOn(err)
+	exitOn(ports.Put(client.With(ctx), "bergen", "closed"))
+
+	for change, err := range watch.Changes(ctx) {
+		exitOn(err)
+		fmt.Println(change.Key, change.Value)
+		break // watch.Cursor() would let another process go on from here
+	}
+	// Output: bergen closed
+}
+
+func ExampleStreams() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	type Event struct{ Booking, What string }
+	events := keelson.NewStreams[Event]("events/")
+
+	exitOn(events.Append(client.With(ctx), "acme", Event{"b1", "reserved"}, Event{"b1", "paid"}).Err())
+
+	for record, err := range events.Read(ctx, client, "acme", keelson.ReadOptions{}) {
+		exitOn(err)
+		fmt.Println(record.Offset, record.Value.What)
+	}
+	// Output:
+	// 0 reserved
+	// 1 paid
+}
+
+func ExampleStreams_Consume() {
+	ctx, done := context.WithCancel(context.Background())
+	client, stop := exampleClient()
+	defer stop()
+	events := keelson.NewStreams[string]("events/")
+	exitOn(events.Append(client.With(ctx), "acme", "paid").Err())
+
+	// Run this in several processes, and they share the streams.
+	opts := keelson.GroupOptions{Streams: []string{"acme", "globex"}}
+	exitOn(events.Consume(ctx, client, "billing", opts, func(_ context.Context, record keelson.Record[string]) error {
+		fmt.Println(record.Stream, record.Value)
+		done()
+		return nil
+	}))
+	// Output: acme paid
+}
+
+func ExampleQueue_Consume() {
+	ctx, done := context.WithCancel(context.Background())
+	client, stop := exampleClient()
+	defer stop()
+	emails := keelson.NewQueue[string]("emails")
+	exitOn(emails.Push(client.With(ctx), "ada@example.com", keelson.PushOptions{}).Err())
+
+	exitOn(emails.Consume(ctx, client, keelson.ConsumeOptions{}, func(_ context.Context, job keelson.Job[string]) error {
+		fmt.Println("attempt", job.Attempt, "to write to", job.Payload)
+		done()
+		return nil // acks the job
+	}))
+	// Output: attempt 1 to write to ada@example.com
+}
+
+// Ack a job, swap a key and append a record, or do none of it. The braces give all three one route.
+func ExampleClient_Transact() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	loads, capacity, manifests := keelson.NewQueue[int]("loads"), keelson.NewKeys[int]("capacity/"), keelson.NewStreams[int]("manifest/")
+	exitOn(capacity.Put(client.With(ctx), "{truck-7}", 24))
+	exitOn(loads.Push(client.With(ctx), 4, keelson.PushOptions{Route: "truck-7"}).Err())
+
+	job, err := loads.Pop(ctx, client, keelson.PopOptions{})
+	exitOn(err)
+	exitOn(client.Transact(ctx, func(tx *keelson.Tx) error {
+		free, err := capacity.Get(tx, "{truck-7}")
+		if err != nil {
+			return err
+		}
+		if free < job.Payload {
+			return errors.New("the truck is full")
+		}
+		return errors.Join(job.Ack(tx), capacity.Put(tx, "{truck-7}", free-job.Payload), manifests.Append(tx, "{truck-7}", job.Payload).Err())
+	}))
+
+	fmt.Println(capacity.Get(client.With(ctx), "{truck-7}"))
+	// Output: 20 <nil>
+}

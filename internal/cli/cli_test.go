@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"keelson": func() { os.Exit(Main()) }})
+}
+
+// The scripts share a cluster. Each has a namespace of its own, with a worker in it.
+func TestScripts(t *testing.T) {
+	addr := nodetest.Start(t, nodetest.Options{Partitions: 3}).Addrs[0]
+	testscript.Run(t, testscript.Params{
+		Dir:  "testdata",
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture},
+		Setup: func(env *testscript.Env) error {
+			namespace := regexp.MustCompile(`\w+$`).FindString(env.WorkDir)
+			env.Setenv("KEELSON_ADDR", addr)
+			env.Setenv("KEELSON_NAMESPACE", namespace)
+			client, err := keelson.Connect(t.Context(), keelson.Options{Addr: addr, Namespace: namespace})
+			if err != nil {
+				return err
+			}
+			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+			keelson.NewWorkflow[string, string]("greet").Handle(worker, greet)
+			ctx, stop := context.WithCancel(t.Context())
+			stopped := make(chan error)
+			go func() { stopped <- worker.Run(ctx) }()
+			env.Defer(func() { stop(); <-stopped; client.Close() })
+			return nil
+		},
+	})
+}
+
+func greet(run *keelson.Run, name string) (string, error) {
+	_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (bool, error) {
+		return true, keelson.NewKeys[int]("visits/").Add(tx, name, 1).Err()
+	})
+	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)
+	return greeting + ", " + name, errors.Join(err, waited)
+}
+
+// capture NAME stdout|stderr PATTERN sets a variable to the pattern's group in the last command's output.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile(args[2]).FindStringSubmatch(ts.ReadFile(args[1]))
+	if match == nil {
+		ts.Fatalf("no %s in %s", args[2], args[1])
+	}
+	ts.Setenv(args[0], match[1])
+}
+
+func TestEveryVerbHasAnExample(t *testing.T) {
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if !cmd.HasSubCommands() && (cmd.Example == "" || cmd.Short == "") {
+			t.Errorf("%s lacks an example or a summary", cmd.CommandPath())
+		}
+		for _, verb := range cmd.Commands() {
+			visit(verb)
+		}
+	}
+	visit(newRoot())
+}

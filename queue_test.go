@@ -1,0 +1,146 @@
+package keelson_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+var chores = keelson.NewQueue[int]("chores")
+
+// awaitCounts returns once the queue has these counts.
+func (f fixture) awaitCounts(want keelson.QueueInfo) {
+	f.Helper()
+	for {
+		info, err := chores.Describe(f.ctx, f.client)
+		if f.ok(err); info == want {
+			return
+		}
+	}
+}
+
+func TestAJobsLifeFromPushThroughDeadLetterToAck(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	pop := func() keelson.Job[int] {
+		job, err := chores.Pop(f.ctx, f.client, keelson.PopOptions{Lease: time.Hour})
+		f.ok(err)
+		return job
+	}
+	id, err := chores.Push(f.now, 7, keelson.PushOptions{MaxAttempts: 2, Delay: 20 * time.Millisecond}).Get()
+	f.ok(err)
+	first := pop()
+	f.ok(first.ReleaseAfter(f.now, errors.New("\xff"+strings.Repeat("é", 5000)), 0))
+	second := pop()
+	if second.ID != id || second.Attempt != 2 || second.FencingToken <= first.FencingToken || !strings.HasPrefix(second.LastError, "?é") {
+		t.Fatalf("popped %+v, then %+v", first, second)
+	}
+	f.fails(first.Ack(f.now), keelson.ErrLeaseLost)
+	f.fails(first.Extend(f.now, time.Hour), keelson.ErrLeaseLost)
+	f.ok(second.Release(f.now, nil))
+	f.gives([]string{id})(gathered(chores.Dead(f.ctx, f.client), func(job keelson.Job[int]) string { return job.ID }))
+	f.gives(1)(chores.Redrive(f.ctx, f.client, id))
+	f.ok(pop().Ack(f.now))
+	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))
+
+	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
+	defer cancel()
+	f.fails(errorOf(chores.Pop(ctx, f.client, keelson.PopOptions{})), context.DeadlineExceeded, keelson.ErrNotApplied)
+	f.fails(errorOf(keelson.NewQueue[int]("").Pop(f.ctx, f.client, keelson.PopOptions{})), keelson.ErrInvalid)
+}
+
+func TestConsumersApplyEachJobOnceWhileNodesStop(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Nodes: 3, Partitions: 3})
+	const rounds, each = 3, 60
+	done := keelson.NewKeys[int]("")
+	for range 2 {
+		client := f.in("").client
+		f.background(func(ctx context.Context) error {
+			return chores.Consume(ctx, client, keelson.ConsumeOptions{Lease: 2 * time.Second}, func(ctx context.Context, job keelson.Job[int]) error {
+				return client.Transact(ctx, func(tx *keelson.Tx) error {
+					return errors.Join(job.Ack(tx), done.Add(tx, fmt.Sprint(job.Payload), 1).Err())
+				})
+			})
+		})
+	}
+	for i := range rounds * each {
+		f.ok(chores.Push(f.now, i, keelson.PushOptions{Route: fmt.Sprint(i), MaxAttempts: 1000}).Err())
+		if i%each == each/2 {
+			f.cluster.Restart(i / each)
+		}
+	}
+	f.awaitCounts(keelson.QueueInfo{})
+	for i := range rounds * each {
+		f.gives(1)(done.Get(f.now, fmt.Sprint(i)))
+	}
+}
+
+func TestConsumeLeasesOnlyWhatItCanStartAndHandsBackAtTheEnd(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	for i := range 30 {
+		f.ok(chores.Push(f.now, i, keelson.PushOptions{}).Err())
+	}
+	started := make(chan struct{}, 30)
+	stop := f.background(func(ctx context.Context) error {
+		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Concurrency: 2, Lease: time.Hour}, func(ctx context.Context, _ keelson.Job[int]) error {
+			started <- struct{}{}
+			<-ctx.Done()
+			return ctx.Err()
+		})
+	})
+	received(f, started)
+	received(f, started)
+	f.gives(keelson.QueueInfo{Ready: 28, Leased: 2})(chores.Describe(f.ctx, f.client))
+	stop()
+	f.gives(keelson.QueueInfo{Ready: 30})(chores.Describe(f.ctx, f.client))
+}
+
+func TestConsumeMakesDeadLettersOfErrorsPanicsAndBadPayloads(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	once := keelson.PushOptions{MaxAttempts: 1, Route: "r"}
+	f.ok(errors.Join(chores.Push(f.now, 1, once).Err(), chores.Push(f.now, 2, once).Err(), chores.Push(f.now, 3, once).Err(),
+		keelson.NewQueue[string]("chores").Push(f.now, "four", once).Err()))
+	f.background(func(ctx context.Context) error {
+		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: time.Hour}, func(_ context.Context, job keelson.Job[int]) error {
+			switch job.Payload {
+			case 1:
+				return errors.New("one")
+			case 2:
+				panic("two")
+			}
+			return nil
+		})
+	})
+	f.awaitCounts(keelson.QueueInfo{Dead: 3})
+	causes, err := gathered(keelson.NewQueue[string]("chores").Dead(f.ctx, f.client), func(job keelson.Job[string]) string { return job.LastError })
+	if f.ok(err); causes[0] != "one" || causes[1] != "panic: two" || !strings.Contains(causes[2], `"four" is not a int`) {
+		t.Errorf("the causes are %q", causes)
+	}
+}
+
+func TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	const lease = 4 * time.Second
+	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	held, lost := make(chan keelson.Job[int], 1), make(chan error, 1)
+	f.background(func(ctx context.Context) error {
+		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: lease}, func(ctx context.Context, job keelson.Job[int]) error {
+			held <- job
+			<-ctx.Done()
+			lost <- context.Cause(ctx)
+			return nil
+		})
+	})
+	job := received(f, held)
+	// A job that is ready only when the first lease would have ended serves as the cluster's clock.
+	clock := keelson.NewQueue[int]("clock")
+	f.ok(clock.Push(f.now, 0, keelson.PushOptions{Delay: lease}).Err())
+	f.ok(errorOf(clock.Pop(f.ctx, f.client, keelson.PopOptions{})))
+	f.ok(job.Ack(f.now))
+	f.fails(received(f, lost), keelson.ErrLeaseLost)
+}

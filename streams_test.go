@@ -1,0 +1,158 @@
+package keelson_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+var readings = keelson.NewStreams[int]("readings/")
+
+func valueOfRecord(r keelson.Record[int]) int { return r.Value }
+
+func TestAppendReadAndRetain(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	many := make([]int, 2500)
+	for i := range many {
+		many[i] = i
+	}
+	f.gives([]int(nil))(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{}), valueOfRecord))
+	f.gives(uint64(0))(readings.AppendAt(f.now, "a", 0, many...).Get())
+	conflict, _ := errors.AsType[*keelson.Error](readings.AppendAt(f.now, "a", 7, 0).Err())
+	f.gives(uint64(2500))(conflict.Offset, nil)
+	f.gives(many)(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Since: time.Now().Add(-time.Hour)}), valueOfRecord))
+	f.gives(many[2498:])(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Offset: new(uint64(2498)), Stale: true}), valueOfRecord))
+	f.gives([]int(nil))(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Since: time.Now().Add(time.Hour)}), valueOfRecord))
+
+	f.ok(readings.Retain(f.ctx, f.client, "a", keelson.Retention{MaxBytes: 100}))
+	info, err := readings.Describe(f.ctx, f.client, "a")
+	f.ok(err)
+	_, err = gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Offset: new(uint64(0))}), valueOfRecord)
+	f.fails(err, keelson.ErrTruncated)
+	gone, _ := errors.AsType[*keelson.Error](err)
+	f.gives(info.First)(gone.Offset, nil)
+	f.gives(many[info.First:])(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{}), valueOfRecord))
+}
+
+func TestAFollowerMissesNothingWhileNodesStop(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Nodes: 3})
+	f.ok(readings.Append(f.now, "a", 0).Err())
+	next := 0
+	for record, err := range readings.Follow(f.ctx, f.in("").client, "a", keelson.ReadOptions{Stale: true}) {
+		f.gives(next)(record.Value, err)
+		if next++; next == 7 {
+			break
+		}
+		if next%2 == 1 {
+			f.cluster.Stop(next / 2)
+		} else {
+			f.cluster.Restart(next/2 - 1)
+		}
+		f.ok(readings.Append(f.now, "a", next).Err())
+	}
+}
+
+func TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	streams := []string{"a", "b", "c", "d"}
+	handled := make(chan string)
+	var mu sync.Mutex
+	next := map[string]int{}
+	join := func(member string) (leave func()) {
+		client := f.in("").client
+		return f.background(func(ctx context.Context) error {
+			opts := keelson.GroupOptions{Streams: streams, Lease: time.Hour}
+			return readings.Consume(ctx, client, "group", opts, func(ctx context.Context, r keelson.Record[int]) error {
+				mu.Lock()
+				defer mu.Unlock()
+				if r.Value != next[r.Stream] {
+					return fmt.Errorf("%s got record %d of %s, and %d was next", member, r.Value, r.Stream, next[r.Stream])
+				}
+				select {
+				case handled <- member:
+					next[r.Stream]++
+					return nil
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			})
+		})
+	}
+	rounds := 0
+	roundsUntil := func(one, two int) {
+		for by := map[string]int{}; by["one"] != one || by["two"] != two; rounds++ {
+			clear(by)
+			for _, stream := range streams {
+				f.ok(readings.Append(f.now, stream, rounds).Err())
+				by[received(f, handled)]++
+			}
+		}
+	}
+	leaveOne := join("one")
+	roundsUntil(4, 0)
+	leaveTwo := join("two")
+	roundsUntil(2, 2)
+	leaveOne()
+	roundsUntil(0, 4)
+	leaveTwo()
+	var want []keelson.GroupStream
+	for _, stream := range streams {
+		want = append(want, keelson.GroupStream{Stream: stream, Next: uint64(rounds)})
+	}
+	f.gives(want)(readings.DescribeGroup(f.ctx, f.client, "group"))
+}
+
+func TestAGroupGoesOnAtTheRecordThatFailedUnlessItIsGone(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	errStop := errors.New("stop")
+	consume := func(opts keelson.GroupOptions, stopAt int) (first int, err error) {
+		first, opts.Streams, opts.Lease = -1, []string{"a"}, time.Hour
+		err = readings.Consume(f.ctx, f.client, "group", opts, func(_ context.Context, r keelson.Record[int]) error {
+			if first < 0 {
+				first = int(r.Offset)
+			}
+			if int(r.Offset) >= stopAt {
+				return errStop
+			}
+			return nil
+		})
+		if errors.Is(err, errStop) {
+			err = nil
+		}
+		return first, err
+	}
+	f.ok(readings.Append(f.now, "a", make([]int, 1000)...).Err())
+	f.gives(0)(consume(keelson.GroupOptions{}, 2))
+	f.gives(2)(consume(keelson.GroupOptions{}, 2))
+	f.ok(readings.Retain(f.ctx, f.client, "a", keelson.Retention{MaxBytes: 100}))
+	info, err := readings.Describe(f.ctx, f.client, "a")
+	f.ok(err)
+	f.fails(errorOf(consume(keelson.GroupOptions{}, 2)), keelson.ErrTruncated)
+	f.gives(int(info.First))(consume(keelson.GroupOptions{SkipTruncated: true}, 2))
+}
+
+func TestAMemberThatLosesItsLeaseStopsAndJoinsAgain(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(readings.Append(f.now, "a", 0).Err())
+	events := make(chan string, 100)
+	f.background(func(ctx context.Context) error {
+		opts := keelson.GroupOptions{Streams: []string{"a"}, Lease: time.Second}
+		return readings.Consume(ctx, f.client, "group", opts, func(ctx context.Context, _ keelson.Record[int]) error {
+			events <- "began"
+			<-ctx.Done()
+			events <- "stopped"
+			return ctx.Err()
+		})
+	})
+	f.gives("began")(received(f, events), nil)
+	f.cluster.Stop(0)
+	f.gives("stopped")(received(f, events), nil)
+	f.cluster.Restart(0)
+	f.gives("began")(received(f, events), nil)
+}

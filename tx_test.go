@@ -1,0 +1,122 @@
+package keelson_test
+
+import (
+	"errors"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson"
+)
+
+var (
+	accounts = keelson.NewKeys[int]("{bank}/")
+	ledgers  = keelson.NewStreams[int]("{bank}/")
+)
+
+func TestContendingTransactionsLoseNoUpdate(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	const callers, each = 12, 10
+	var all errgroup.Group
+	all.SetLimit(callers)
+	for range callers * each {
+		all.Go(func() error {
+			return f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+				balance, err := accounts.Lookup(tx, "a")
+				return errors.Join(err, accounts.Put(tx, "a", balance.Value+1), ledgers.Append(tx, "ledger", balance.Value).Err())
+			})
+		})
+	}
+	f.ok(all.Wait())
+	f.gives(callers * each)(accounts.Get(f.now, "a"))
+	for record, err := range ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}) {
+		f.gives(int(record.Offset))(record.Value, err)
+	}
+}
+
+func TestARerunStartsFromTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	var seen []int
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		if len(seen) == 1 {
+			f.ok(accounts.Put(f.now, "a", 2)) // a fresh read would see this
+		}
+		a, err := accounts.Lookup(tx, "a")
+		if seen = append(seen, a.Value); len(seen) == 1 {
+			f.ok(accounts.Put(f.now, "a", 1))
+		}
+		return errors.Join(err, ledgers.Append(tx, "ledger", a.Value).Err())
+	}))
+	f.gives([]int{0, 1, 2})(seen, nil)
+	f.gives([]int{2})(gathered(ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}), func(r keelson.Record[int]) int { return r.Value }))
+}
+
+func TestOutcomesWithoutWritesAreConfirmedToo(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	errBroke := errors.New("broke")
+	for _, outcome := range []error{errBroke, nil} {
+		var ends []uint64
+		err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+			end, err := ledgers.End(tx, "ledger")
+			if ends = append(ends, end); len(ends) == 1 {
+				f.ok(ledgers.Append(f.now, "ledger", 0).Err())
+			}
+			return errors.Join(err, outcome)
+		})
+		if !errors.Is(err, outcome) || len(ends) != 2 || ends[1] != ends[0]+1 {
+			t.Errorf("got %v after seeing the ends %v", err, ends)
+		}
+	}
+}
+
+func TestATransactionIsAllOrNothing(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	errMine := errors.New("mine")
+	for want, spoil := range map[error]func(*keelson.Tx) error{
+		errMine:                func(*keelson.Tx) error { return errMine },
+		keelson.ErrOutOfBounds: func(tx *keelson.Tx) error { return accounts.AddWithin(tx, "b", -1, 0, 9).Err() },
+		keelson.ErrLeaseLost:   func(tx *keelson.Tx) error { return keelson.Lease("1:1@bank").Ack(tx) },
+		keelson.ErrCrossRoute:  func(tx *keelson.Tx) error { return keelson.NewKeys[int]("").Put(tx, "elsewhere", 1) },
+		keelson.ErrInvalid:     func(tx *keelson.Tx) error { ledgers.Append(tx.Outbox(), "unheeded", 1); return nil },
+	} {
+		f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errors.Join(accounts.Put(tx, "a", 1), spoil(tx)) }), want)
+		f.fails(errorOf(accounts.Get(f.now, "a")), keelson.ErrNotFound)
+	}
+}
+
+func TestResultsAreReadyOnlyAfterTheCommit(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	transfers := keelson.NewQueue[int]("transfers")
+	id, err := transfers.Push(f.now, 30, keelson.PushOptions{Route: "bank"}).Get()
+	f.ok(errors.Join(err, ledgers.Append(f.now, "ledger", 0).Err()))
+	var (
+		escaped       *keelson.Tx
+		sum           keelson.Result[int64]
+		offset        keelson.Result[uint64]
+		first, second keelson.Result[keelson.Job[int]]
+	)
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		escaped, sum, offset = tx, accounts.Add(tx, "a", 5), ledgers.AppendAt(tx, "ledger", 1, 5, 6)
+		first, second = transfers.PopFrom(tx, keelson.PopOptions{}), transfers.PopFrom(tx, keelson.PopOptions{})
+		f.gives(uint64(3))(ledgers.End(tx, "ledger"))
+		f.fails(errorOf(sum.Get()), keelson.ErrInvalid)
+		return nil
+	}))
+	f.gives(int64(5))(sum.Get())
+	f.gives(uint64(1))(offset.Get())
+	job, err := first.Get()
+	f.gives([]any{id, 30})([]any{job.ID, job.Payload}, err)
+	f.fails(errorOf(second.Get()), keelson.ErrNoJob)
+	f.fails(accounts.Put(escaped, "a", 1), keelson.ErrInvalid)
+}
+
+func TestAnyNamesCombineInANamespaceWithOneRoute(t *testing.T) {
+	f := newFixture(t, threePartitions).in("{billing}")
+	keys, jobs := keelson.NewKeys[int](""), keelson.NewQueue[int]("jobs")
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		return errors.Join(keys.Put(tx, "a", 1), keys.Put(tx, "b", 2), jobs.Push(tx, 3, keelson.PushOptions{}).Err())
+	}))
+	f.gives([]int{1, 2})(gathered(keys.Scan(f.ctx, f.client, keelson.ScanOptions{}), func(e keelson.Entry[int]) int { return e.Value }))
+	job, err := jobs.Pop(f.ctx, f.client, keelson.PopOptions{})
+	f.gives(3)(job.Payload, err)
+}
