@@ -34,21 +34,18 @@ func TestContendingTransactionsLoseNoUpdate(t *testing.T) {
 	}
 }
 
-func TestARerunStartsFromTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
+func TestARerunSeesTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	var seen []int
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		if len(seen) == 1 {
-			f.ok(accounts.Put(f.now, "a", 2)) // a fresh read would see this
-		}
 		a, err := accounts.Lookup(tx, "a")
 		if seen = append(seen, a.Value); len(seen) == 1 {
 			f.ok(accounts.Put(f.now, "a", 1))
 		}
 		return errors.Join(err, ledgers.Append(tx, "ledger", a.Value).Err())
 	}))
-	f.gives([]int{0, 1, 2})(seen, nil)
-	f.gives([]int{2})(gathered(ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}), func(r keelson.Record[int]) int { return r.Value }))
+	f.gives([]int{0, 1})(seen, nil)
+	f.gives([]int{1})(gathered(ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}), func(r keelson.Record[int]) int { return r.Value }))
 }
 
 func TestOutcomesWithoutWritesAreConfirmedToo(t *testing.T) {

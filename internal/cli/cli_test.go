@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,9 +37,13 @@ func TestScripts(t *testing.T) {
 			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 			keelson.NewWorkflow[string, string]("greet").Handle(worker, greet)
 			ctx, stop := context.WithCancel(t.Context())
-			stopped := make(chan error)
-			go func() { stopped <- worker.Run(ctx) }()
-			env.Defer(func() { stop(); <-stopped; client.Close() })
+			var running sync.WaitGroup
+			running.Go(func() {
+				if err := worker.Run(ctx); err != nil {
+					t.Error(err)
+				}
+			})
+			env.Defer(func() { stop(); running.Wait(); client.Close() })
 			return nil
 		},
 	})

@@ -99,7 +99,7 @@ func (w *Watch) batches(ctx context.Context) iter.Seq[batch] {
 
 func (w *Watch) follow(ctx context.Context, s span, after uint64, arrived chan<- batch, done <-chan struct{}) {
 	// Each span's share of what is fetched ahead shrinks as the cluster grows.
-	limit := uint32(max(api.MaxPage*(s.end-s.slot)/(w.span().end-w.span().slot), api.DefaultPage))
+	limit := max(api.MaxPage*(s.end-s.slot)/(w.span().end-w.span().slot), api.DefaultPage)
 	for {
 		b := w.fetch(ctx, s, &after, limit, longWaitMs)
 		select {

@@ -1,0 +1,54 @@
+package load
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestARunWithAWrongAnswerHasNoReport(t *testing.T) {
+	addrs := nodetest.Start(t, nodetest.Options{Partitions: 2}).Addrs
+	for name, test := range map[string]struct {
+		workload Workload
+		// spoil runs after each request, and the error must mention want.
+		spoil func(*Run, *Caller) error
+		want  string
+	}{
+		"a lost put":      {Put, func(r *Run, c *Caller) error { return keys.Put(c.scope, r.key(c, c.done), c.value(c.done-1)) }, "wrong answer"},
+		"a doubled write": {Append, func(_ *Run, c *Caller) error { return streams.Append(c.scope, c.stream(), c.value(c.done)).Err() }, "wrong answer"},
+		"a doubled job": {Jobs, func(_ *Run, c *Caller) error {
+			return queue.Push(c.scope, c.value(c.done), keelson.PushOptions{}).Err()
+		}, "second copy"},
+	} {
+		spoiled := func(ctx context.Context, r *Run) (_, _ func(*Caller) error) {
+			request, audit := test.workload(ctx, r)
+			return func(c *Caller) error {
+				if err := request(c); err != nil {
+					return err
+				}
+				return test.spoil(r, c)
+			}, audit
+		}
+		report, err := Measure(t.Context(), spoiled, Options{Addrs: addrs, Connections: 1, Callers: 2, Keys: 2, ValueBytes: 16, Duration: time.Second})
+		if err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: got %+v, %v", name, report, err)
+		}
+	}
+}
+
+func TestPercentiles(t *testing.T) {
+	var h histogram
+	for ms := range 1000 {
+		h.add(time.Duration(ms+1) * time.Millisecond)
+	}
+	r := h.report(2 * time.Second)
+	for want, got := range map[float64]float64{500: r.P50, 990: r.P99, 999: r.P999, 1000: r.Max} {
+		if got < want || got > want*1.011 || r.PerSecond != 500 {
+			t.Errorf("want %v in %+v", want, r)
+		}
+	}
+}
