@@ -117,7 +117,7 @@ func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
 	}
 }
 
-// SetLayout takes a newer layout, which the loop picks up by its next tick.
+// SetLayout takes a newer layout, which the loop picks up before it proposes again.
 func (h *Hosted) SetLayout(layout *api.Layout) { h.layout.Store(layout) }
 
 // Status says why, if the replica is closed.

@@ -85,10 +85,10 @@ func (l *loop) turn(layout *api.Layout) error {
 		if now := l.Mono(); now >= tickAt {
 			tickAt = now + replica.TickInterval
 			l.partition.Tick()
-			if newest := l.layout.Load(); newest != layout {
-				layout = newest
-				l.partition.SetLayout(layout)
-			}
+		}
+		if newest := l.layout.Load(); newest != layout {
+			layout = newest
+			l.partition.SetLayout(layout)
 		}
 		wait, err := l.partition.Advance()
 		if err == nil {
