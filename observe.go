@@ -42,7 +42,7 @@ const (
 )
 
 // StepEvent is what [WorkerOptions.Observe] hears. Every recorded step is seen at least once as
-// StepAcknowledged or StepFound, unless its run is terminated first.
+// StepAcknowledged or StepFound, unless it is a version marker or its run is terminated first.
 type StepEvent struct {
 	Phase    StepPhase
 	Workflow string

@@ -1,5 +1,5 @@
 // Package keelsontest tests workflows against a real Keelson node in the test's own process. The
-// node's disk is in memory, and its clock skips ahead, so a month's wait takes a millisecond or two.
+// node's disk is in memory, and its clock skips ahead, so a month's wait takes a few milliseconds.
 //
 //	env := keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: true})
 //	Booking.Handle(env.Worker, service.book)
