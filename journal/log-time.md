@@ -1,0 +1,60 @@
+# Log time
+
+Views have no clock: each entry carries the leader's stamp. Timers want that to be close to the true time. Leases
+want something else: a holder counts its lease on its own monotonic clock, so the log must never count faster. One
+clock may be an hour wrong either way, and the whole group may be down for a while.
+
+One number cannot do both. After an outage log time has to jump, and a jump cuts short every lease that is being
+counted, unless that much time has really passed since the lease was granted. So a stamp has two clocks, `Time` and
+`Steady`. Within a term, both run at the rate of the leader's monotonic clock.
+
+## Reading the group's clocks
+
+Twice a second the leader asks every node for the time. Each answer gives a range, since the clock was read between
+the question and the answer. Fewer than half of the clocks are wrong, so any majority holds a right one. Then:
+
+- the majority-th latest of the lower ends is not ahead of the true time: a majority has **reached** it;
+- the majority-th earliest of the upper ends is not behind the true time: it is a **ceiling**.
+
+Each round is judged alone. With remembered readings, two clocks that were wrong one after the other would make a
+majority. The design had clocks ride on Raft's messages. But the ceiling needs a round trip, and an answer to an
+append waits for a sync, so a question of its own is both tighter and simpler. It adds a fifth to an idle group's
+messages. A leader does not serve until one round is complete.
+
+## The rules
+
+`Time` jumps forward to what a majority has reached, whenever that is ahead. Nothing else moves it.
+
+`Steady` moves only when a leader takes over. Each entry also logs the ceiling at its making. The new leader knows
+two lower bounds on the real time since the last entry, and adds the larger:
+
+1. how long ago it received that entry, on its own monotonic clock;
+2. what a majority has reached now, less that entry's ceiling, less 250 ms, because two right clocks differ a little.
+
+So between any two entries, `Steady` gains no more than real time did. The simulation checks that, and that `Time`
+is never ahead of the true time, for every proposal in every test.
+
+The tempting version of bound 2 uses the last entry's `Time`. It is wrong. With one clock slow and one node away,
+`Time` trails by a whole outage. Leases are granted. At the next election all clocks are heard, and catching up
+looks just like a second outage. `TestCatchingUpShortensNoLease` fails when that version is planted.
+
+## What it costs, in simulated time
+
+| | `Time` lags by | `Steady` loses |
+|---|---|---|
+| power cut of all nodes for 20 s, groups of 1, 3 and 5 | under 0.2 ms | 250 ms |
+| a paused leader is replaced, one clock an hour off or not | under 2 ms | under 2 ms |
+| three leaders killed and restarted in a row, one clock an hour off | up to 163 ms | 163 ms |
+
+Bound 1 first counted from when the entry was applied. A new leader often applies its predecessor's last entry only
+after the election, so the election's own length was lost. We guessed that this explained the last row, which was
+180 ms then. It explained 17. The rest, we believe, is a restarted node that saw the last entry late and then led.
+
+## Limits
+
+- A group of one has one clock, which is a majority. If it jumps ahead, `Time` follows. `Steady` follows only if
+  the jump falls between the last entry and a restart, and then leases end early.
+- While `Time` trails, a timer that is set fires early in real terms once `Time` catches up. That takes an outage,
+  a slow clock and a missing node at once.
+- If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
+- Monotonic clocks are taken to run at the true rate. One that runs fast carries `Time` ahead by its drift, for good.

@@ -1,0 +1,98 @@
+# Old and empty disks
+
+Raft assumes that a member never forgets an acknowledgment or a vote. A restored backup forgets both, and looks
+healthy from inside. Say a write is on nodes 1 and 2, node 1 is down, and node 2 comes back with yesterday's disk:
+2 and 3 are a majority, and the write is gone. They must wait. Yet when two processes of three are merely killed,
+the first to return must resume, and after a power cut of all three the group must resume by itself.
+
+## The witness
+
+After each log sync, and before any message that depends on it, the replica stores a **mark** in a page of tmpfs: its
+term, its vote and its last entry. The page outlives the process, but not the boot, and is in no backup. At a start,
+a disk is **proven** if it holds the mark: a term at least as high, the same vote in the same term, and that entry.
+By Raft's log matching it then holds everything before that entry too.
+
+The design suggested a counter of writes. But two copies of a disk that have both been run count along different
+histories, and a higher count does not show that one contains the other. A position in the log does. Its one
+weakness is a write that replaces the marked entry, so before such a write the mark is taken back to the part that
+stays. What a later leader overwrites was never committed, so nothing that matters is given up.
+
+Each heartbeat also names the entry that the leader is committing for that follower. A follower that lacks it has
+forgotten something, whatever its witness says.
+
+## The rule
+
+A replica that is not proven is **in doubt**. It takes no part in Raft, serves no reads, and calls the roll. Every
+node answers with its term and last entry, even if it is in doubt or empty itself.
+
+1. It waits for a report from **every** other node, in a round that began after each of those had last started.
+   Each report names the reporter's process, and a new name starts a new round.
+2. It adopts the highest term reported, and spends its vote in that term on nobody else.
+3. The best log reported is its **floor**. It takes appends, but helps to elect no log below the floor, not even its own.
+4. When its own synced log has reached the floor, it is proven, and starts to use the witness again. A restart
+   before that begins again at 1.
+
+If a leader is at work, there is a second way: join as a new member, which has promised nothing. A replica takes it
+if its disk is empty or damaged, if it was removed, if the leader remembers more of it than it holds (Raft never
+resends that), or after 5 s of waiting. Its old folder is deleted only when the new member is a voter with all
+the data. Status says what a replica waits for, and `Vouch` lets an operator end the wait.
+
+## Proof
+
+Assume that fewer than half of the nodes lose data, so every quorum has an **intact** member. Let C be in doubt,
+with a full round that began at time τ. Every report was made after τ, by a process that started before τ.
+
+**Entries.** Let a leader process L commit entry e, at any time, counting an acknowledgment from before C's restart.
+We show that some report is at or above e, in Raft's order of logs.
+
+- If L made a report in the round: L had e before it sent e to C, so before τ. It still has e when it reports, since
+  only a later leader could overwrite e, and every later leader has it.
+- If not, L had ended before τ, because a node runs one process at a time. (L may be an earlier life of C.) So the
+  commit came before τ, and by then an intact member of its quorum had synced e. That member reports after τ. If it is C
+  itself, C has forgotten nothing.
+
+So the floor is at or above e. Raft's proof that later leaders have e uses C only to say that it votes for no log
+below its own, which is at or above e. The floor says the same. Once C's own log reaches the floor, the ordinary rule
+takes over. The argument holds for any full round, so C keeps calling the roll, and lowers its floor to the lowest.
+
+**Votes.** Let a candidate process X win term t, at any time, counting a vote from before C's restart. If X made a
+report, it was at term t or more by then. If not, it won before τ, and an intact voter had synced t. Either way C
+adopts t or more, and does not vote in t again. A candidate syncs its term before it asks for votes, so a crash
+cannot make it run for the same term twice. For the same reason C answers no heartbeat of a leader that it once
+helped to depose, so reads stay linearizable.
+
+**Progress.** With all nodes up, the best log is everyone's floor, and its holder can be elected.
+
+The proof takes it that a vote is not delivered after both its sender and its receiver have restarted with old disks.
+Messages travel on connections between two processes, so it is not. Rolling back a machine's memory along with its
+disk defeats the witness, and is out of scope.
+
+## Why every node, and not just enough to meet each quorum
+
+The design asked for enough peers to cover every quorum: both others of three, but only three of the other four in a
+group of five. That is too few. A write is on 1, 2 and 3; 2 and 3 come back old; 2 hears from 3, 4 and 5, and none has
+it (`TestTwoOldDisksOfFiveDoNotVouchForEachOther`). And the one node not heard from may be the leader, about to count
+a forgotten acknowledgment. Asking all costs little: if three proven peers are up they have a leader, and the second
+way is open. After a power cut of the whole group, though, one node that never returns does need an operator.
+
+## What we got wrong
+
+- **One report from each node seemed enough.** The second case of the proof would not close, and the gap was real. C
+  acknowledges e and is rewound. Node 2 reports, then gets e. The leader commits e with 2 and C's old acknowledgment,
+  dies before its own sync, restarts and reports. Neither report shows e, though node 2 has applied it. 6,000 random
+  runs had passed. Scripted as `TestReportsFromBeforeAPeersRestartDoNotCount`, it gave a stale read at once. Hence the rounds.
+- **The floor ignored reports from nodes that had lost data.** The simulation cut the power, then wiped the node with
+  the longest log, and the other two waited for that log for ever.
+- **The best log can be on a learner.** A leader sends before it syncs, so after a power cut a learner had one entry more
+  than any voter, and could not be elected. Leaving learners out of the floor would be unsafe, since one may have been
+  promoted without knowing it. Now a learner is sent only committed entries.
+
+## Beyond a minority
+
+If a replica's witness names an entry that no log has any more, and most nodes know that they have lost data, it waits
+for an operator. That is what a group of one does with an old disk. After a reboot it has no way to tell, and starts.
+With a majority of the disks empty or damaged, no leader can add new members. The group then waits with all its
+folders kept, and nothing rebuilds it from the survivor yet.
+
+The proof takes the group's nodes to be fixed, as they are while a member is only replaced on its own node. When
+replicas can move, the roll must also cover the nodes of any change that is in a reported log but not yet applied.
