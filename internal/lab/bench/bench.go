@@ -62,7 +62,9 @@ type run struct {
 	crew    *crew
 	audit   *audit.Audit
 
-	costs []figures.Cost
+	costs   []figures.Cost
+	logs    figures.Logs
+	drained time.Time
 
 	mu     sync.Mutex // for Progress and faults
 	faults []figures.Fault
@@ -135,9 +137,12 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	keep := r.Workload.Retention.Duration()
 	r.say("Setting the whole cluster's retention to %s.", keep)
 	ms := new(keep.Milliseconds())
-	_, err = apiconnect.NewClusterClient(oneShot, "http://"+src.Driver.Addr()).
-		Configure(ctx, &api.Configure{RunRetentionMs: ms, StreamRetentionMs: ms, IdempotencyRetentionMs: ms})
+	_, err = r.admin().Configure(ctx, &api.Configure{RunRetentionMs: ms, StreamRetentionMs: ms, IdempotencyRetentionMs: ms})
 	return err
+}
+
+func (r *run) admin() apiconnect.ClusterClient {
+	return apiconnect.NewClusterClient(oneShot, "http://"+r.source.Driver.Addr())
 }
 
 func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
@@ -150,13 +155,14 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	if err := r.audit.Judge(ctx, r.source, observed); err != nil {
 		return nil, fmt.Errorf("audit: %w", err)
 	}
-	r.say("\nThe audit of %d bookings:\n%s\n", r.schedule.Len(), strings.Join(r.audit.Checklist(), "\n"))
+	took := time.Since(r.drained).Round(100 * time.Millisecond)
+	r.say("\nThe audit of %d bookings took %s:\n%s\n", r.schedule.Len(), took, strings.Join(r.audit.Checklist(), "\n"))
 	result := &figures.Result{Audit: r.audit.Verdict()}
 	if result.Audit == "ok" {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Costs: r.costs})
 	}
-	result.Faults = r.faults
+	result.Faults, result.Logs = r.faults, r.logs
 	return result, nil
 }
 

@@ -47,6 +47,7 @@ func (r *run) play(ctx context.Context) error {
 	drained := make(chan struct{})
 	tasks := []func() error{
 		func() error { return r.meter(ctx) },
+		func() error { return r.watchLogs(ctx) },
 		func() error { return r.injectFaults(ctx) },
 		func() error { return r.profile(ctx) },
 		func() error { return r.sweep(ctx, drained) },
@@ -67,6 +68,7 @@ func (r *run) play(ctx context.Context) error {
 	}
 	stopWatching()
 	r.say("Auditing.")
+	r.drained = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	return r.audit.AwaitEnds(ctx, r.source, r.source.Start.Add(lastDue+drainLimit))
@@ -151,6 +153,47 @@ func (r *run) meter(ctx context.Context) error {
 		r.costs = append(r.costs, cost)
 	}
 	return nil
+}
+
+// watchLogs tells whether the measured phases were long enough to pay for cutting the logs.
+func (r *run) watchLogs(ctx context.Context) error {
+	first, last := -1, -1
+	for i, p := range r.Workload.Phases {
+		if p.Measure && first < 0 {
+			first = i
+		}
+		if p.Measure {
+			last = i
+		}
+	}
+	if first < 0 {
+		return nil
+	}
+	before, after := r.logStarts(ctx, first), r.logStarts(ctx, last+1)
+	r.logs.Replicas = len(before)
+	for replica, start := range before {
+		if after[replica] > start {
+			r.logs.Truncated++
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// logStarts are the first indexes, by node and partition, when a phase begins. Nodes that are down have none.
+func (r *run) logStarts(ctx context.Context, phase int) map[[2]uint32]uint64 {
+	_ = r.sleepUntil(ctx, r.Workload.PhaseStart(phase))
+	ctx, cancel := context.WithTimeout(ctx, aimTimeout)
+	defer cancel()
+	status, _ := r.admin().Status(ctx, &api.Empty{})
+	starts := map[[2]uint32]uint64{}
+	for _, n := range status.GetNodes() {
+		for _, replica := range n.Replicas {
+			if replica.Partition != 0 {
+				starts[[2]uint32{n.Node.GetId(), replica.Partition}] = replica.FirstIndex
+			}
+		}
+	}
+	return starts
 }
 
 // sweep keeps the audit ahead of retention.

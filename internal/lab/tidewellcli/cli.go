@@ -61,7 +61,6 @@ func benchCommand() *cobra.Command {
 				return err
 			}
 			if result.Figures != nil {
-				fmt.Fprintln(opts.Progress, "audit", result.Audit)
 				result.PrintHeadlines(opts.Progress)
 			}
 			return errors.Join(save(result, out), verdict(result))

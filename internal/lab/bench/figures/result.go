@@ -12,14 +12,21 @@ import (
 // The limits of health, in milliseconds at p99.
 const healthyReserve, healthyStep, healthyWake = 50, 25, 100
 
-// Result is the JSON file. A run that fails its audit has only the Audit.
+// Result is the JSON file. A run that fails its audit has no Figures, Phases or Seconds.
 type Result struct {
 	Audit string `json:"audit"`
 	// Figures are over the measured phases.
 	*Figures
+	Logs    Logs     `json:"logs"`
 	Phases  []Phase  `json:"phases,omitempty"`
 	Seconds []Second `json:"seconds,omitempty"`
 	Faults  []Fault  `json:"faults,omitempty"`
+}
+
+// Logs says how many replicas of data partitions truncated their log within the measured phases.
+type Logs struct {
+	Replicas  int `json:"replicas"`
+	Truncated int `json:"truncated"`
 }
 
 // Load is what can be said of any stretch of time.
@@ -77,13 +84,16 @@ type Fault struct {
 }
 
 // PrintHeadlines writes one figure on each line, with the one that matters most last.
-func (f *Figures) PrintHeadlines(w io.Writer) {
+func (r *Result) PrintHeadlines(w io.Writer) {
+	f := r.Figures
 	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }
 	optional := func(name string, value *float64) {
 		if value != nil {
 			line(name, *value)
 		}
 	}
+	fmt.Fprintln(w, "audit", r.Audit)
+	fmt.Fprintln(w, "replicas_truncated", r.Logs.Truncated, "of", r.Logs.Replicas)
 	for _, status := range slices.Sorted(maps.Keys(f.Bookings)) {
 		line("bookings_"+status, float64(f.Bookings[status]))
 	}

@@ -82,7 +82,7 @@ func (g *generator) run(ctx context.Context) error {
 	}
 	background.Go(func() { g.leaseJobs(ctx) })
 	load.Go(func() { g.readStale(ctx) })
-	load.Go(func() { pace(ctx, g.start, g.Len(), g.Arrival, func(i int) { g.push(ctx, i) }) })
+	load.Go(func() { pace(ctx, g.start, g.Len(), g.Arrival, g.push) })
 	load.Go(func() { g.signalAll(ctx) })
 	background.Go(func() {
 		load.Wait()
@@ -122,7 +122,7 @@ const signalGrain = 10 * time.Microsecond
 
 func (g *generator) signalAll(ctx context.Context) {
 	due := func(i int) time.Duration { return time.Duration(g.signals[i]>>32+1) * signalGrain }
-	pace(ctx, g.start, len(g.signals), due, func(i int) {
+	pace(ctx, g.start, len(g.signals), due, func(ctx context.Context, i int) {
 		booking := int(uint32(g.signals[i]))
 		b := g.Booking(booking)
 		run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))

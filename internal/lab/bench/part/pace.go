@@ -21,7 +21,7 @@ const (
 
 // pace calls send for each of n requests when it is due, whether or not the earlier ones have
 // returned. It returns when all have.
-func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Duration, send func(i int)) {
+func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Duration, send func(ctx context.Context, i int)) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	next, places := make(chan int), make(chan struct{}, maxUnanswered)
@@ -41,9 +41,12 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 		kept++
 		senders.Go(func() {
 			defer func() { <-places }()
-			if send(i); stays {
+			// Requests that wait on one context all take its lock.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if send(ctx, i); stays {
 				for i := range next {
-					send(i)
+					send(ctx, i)
 				}
 			}
 		})

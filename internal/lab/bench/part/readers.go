@@ -55,7 +55,7 @@ func (g *generator) readStale(ctx context.Context) {
 	var mu sync.Mutex
 	newest := make([]uint64, g.Trucks)
 	due := func(read int) time.Duration { return workload.Seconds(float64(read) / g.StaleReadsPerS).Duration() }
-	pace(ctx, g.start, int(math.Ceil(g.Length().Seconds()*g.StaleReadsPerS)), due, func(read int) {
+	pace(ctx, g.start, int(math.Ceil(g.Length().Seconds()*g.StaleReadsPerS)), due, func(ctx context.Context, read int) {
 		truck := g.TruckToRead(read, due(read))
 		mu.Lock()
 		least := newest[truck]
