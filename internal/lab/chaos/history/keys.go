@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type key struct {
 	seenAt   map[string]Time   // when that first was
 	changes  map[int][]Op      // by watcher
 	deletes  []uint64          // their versions, rising
+	values   []string          // by version, after the absence that it began with
+	reads    map[string]int    // linearizable ones, by value
 }
 
 func (c *checker) checkKeys() {
@@ -31,11 +34,14 @@ func (c *checker) checkKeys() {
 }
 
 func (c *checker) learnKey(ops []Op) *key {
-	k := &key{ops: ops, versions: map[string]uint64{}, seenAt: map[string]Time{}, changes: map[int][]Op{}}
+	k := &key{ops: ops, versions: map[string]uint64{}, seenAt: map[string]Time{}, changes: map[int][]Op{}, reads: map[string]int{}}
 	first := map[uint64]Op{}
 	for _, op := range ops {
 		if op.Kind == Change {
 			k.changes[op.Client] = append(k.changes[op.Client], op)
+		}
+		if op.Kind == Get && op.Outcome == Done {
+			k.reads[op.Value]++
 		}
 		if op.Outcome != Done || op.Number == 0 {
 			continue
@@ -55,6 +61,10 @@ func (c *checker) learnKey(ops []Op) *key {
 		k.versions[op.Value], k.seenAt[op.Value] = op.Number, op.Return
 	}
 	slices.Sort(k.deletes)
+	k.values = []string{""}
+	for _, version := range slices.Sorted(maps.Keys(first)) {
+		k.values = append(k.values, first[version].Value)
+	}
 	return k
 }
 
@@ -108,26 +118,29 @@ func (c *checker) checkSessions(k *key) {
 	}
 }
 
-// register is a key's state: its value, and the highest version that it is known to have had.
+// register is a key's state. Versions tell the order of its writes, and holding the search to that
+// order keeps it short however many requests were under way at once.
 type register struct {
-	value   string
-	version uint64
+	writes int // how many of key.values it has had
+	reads  int // of the latest
 }
 
 func (k *key) step(state, input, _ any) (bool, any) {
 	r, op := state.(register), input.(Op)
-	switch matches := op.Kind == Put || r.value == op.Expect; {
+	value, ended := k.values[r.writes], r.writes+1 == len(k.values)
+	matches := op.Kind == Put || value == op.Expect
+	switch {
 	case op.Kind == Get:
-		return r.value == op.Value, r
+		return value == op.Value, register{r.writes, r.reads + 1}
 	case op.Outcome == NotApplied:
 		return !matches, r
-	case !matches:
-		return op.Outcome == Unknown, r
-	case op.Value == "":
-		return true, register{"", r.version}
+	case !ended && matches && op.Value == k.values[r.writes+1]:
+		// A value never comes back, so all who read it must have done so by now.
+		return value == "" || r.reads == k.reads[value], register{writes: r.writes + 1}
+	case op.Outcome == Unknown:
+		return ended, r // it did nothing
 	}
-	version := k.versions[op.Value]
-	return version == 0 || version > r.version, register{op.Value, max(version, r.version)}
+	return matches && value == "" && op.Value == "", r
 }
 
 func (c *checker) checkLinearizable(k *key) {

@@ -1,0 +1,143 @@
+package trials
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/node/rpc"
+)
+
+const (
+	// giveUp ends a trial that is stuck.
+	giveUp = 4 * time.Minute
+	// chance is how long a node gets to give an answer that it must not give: more than an election takes.
+	chance = 3 * time.Second
+)
+
+var texts = keelson.NewKeys[string]("")
+
+// trial is a cluster of three nodes with one partition.
+type trial struct {
+	*testing.T
+	*cluster.Cluster
+	ctx context.Context
+}
+
+func newTrial(t *testing.T) *trial {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Faulty: true, ShortLog: true})
+	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
+	t.Cleanup(cancel)
+	tr := &trial{t, c, ctx}
+	t.Cleanup(func() { tr.check(chaos.CheckLogs(c)) })
+	return tr
+}
+
+func (t *trial) check(errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (t *trial) await(what string, happened func() bool) {
+	t.Helper()
+	for !happened() {
+		select {
+		case <-t.ctx.Done():
+			t.Fatalf("gave up waiting until %s; the replicas are %v", what, t.Replicas(context.Background(), 1))
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+// roles names the nodes as they stand.
+func (t *trial) roles() (leader, follower, other *cluster.Node) {
+	t.Helper()
+	leader, err := t.Leader(t.ctx, 1)
+	t.check(err)
+	rest := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *cluster.Node) bool { return n == leader })
+	return leader, rest[0], rest[1]
+}
+
+func (t *trial) replica(n *cluster.Node) *api.ReplicaStatus { return t.Replicas(t.ctx, 1)[n] }
+
+func (t *trial) awaitSuccessor(deposed *cluster.Node) {
+	t.Helper()
+	t.await("another node leads", func() bool {
+		leader, _, _ := t.roles()
+		return leader != deposed
+	})
+}
+
+func (t *trial) isolate(n *cluster.Node) cluster.Heal {
+	t.Helper()
+	heal, err := t.Partition(t.ctx, []*cluster.Node{n}, t.Nodes)
+	t.check(err)
+	return heal
+}
+
+// connect makes a client that begins at the given node.
+func (t *trial) connect(first *cluster.Node) *keelson.Client {
+	t.Helper()
+	client, err := keelson.Connect(t.ctx, keelson.Options{Addr: first.Addr + "," + strings.Join(t.Addrs(), ",")})
+	t.check(err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func (t *trial) startLoad(workloads ...chaos.Workload) *chaos.Load {
+	t.Helper()
+	load, err := chaos.StartLoad(t.ctx, t.Addrs(), 1, workloads...)
+	t.check(err)
+	t.Cleanup(load.Close)
+	t.progress(load)
+	return load
+}
+
+func (t *trial) progress(load *chaos.Load) {
+	t.Helper()
+	t.check(load.AwaitProgress(t.ctx, 500))
+}
+
+// judge fails if any promise was broken, or if one of those named was not put to the test.
+func (t *trial) judge(load *chaos.Load, tested ...history.Promise) {
+	t.Helper()
+	t.check(chaos.Settle(t.ctx, t.Cluster, load))
+	for _, v := range history.Check(load.Ops()) {
+		if len(v.Broken) > 0 {
+			t.Errorf("%s: broken %d times, first: %s", v.Promise, len(v.Broken), v.Broken[0])
+		}
+		if slices.Contains(tested, v.Promise) && v.Checked == 0 {
+			t.Errorf("%s: nothing was checked", v.Promise)
+		}
+	}
+}
+
+// ask reads a key through one node. It returns "" if the node gives no answer in its chance.
+func (t *trial) ask(n *cluster.Node, key string, stale bool) string {
+	ctx, cancel := context.WithTimeout(t.ctx, chance)
+	defer cancel()
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(rpc.StaleHeader, fmt.Sprint(stale))
+	entry, err := apiconnect.NewKeysClient(http.DefaultClient, "http://"+n.Addr).Get(ctx, &api.Get{Key: key})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return "absent"
+	}
+	return string(entry.GetValue())
+}
