@@ -45,6 +45,9 @@ func (n *Network) Isolate(side ...uint32) {
 	}
 }
 
+// Mend undoes one Cut.
+func (n *Network) Mend(from, to uint32) { delete(n.cut, link{from, to}) }
+
 // Heal mends every cut.
 func (n *Network) Heal() { n.cut = nil }
 

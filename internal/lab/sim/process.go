@@ -62,6 +62,9 @@ func (p *Process) Wall() time.Time { return Epoch.Add(p.node.world.now + p.node.
 // Mono runs at the true rate, from an arbitrary start.
 func (p *Process) Mono() time.Duration { return p.monoBase + p.node.world.now }
 
+// Dead tells whether the process has died, which may be in the middle of a call on its loop.
+func (p *Process) Dead() bool { return p.dead.Load() }
+
 // Send puts a message on the network. The receiver gets the same value, maybe twice.
 func (p *Process) Send(to uint32, message any) {
 	if !p.dead.Load() {

@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/sim"
+)
+
+// client is the program of a user's node, and stands in for the driver.
+type client struct {
+	*sim.Process
+	c        *cluster
+	id       uint32
+	link     *link
+	sessions map[uint32]*session // by partition
+	seen     map[uint32]uint64   // by partition: the highest index in any answer
+	tasks    []*task
+	// newest is the highest version of each key, and the end of each stream, that it has heard of.
+	newest map[string]uint64
+}
+
+type session struct {
+	id   []byte
+	last uint64
+	open []uint64
+}
+
+func (c *cluster) startClient(id uint32) *client {
+	c.Node(id).Start(func(p *sim.Process) sim.Program {
+		c.clients[id] = &client{
+			Process: p, c: c, id: id, link: newLink(c, p),
+			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, newest: map[string]uint64{},
+		}
+		return c.clients[id]
+	})
+	return c.clients[id]
+}
+
+func (cl *client) Receive(_ uint32, message any) { cl.link.receive(message.(*api.Answer)) }
+func (cl *client) Unreachable(node uint32)       { cl.link.broke(node) }
+func (cl *client) Advance()                      {}
+
+func (cl *client) Stop() {
+	for _, t := range slices.Clone(cl.tasks) {
+		t.stop()
+	}
+}
+
+// task is a coroutine of a client. It reads as blocking code, and only ever runs in the world's place.
+type task struct {
+	*client
+	resume func() (struct{}, bool)
+	yield  func(struct{}) bool
+	stop   func()
+}
+
+var errStopped = errors.New("the task's process has died")
+
+func (cl *client) spawn(code func(*task)) {
+	t := &task{client: cl}
+	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			cl.tasks = slices.DeleteFunc(cl.tasks, func(other *task) bool { return other == t })
+			if cause := recover(); cause != nil && cause != any(errStopped) {
+				if _, ok := cause.(Violation); !ok {
+					cause = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+				}
+				panic(cause)
+			}
+		}()
+		t.yield = yield
+		code(t)
+	})
+	cl.tasks = append(cl.tasks, t)
+	cl.After(0, t.wake)
+}
+
+// work spawns a task that the run waits for.
+func (cl *client) work(code func(*task)) {
+	cl.c.busy++
+	cl.spawn(func(t *task) {
+		code(t)
+		cl.c.busy--
+	})
+}
+
+// repeat does something again and again, with pauses of about gap, until the run winds down.
+func (cl *client) repeat(gap time.Duration, code func(*task)) {
+	cl.work(func(t *task) {
+		for !t.c.winding {
+			code(t)
+			t.sleep(t.c.upTo(5 * gap))
+		}
+	})
+}
+
+func (t *task) wake() { t.resume() }
+
+func (t *task) block() {
+	if !t.yield(struct{}{}) {
+		panic(errStopped)
+	}
+}
+
+func (t *task) sleep(d time.Duration) {
+	t.After(d, t.wake)
+	t.block()
+}
+
+// exchange sends a call until it gets a reply other than "try again", or gives nil after that many copies.
+func (t *task) exchange(call *api.Call, waitMs uint32, copies int) *api.Reply {
+	partition := t.c.layout.Owner(call.Slot).Id
+	for n := range copies {
+		var answer *api.Answer
+		t.link.attempt(call, time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) { answer = a; t.wake() })
+		if t.block(); answer != nil && !answer.Behind {
+			if reply := replyOf(answer); !reply.Error.GetCode().Retryable() {
+				t.seen[partition] = max(t.seen[partition], answer.Index)
+				return reply
+			}
+		}
+		t.sleep(t.c.Draw(sim.Span{Max: time.Millisecond << min(n, 8)}))
+	}
+	return nil
+}
+
+// do sends a command until it is answered. Any refusal but the expected ones is a failure.
+func (t *task) do(cmd *api.Command, expected ...api.Code) *api.Reply {
+	return t.try(cmd, math.MaxInt, expected...)
+}
+
+// try is do for a caller with a deadline, and gives nil if the outcome is unknown.
+func (t *task) try(cmd *api.Command, copies int, expected ...api.Code) *api.Reply {
+	cmd.Namespace = namespace
+	err := cmd.Address(func() string { return pick(t.c, t.c.routes) })
+	t.c.require(err == nil, protocol, "address %v: %v", cmd, err)
+	s := t.session(t.c.layout.Owner(cmd.Slot).Id)
+	s.last++
+	s.open = append(s.open, s.last)
+	cmd.Id = &api.RequestId{Session: s.id, Number: s.last, DoneBelow: s.open[0], FirstSentMs: t.Wall().UnixMilli()}
+
+	reply := t.exchange(&api.Call{Slot: cmd.Slot, Command: api.Encode(cmd)}, cmd.WaitMs, copies)
+	s.open = slices.DeleteFunc(s.open, func(number uint64) bool { return number == cmd.Id.Number })
+	t.c.counts["commands"]++
+	return t.heard(cmd, reply, expected)
+}
+
+func (cl *client) session(partition uint32) *session {
+	if cl.sessions[partition] == nil {
+		cl.sessions[partition] = &session{id: binary.BigEndian.AppendUint64(make([]byte, api.SessionBytes-8), cl.c.next())}
+	}
+	return cl.sessions[partition]
+}
+
+// ask is do for a query.
+func (t *task) ask(q *api.Query, expected ...api.Code) *api.Reply {
+	q.Namespace = namespace
+	q.Address()
+	stale := q.Consistency == api.Consistency_CONSISTENCY_STALE
+	if stale {
+		q.MinIndex = t.seen[t.c.layout.Owner(q.Slot).Id]
+	}
+	t.c.counts["queries"]++
+	return t.heard(q, t.exchange(&api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: stale}, q.WaitMs, math.MaxInt), expected)
+}
+
+func (t *task) heard(request proto.Message, reply *api.Reply, expected []api.Code) *api.Reply {
+	if t.c.verbose {
+		t.c.note("    client %d: %s => %s", t.id, brief(request), brief(reply))
+	}
+	if err := reply.GetError(); err != nil {
+		t.c.require(slices.Contains(expected, err.Code), protocol, "%v was refused: %v", request, err)
+	}
+	return reply
+}
+
+// brief leaves out the padding of records, and the end of a long message.
+func brief(m proto.Message) string {
+	return fmt.Sprintf("%.600s", strings.Join(strings.Fields(fmt.Sprint(m)), " "))
+}
+
+// someCopies is how often a user sends a command before it gives up. Most never do.
+func (t *task) someCopies() int {
+	if t.c.Chance(0.1) {
+		return 1 + t.c.Rand.IntN(3)
+	}
+	return math.MaxInt
+}
+
+// someConsistency is for a read that may or may not be stale.
+func (t *task) someConsistency() api.Consistency {
+	return pick(t.c, []api.Consistency{api.Consistency_CONSISTENCY_LINEARIZABLE, api.Consistency_CONSISTENCY_STALE})
+}
+
+func command(effects ...*api.Effect) *api.Command { return &api.Command{Effects: effects} }
+
+func within(route, name string) string { return "{" + route + "}/" + name }

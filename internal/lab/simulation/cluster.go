@@ -1,0 +1,216 @@
+// Package simulation runs a whole cluster in a sim.World: the real partition, replica, view, store
+// and log code, under clients, workers and faults that one seed decides. The clients write down all
+// that they send and hear, and are held to the six promises:
+//
+//  1. An acknowledged write survives any minority of crashes.
+//  2. Keys are linearizable, and stale reads never go back.
+//  3. Every reader sees a stream in the same order, with no gaps.
+//  4. A recorded step never runs again, and its effects apply once, with its result.
+//  5. A job has one live lease holder, and never reappears after its ack.
+//  6. An old or empty disk catches up before it votes or answers.
+//
+// journal/simulator.md says what it covers, and what it cannot see.
+package simulation
+
+import (
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/replica"
+)
+
+const (
+	namespace = api.DefaultNamespace
+	// patience is virtual time, and far more than any recovery should take.
+	patience = 2 * time.Minute
+	// The nodes above the servers are clients: some users, some workers, and the auditor.
+	userNodes, workerNodes = 2, 3
+)
+
+// The checks, by the names under which they fail.
+const (
+	durability   = "promise 1, durability"
+	linearity    = "promise 2, keys"
+	streamOrder  = "promise 3, streams"
+	stepsOnce    = "promise 4, steps"
+	oneHolder    = "promise 5, jobs"
+	oldDisks     = "promise 6, old disks"
+	requestsOnce = "requests apply once"
+	timers       = "no early timers"
+	agreement    = "replicas agree"
+	progress     = "progress"
+	protocol     = "expected answers"
+)
+
+// shape is what stays the same throughout a run.
+type shape struct {
+	nodes, partitions, replicas int
+	flushBytes                  int
+	keepLogBytes                int64
+}
+
+// cluster is one run: the servers, and what is known to be true about them.
+type cluster struct {
+	*sim.World
+	shape
+	layout  *api.Layout
+	servers map[uint32]*server // those that are up
+	clients map[uint32]*client
+	groups  map[uint32]*group
+	// routes has two for each partition, in the partitions' order.
+	routes []string
+
+	keys    keys
+	streams streams
+	jobs    jobs
+	runs    runs
+
+	// serial numbers tags, tokens and moments.
+	serial uint64
+	// winding is set when clients should begin nothing new. busy counts those that have yet to stop.
+	winding bool
+	busy    int
+	// awaited is what the auditor is waiting for, for the report if it never comes.
+	awaited string
+	// onWrite, if set, is called once, as the next command is acknowledged by a node.
+	onWrite func(node uint32)
+
+	counts map[string]int
+	trace  hash.Hash64
+	log    io.Writer
+	// verbose adds every request and its reply to the log.
+	verbose bool
+}
+
+func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
+	c := &cluster{
+		World: w, shape: s, log: log, trace: fnv.New64a(), counts: map[string]int{},
+		servers: map[uint32]*server{}, clients: map[uint32]*client{}, groups: map[uint32]*group{},
+		keys: newKeys(), streams: newStreams(), jobs: newJobs(), runs: newRuns(),
+	}
+	init := &api.Init{Partitions: uint32(s.partitions), Replicas: uint32(s.replicas)}
+	for id := range s.nodes {
+		init.Addrs = append(init.Addrs, fmt.Sprint("node:", id+1))
+	}
+	var err *api.Error
+	c.layout, err = directory.Plan(init)
+	c.require(err == nil, protocol, "plan the cluster: %v", err)
+	for _, p := range c.layout.DataPartitions() {
+		c.groups[p.Id] = newGroup()
+		c.routes = append(c.routes, c.findRoute(p, "a"), c.findRoute(p, "b"))
+		for _, id := range p.Nodes {
+			err := replica.Found(c.Node(id).Disk(), folderOf(p.Id), id, p.Nodes)
+			c.require(err == nil, protocol, "found partition %d: %v", p.Id, err)
+		}
+	}
+	c.note("%+v", s)
+	c.start(c.serverIDs()...)
+	return c
+}
+
+// newWorld has room for the largest cluster and its clients.
+func newWorld(seed uint64) *sim.World { return sim.New(seed, auditorID) }
+
+const (
+	maxServers    = 6
+	firstUserID   = maxServers + 1
+	firstWorkerID = firstUserID + userNodes
+	auditorID     = firstWorkerID + workerNodes
+)
+
+func idsFrom(first uint32, n int) (ids []uint32) {
+	for i := range uint32(n) {
+		ids = append(ids, first+i)
+	}
+	return ids
+}
+
+func (c *cluster) serverIDs() []uint32 { return idsFrom(1, c.nodes) }
+
+func (c *cluster) findRoute(p *api.Partition, prefix string) string {
+	for n := 0; ; n++ {
+		if route := fmt.Sprint(prefix, n); c.layout.Owner(api.RouteSlot(namespace, route)) == p {
+			return route
+		}
+	}
+}
+
+// start starts those of the servers that are down.
+func (c *cluster) start(ids ...uint32) {
+	for _, id := range ids {
+		if c.Node(id).Process() == nil {
+			c.note("start %d", id)
+			c.Node(id).Start(func(p *sim.Process) sim.Program { return newServer(c, id, p) })
+		}
+	}
+}
+
+func (c *cluster) stopAll() {
+	for _, id := range idsFrom(1, auditorID) {
+		c.Node(id).PowerCut()
+	}
+}
+
+func (c *cluster) next() uint64 {
+	c.serial++
+	return c.serial
+}
+
+// token is a payload that no other write has.
+func (c *cluster) token(kind string) string { return fmt.Sprint(kind, "-", c.next()) }
+
+func pick[T any](c *cluster, among []T) T { return among[c.Rand.IntN(len(among))] }
+
+// upTo draws a duration, as often from the first hundredth or tenth of the range as from all of it.
+func (c *cluster) upTo(limit time.Duration) time.Duration {
+	return c.Draw(sim.Span{Max: limit / pick(c, []time.Duration{1, 10, 100})})
+}
+
+func (c *cluster) note(format string, args ...any) {
+	fmt.Fprintf(c.log, "%12v %s\n", c.Now(), fmt.Sprintf(format, args...))
+}
+
+// Violation is a check that failed.
+type Violation struct{ Check, Detail string }
+
+func (v Violation) Error() string { return v.Check + ": " + v.Detail }
+
+// require ends the run unless ok.
+func (c *cluster) require(ok bool, check, format string, args ...any) {
+	if !ok {
+		panic(Violation{check, fmt.Sprintf("at %v, %s", c.Now(), fmt.Sprintf(format, args...))})
+	}
+}
+
+// await lets time pass until there is nothing left that missing names.
+func (c *cluster) await(missing func() string) {
+	for deadline := c.Now() + patience; missing() != ""; c.Run(replica.TickInterval) {
+		c.require(c.Now() < deadline, progress, "still waiting for %s after %v", missing(), patience)
+	}
+}
+
+// play runs a scenario, and returns the first check that fails.
+func (c *cluster) play(scenario func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case Violation:
+			err = cause
+		default:
+			err = Violation{"no panics", fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+		}
+		if err != nil {
+			c.describe()
+		}
+		c.stopAll()
+	}()
+	scenario()
+	return nil
+}

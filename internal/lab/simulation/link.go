@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/sim"
+)
+
+// link stands in for the gateway: it takes a process's calls to the node that it believes to lead.
+// It is less patient than the real one and sometimes asks any node, so that copies of a call race,
+// and deposed leaders get calls too.
+type link struct {
+	c       *cluster
+	process *sim.Process
+	guesses map[uint32]uint32 // by partition
+	pending []*attempt
+}
+
+type attempt struct {
+	tag  uint64
+	node uint32
+	done func(*api.Answer)
+}
+
+func newLink(c *cluster, process *sim.Process) *link {
+	return &link{c: c, process: process, guesses: map[uint32]uint32{}}
+}
+
+// attempt sends one copy of a call. done gets nil if no answer comes in time.
+func (l *link) attempt(call *api.Call, wait time.Duration, done func(*api.Answer)) {
+	p := l.c.layout.Owner(call.Slot)
+	node := l.guesses[p.Id]
+	if node == 0 || call.Stale || l.c.Chance(0.02) {
+		node = pick(l.c, p.Nodes)
+	}
+	l.attemptAt(node, call, wait, func(answer *api.Answer) {
+		switch {
+		case call.Stale:
+		case answer != nil && answer.Index != 0:
+			l.guesses[p.Id] = node
+		case l.guesses[p.Id] == node:
+			l.guesses[p.Id] = 0
+		}
+		done(answer)
+	})
+}
+
+func (l *link) attemptAt(node uint32, call *api.Call, wait time.Duration, done func(*api.Answer)) {
+	call = proto.CloneOf(call)
+	call.Tag = l.c.next()
+	l.pending = append(l.pending, &attempt{call.Tag, node, done})
+	l.process.Send(node, call)
+	l.process.After(wait+10*time.Millisecond+l.c.upTo(2*time.Second), func() { l.end(call.Tag, nil) })
+}
+
+func (l *link) receive(answer *api.Answer) {
+	l.c.trace.Write(binary.BigEndian.AppendUint64(api.Encode(answer), uint64(l.c.Now())))
+	l.end(answer.Tag, answer)
+}
+
+func (l *link) end(tag uint64, answer *api.Answer) {
+	if i := slices.IndexFunc(l.pending, func(a *attempt) bool { return a.tag == tag }); i >= 0 {
+		a := l.pending[i]
+		l.pending = slices.Delete(l.pending, i, i+1)
+		a.done(answer)
+	}
+}
+
+func (l *link) broke(node uint32) {
+	for _, a := range slices.Clone(l.pending) {
+		if a.node == node {
+			l.end(a.tag, nil)
+		}
+	}
+}
+
+func replyOf(answer *api.Answer) *api.Reply {
+	reply := new(api.Reply)
+	if err := reply.UnmarshalVT(answer.Reply); err != nil {
+		panic(err)
+	}
+	return reply
+}

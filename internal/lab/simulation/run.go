@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/sim"
+)
+
+// Result is what a run came to.
+type Result struct {
+	// Trace is a hash of every answer that any process got, and of when.
+	Trace uint64
+	// Counts says how much of each thing was done and checked.
+	Counts map[string]int
+}
+
+// Run plays one seed, and returns the first Violation. It tells its story to log, with verbose
+// down to each request. Raft draws on crypto/rand, which the caller must have seeded.
+func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
+	w := newWorld(seed)
+	c := newCluster(w, drawShape(w), log)
+	c.verbose = verbose
+	err := c.play(func() {
+		c.await(c.unwell)
+		c.startLoad()
+		newNemesis(c).rage()
+		c.windDown()
+		c.audit()
+	})
+	return Result{c.trace.Sum64(), c.counts}, err
+}
+
+func drawShape(w *sim.World) shape {
+	of := func(choices ...int) int { return choices[w.Rand.IntN(len(choices))] }
+	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(8<<10, 32<<10, 128<<10, 32<<20)}
+	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas+1)
+	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
+	return s
+}
+
+// startLoad gives each kind of user a pace of its own, so that some runs are mostly about one thing.
+func (c *cluster) startLoad() {
+	pace := func(usual time.Duration) time.Duration { return usual * pick(c, []time.Duration{1, 2, 8}) }
+	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(150*time.Millisecond)
+	for _, id := range idsFrom(firstUserID, userNodes) {
+		user := c.startClient(id)
+		for range 2 {
+			user.repeat(keyGap, (*task).useKey)
+		}
+		user.repeat(streamGap, (*task).useStream)
+		user.repeat(jobGap, (*task).pushJob)
+		user.repeat(runGap, (*task).useWorkflow)
+		for _, p := range c.layout.DataPartitions() {
+			user.repeat(jobGap, func(t *task) { t.popJobs(p) })
+		}
+		watch := c.watchKey(pick(c, c.registers()))
+		user.repeat(keyGap, func(t *task) { watch(t, t.someConsistency(), 500) })
+		stream, from := streamOf(pick(c, c.routes)), uint64(0)
+		user.repeat(streamGap, func(t *task) { from = t.readStream(stream, from, t.someConsistency(), 500).NextOffset })
+	}
+	for _, id := range idsFrom(firstWorkerID, workerNodes) {
+		c.startWorker(id)
+	}
+}
+
+// asAuditor runs code, and waits for it and for all other work.
+func (c *cluster) asAuditor(code func(*task)) {
+	auditor := c.clients[auditorID]
+	if auditor == nil {
+		auditor = c.startClient(auditorID)
+	}
+	auditor.work(code)
+	c.await(c.unfinished)
+}
+
+func (c *cluster) unfinished() string {
+	if c.busy == 0 {
+		return ""
+	}
+	return cmp.Or(c.awaited, fmt.Sprint(c.busy, " clients to finish"))
+}
+
+// windDown demands that a healthy cluster gets all of its work done, and falls silent.
+func (c *cluster) windDown() {
+	c.winding = true
+	c.await(c.unfinished)
+	c.Run(sim.StraggleTime) // for requests that were given up
+	c.asAuditor((*task).awaitRuns)
+	c.asAuditor((*task).drainJobs)
+	for _, id := range idsFrom(firstWorkerID, workerNodes) {
+		c.Node(id).Kill()
+	}
+	c.await(c.unwell)
+	c.await(c.uncompared)
+}
+
+// audit cuts the power of all servers, and then compares what they hold with the record.
+func (c *cluster) audit() {
+	c.await(c.relaying())
+	c.note("cut all power, and audit")
+	for _, id := range c.serverIDs() {
+		c.Node(id).PowerCut()
+	}
+	batches := c.counts["relay batches"]
+	c.start(c.serverIDs()...)
+	c.await(c.unwell)
+	c.asAuditor((*task).auditRuns)
+	c.asAuditor((*task).auditKeys)
+	c.auditJobs()
+	c.asAuditor((*task).auditStreams)
+	c.asAuditor((*task).auditReplicas)
+	// A new leader would have sent whatever its outbox held.
+	c.require(c.counts["relay batches"] == batches, progress, "an outbox has not drained")
+}
+
+// relaying gives a function that is content once no batch has been sent for longer than a courier waits.
+func (c *cluster) relaying() func() string {
+	const quiet = 4 * time.Second
+	batches, since := 0, c.Now()
+	return func() string {
+		if n := c.counts["relay batches"]; n != batches {
+			batches, since = n, c.Now()
+		}
+		if c.Now() < since+quiet {
+			return "the relay to fall silent"
+		}
+		return ""
+	}
+}
+
+// auditReplicas reads each replica's own rows. Digests say only that the same writes were made.
+func (t *task) auditReplicas() {
+	for _, p := range t.c.layout.DataPartitions() {
+		t.c.require(t.jobsLeft(p, runQueue)+t.jobsLeft(p, api.UndeliveredQueue) == 0, progress, "partition %d has jobs left", p.Id)
+		t.compareReplicas(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_Scan{Scan: &api.Scan{Limit: api.MaxPage}}})
+	}
+	for _, route := range t.c.routes {
+		t.compareReplicas(&api.Query{Kind: &api.Query_Read{Read: &api.Read{Stream: streamOf(route), Limit: api.MaxPage}}})
+	}
+	for _, r := range t.c.runs.all {
+		t.compareReplicas(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: r.id}}})
+	}
+}
+
+func (t *task) compareReplicas(q *api.Query) {
+	q.Namespace, q.Consistency = namespace, api.Consistency_CONSISTENCY_STALE
+	q.Address()
+	p := t.c.layout.Owner(q.Slot)
+	q.MinIndex = t.seen[p.Id]
+	var first *api.Reply
+	for _, node := range p.Nodes {
+		var answer *api.Answer
+		for answer.GetIndex() == 0 {
+			t.link.attemptAt(node, &api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: true}, 0, func(a *api.Answer) { answer = a; t.wake() })
+			t.block()
+		}
+		reply := replyOf(answer)
+		if run := reply.GetHistory().GetRun(); run != nil {
+			run.Served = false // The workers' last leases may be running out.
+		}
+		first = cmp.Or(first, reply)
+		t.c.require(proto.Equal(reply, first), agreement, "nodes %d and %d differ on %v", p.Nodes[0], node, q)
+	}
+}
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

@@ -1,0 +1,295 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+const (
+	workflow = "planned"
+	runQueue = "runs"
+)
+
+// runs is the record of the workflows.
+type runs struct {
+	byID map[string]*run
+	all  []*run // parents before their children
+}
+
+// run is the code of one run, which is a random plan, and all that has been seen of it.
+type run struct {
+	id    string
+	steps []*step
+	// undo compensates if the run is canceled. It takes the place after the step that failed.
+	undo *step
+
+	// started is set once the run is sure to exist.
+	started     bool
+	incarnation string
+	// epoch is the highest that a worker has been given.
+	epoch                uint64
+	canceled, terminated bool
+	signalsAccepted      int
+}
+
+type stepKind int
+
+const (
+	// reserve swaps a route's counter for one more, marks that route's stream, and sends a mark to another.
+	reserve stepKind = iota
+	call
+	sleep
+	awaitSignal
+	startChild
+	awaitChild
+	parallel
+)
+
+type step struct {
+	kind         stepKind
+	site, sendTo string
+	delay        time.Duration
+	child        *run
+	arms         []*step
+
+	// began is when it was first sent.
+	began time.Duration
+	// attempts are the times that its code has run.
+	attempts []*execution
+	// event is the first that any answer has shown, and seenAt is when.
+	event  *api.Event
+	seenAt time.Duration
+}
+
+type execution struct {
+	token string
+	at    time.Duration
+	fates []*fate
+}
+
+func newRuns() runs { return runs{byID: map[string]*run{}} }
+
+func (c *cluster) newRun(home string, steps ...*step) *run {
+	r := &run{id: within(home, c.token("run")), steps: steps, undo: c.reserveAt(pick(c, c.routes))}
+	c.runs.byID[r.id], c.runs.all = r, append(c.runs.all, r)
+	return r
+}
+
+func (c *cluster) reserveAt(site string) *step {
+	return &step{kind: reserve, site: site, sendTo: pick(c, c.routes)}
+}
+
+func (c *cluster) planRun(depth int) *run {
+	r := c.newRun(pick(c, c.routes))
+	// Most steps want one of two keys, so that they conflict.
+	reservation := func() *step { return c.reserveAt(pick(c, []string{c.routes[0], c.routes[2], pick(c, c.routes)})) }
+	for range 1 + c.Rand.IntN(5) {
+		switch n := c.Rand.IntN(12); {
+		case n == 0:
+			r.steps = append(r.steps, &step{kind: call})
+		case n == 1:
+			r.steps = append(r.steps, &step{kind: sleep, delay: time.Millisecond + c.upTo(3*time.Second).Truncate(time.Millisecond)})
+		case n <= 3:
+			r.steps = append(r.steps, &step{kind: awaitSignal, delay: time.Millisecond + c.upTo(3*time.Second).Truncate(time.Millisecond)})
+		case n == 4 && depth < 2:
+			child := c.planRun(depth + 1)
+			r.steps = append(r.steps, &step{kind: startChild, child: child}, reservation(), &step{kind: awaitChild, child: child})
+		case n == 5:
+			r.steps = append(r.steps, &step{kind: parallel, arms: []*step{reservation(), reservation()}})
+		default:
+			r.steps = append(r.steps, reservation())
+		}
+	}
+	return r
+}
+
+func (r *run) start() *api.Effect {
+	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: []byte(r.id)}}}
+}
+
+// useWorkflow starts a run, and leaves tasks behind to signal it and to meddle with it.
+func (t *task) useWorkflow() {
+	c, r := t.c, t.c.planRun(0)
+	for range 2 {
+		t.work(func(t *task) { t.signal(r) })
+	}
+	if c.Chance(0.5) {
+		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: []byte(r.id)}}}))
+	} else {
+		c.require(t.do(command(r.start())).Results[0].GetStart().Created, requestsOnce, "the start of %s met itself", r.id)
+	}
+	if r.started = true; c.Chance(0.4) {
+		t.work(func(t *task) { t.meddle(r) })
+	}
+}
+
+func (t *task) signal(r *run) {
+	t.sleep(t.c.upTo(3 * time.Second))
+	signal := &api.Signal{RunId: r.id, Name: "go", Payload: []byte("signal"), Key: "once", BeforeStart: true}
+	if t.do(command(&api.Effect{Kind: &api.Effect_Signal{Signal: signal}})).Results[0].GetSignal().Accepted {
+		r.signalsAccepted++
+	}
+}
+
+func (t *task) meddle(r *run) {
+	t.sleep(t.c.upTo(time.Second))
+	switch t.c.Rand.IntN(4) {
+	case 0:
+		r.canceled = true
+		t.control(r, api.Control_ACTION_CANCEL)
+	case 1:
+		r.terminated = true
+		t.control(r, api.Control_ACTION_TERMINATE)
+	default:
+		t.control(r, api.Control_ACTION_PAUSE)
+		t.sleep(t.c.upTo(time.Second))
+		t.control(r, api.Control_ACTION_RESUME)
+	}
+}
+
+func (t *task) control(r *run, action api.Control_Action) {
+	control := &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.id, Action: action}}}
+	t.do(command(control), api.Code_CODE_NOT_FOUND, api.Code_CODE_WRONG_STATUS)
+}
+
+func placeName(p *api.Place) string { return fmt.Sprint(p.Branch, p.Number) }
+
+// stepAt finds the step that an event records.
+func (r *run) stepAt(event *api.Event) *step {
+	var number, arm int
+	switch {
+	case event.Compensating:
+		return r.undo
+	case event.Place.Branch == "":
+		return r.steps[event.Place.Number]
+	}
+	_, _ = fmt.Sscanf(event.Place.Branch, "%d.%d/", &number, &arm) // the worker wrote it so
+	return r.steps[number].arms[arm]
+}
+
+// sawEvent judges an event that a worker or the audit has been shown.
+func (t *task) sawEvent(r *run, event *api.Event) {
+	c, s := t.c, r.stepAt(event)
+	if s.event != nil {
+		c.require(proto.Equal(s.event, event), stepsOnce, "%s has recorded %v, and also %v", r.id, s.event, event)
+		return
+	}
+	s.event, s.seenAt = event, c.Now()
+	c.counts["steps"]++
+	switch {
+	case event.Failure.GetKind() == api.Failure_KIND_TIMEOUT:
+		c.require(c.Now() >= s.began+s.delay, timers, "%s's timer of %v fired after %v", r.id, s.delay, c.Now()-s.began)
+	case event.Failure != nil:
+	case s.kind == startChild:
+		s.child.started = true
+	case s.kind == awaitChild:
+		c.require(string(event.Result) == s.child.id, stepsOnce, "%s got the result %q from %s", r.id, event.Result, s.child.id)
+	case s.kind == reserve:
+		t.work(func(t *task) { t.checkVisible(r, s) })
+	}
+}
+
+func (t *task) checkVisible(r *run, s *step) {
+	event := s.event
+	t.c.require(len(event.Effects) == 3, stepsOnce, "%s has recorded a result without its effects: %v", r.id, event)
+	page := t.readStream(streamOf(s.site), event.Effects[1].Position, api.Consistency_CONSISTENCY_LINEARIZABLE, 0)
+	t.c.require(len(page.Records) > 0 && tokenOf(page.Records[0]) == string(event.Result), stepsOnce,
+		"%s shows the result %s, and its effects cannot be seen", r.id, event.Result)
+}
+
+// awaitRuns returns when every run has ended, with its whole history seen.
+func (t *task) awaitRuns() {
+	for _, r := range t.c.runs.all {
+		describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.id}}
+		for r.started {
+			info := t.ask(&api.Query{WaitMs: 1000, Kind: describe}, api.Code_CODE_NOT_FOUND).GetRun()
+			if info.GetStatus().Ended() {
+				t.readHistory(r)
+				break
+			}
+			t.c.awaited = fmt.Sprintf("the end of run %s, which is %v", r.id, info)
+		}
+	}
+	t.c.awaited = ""
+}
+
+// readHistory gives nil for a run that does not exist.
+func (t *task) readHistory(r *run) *api.HistoryResult {
+	history := t.ask(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: r.id}}}, api.Code_CODE_NOT_FOUND).GetHistory()
+	for _, event := range history.GetEvents() {
+		t.sawEvent(r, event)
+	}
+	return history
+}
+
+func (t *task) auditRuns() {
+	c, reserved := t.c, map[string]int{}
+	for _, r := range c.runs.all {
+		history := t.readHistory(r)
+		c.require(r.started == (history != nil), stepsOnce, "whether %s was started is %v, and its history is %v", r.id, r.started, history)
+		if history == nil {
+			continue
+		}
+		recorded, signals := 0, 0
+		for _, s := range r.everyStep() {
+			c.auditStep(r, s)
+			if s.event == nil {
+				continue
+			}
+			if recorded++; s.event.Failure == nil && s.kind == reserve {
+				reserved[s.site]++
+			} else if s.event.Failure == nil && s.kind == awaitSignal {
+				signals++
+			}
+		}
+		c.require(recorded == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, recorded, len(history.Events))
+		c.require(signals <= r.signalsAccepted && r.signalsAccepted <= 1, requestsOnce,
+			"%s accepted one signal %d times, and read it %d times", r.id, r.signalsAccepted, signals)
+		c.auditEnd(r, history.Run, recorded)
+	}
+	for _, route := range c.routes {
+		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())
+		c.require(count == reserved[route], stepsOnce, "%d steps have counted on %s, and it is at %d", reserved[route], route, count)
+	}
+}
+
+func (r *run) everyStep() []*step {
+	all := []*step{r.undo}
+	for _, s := range r.steps {
+		all = append(append(all, s), s.arms...)
+	}
+	return all
+}
+
+// auditStep settles the fates of the attempts' effects.
+func (c *cluster) auditStep(r *run, s *step) {
+	for i, attempt := range s.attempts {
+		won := s.event != nil && s.event.Failure == nil && string(s.event.Result) == attempt.token
+		last := s.attempts[len(s.attempts)-1]
+		c.require(!won || i == len(s.attempts)-1, stepsOnce, "%s recorded %s, which began at %v, and ran the step again at %v as %s",
+			r.id, attempt.token, attempt.at, last.at, last.token)
+		for _, f := range attempt.fates {
+			if f.refused(); won {
+				f.applied()
+			}
+		}
+	}
+}
+
+func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {
+	var right bool
+	switch info.Status {
+	case api.RunStatus_RUN_STATUS_COMPLETED:
+		right = string(info.Result) == r.id && recorded == len(r.everyStep())-1
+	case api.RunStatus_RUN_STATUS_CANCELED:
+		right = (r.canceled || info.ParentRunId != "") && r.undo.event != nil
+	case api.RunStatus_RUN_STATUS_TERMINATED:
+		right = r.terminated
+	}
+	c.require(right, stepsOnce, "%s should not have ended as %v", r.id, info)
+	c.counts["runs"]++
+}

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+	"time"
+)
+
+var (
+	seed     = flag.Uint64("seed", 0, "the seed that TestSeed plays")
+	verbose  = flag.Bool("requests", false, "have TestSeed print every request and its reply")
+	first    = flag.Uint64("first", 1, "the first seed of TestSeeds")
+	seeds    = flag.Int("seeds", min(12*runtime.GOMAXPROCS(0), 128), "how many seeds TestSeeds plays")
+	failFast = flag.Bool("first-failure", false, "have TestSeeds stop at the first seed that fails")
+)
+
+const resultPrefix = "result: "
+
+// TestSeed plays one seed in this process, and tells its story.
+func TestSeed(t *testing.T) {
+	log := io.Discard
+	if testing.Verbose() {
+		log = os.Stdout
+	}
+	cryptotest.SetGlobalRandom(t, *seed)
+	result, err := Run(*seed, log, *verbose)
+	if err != nil {
+		t.Fatal(failurePrefix, err)
+	}
+	encoded, _ := json.Marshal(result) // never fails
+	fmt.Fprintf(log, "%s%s\n", resultPrefix, encoded)
+}
+
+const failurePrefix = "broken:"
+
+// playApart gives a seed a process of its own, since the source of Raft's jitter is global.
+func playApart(t *testing.T, seed uint64) (result Result, err error) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeed$", "-test.v", "-test.timeout=5m", fmt.Sprint("-seed=", seed))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	out, err := cmd.CombinedOutput()
+	if _, failure, ok := bytes.Cut(out, []byte(failurePrefix+" ")); ok {
+		failure, _, _ = bytes.Cut(failure, []byte("\n--- FAIL"))
+		return result, fmt.Errorf("%s", failure)
+	} else if err != nil {
+		return result, fmt.Errorf("no crashes: %w\n%s", err, out[max(0, len(out)-8<<10):])
+	}
+	_, encoded, _ := bytes.Cut(out, []byte(resultPrefix))
+	return result, json.NewDecoder(bytes.NewReader(encoded)).Decode(&result)
+}
+
+// eachSeed calls play on every core, until the seeds run out or it returns false.
+func eachSeed(n int, play func(seed uint64) bool) {
+	var mu sync.Mutex
+	var players sync.WaitGroup
+	next, end := *first, *first+uint64(n)
+	take := func(goOn bool) (uint64, bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if next++; !goOn {
+			end = 0
+		}
+		return next - 1, next <= end
+	}
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for seed, ok := take(true); ok; seed, ok = take(play(seed)) {
+			}
+		})
+	}
+	players.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	var mu sync.Mutex
+	began, total := time.Now(), map[string]int{}
+	eachSeed(*seeds, func(seed uint64) bool {
+		result, err := playApart(t, seed)
+		if err != nil {
+			t.Errorf("seed %d broke %v\nreplay it with: make sim-replay SIM_SEED=%[1]d", seed, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for name, n := range result.Counts {
+			total[name] += n
+		}
+		return err == nil || !*failFast
+	})
+	var done []string
+	for _, name := range sortedKeys(total) {
+		done = append(done, fmt.Sprint(total[name], " ", name))
+	}
+	t.Logf("%d seeds in %v: %s", *seeds, time.Since(began).Round(time.Second), strings.Join(done, ", "))
+}
+
+func TestOneSeedReplaysARun(t *testing.T) {
+	eachSeed(max(*seeds/8, 1), func(seed uint64) bool {
+		once, onceErr := playApart(t, seed)
+		again, againErr := playApart(t, seed)
+		if once.Trace != again.Trace || !maps.Equal(once.Counts, again.Counts) || fmt.Sprint(onceErr) != fmt.Sprint(againErr) {
+			t.Errorf("seed %d gave two different runs: %v, %v and %v, %v", seed, once, onceErr, again, againErr)
+		}
+		return true
+	})
+}

@@ -1,0 +1,232 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+const (
+	reopenDelay = 200 * time.Millisecond
+	// turnTime is the least that passes between two turns of a loop that has more to do.
+	turnTime = 20 * time.Microsecond
+)
+
+func folderOf(partition uint32) string { return fmt.Sprint("data/", partition) }
+
+// server is the program of a node, and stands in for package node.
+type server struct {
+	*sim.Process
+	c      *cluster
+	id     uint32
+	link   *link
+	hosted []*hosted
+}
+
+func newServer(c *cluster, id uint32, process *sim.Process) *server {
+	s := &server{Process: process, c: c, id: id, link: newLink(c, process)}
+	c.servers[id] = s
+	for _, p := range c.layout.DataPartitions() {
+		for _, node := range p.Nodes {
+			if node == id {
+				s.hosted = append(s.hosted, newHosted(s, p))
+			}
+		}
+	}
+	return s
+}
+
+// replica gives nil unless the server is up and has the partition open.
+func (c *cluster) replica(node, partition uint32) *hosted {
+	if s := c.servers[node]; s != nil {
+		for _, h := range s.hosted {
+			if h.Group == partition && h.partition != nil {
+				return h
+			}
+		}
+	}
+	return nil
+}
+
+func (s *server) Receive(from uint32, message any) {
+	switch m := message.(type) {
+	case sim.Envelope:
+		s.c.replica(s.id, m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
+	case *api.Call:
+		h := s.c.replica(s.id, s.c.layout.Owner(m.Slot).Id)
+		h.touch(func(p *partition.Partition) { p.Submit(partition.Decode(caller{h, from}, m)) })
+	case *api.Answer:
+		s.link.receive(m)
+	}
+}
+
+func (s *server) Unreachable(node uint32) {
+	s.link.broke(node)
+	for _, h := range s.hosted {
+		h.touch(func(p *partition.Partition) {
+			if p.Forget(caller{h, node}); node <= maxServers {
+				p.Unreachable(node)
+			}
+		})
+	}
+}
+
+func (s *server) Advance() {
+	for _, h := range s.hosted {
+		h.advance()
+	}
+}
+
+func (s *server) Stop() {
+	delete(s.c.servers, s.id)
+	for _, h := range s.hosted {
+		if h.partition != nil {
+			_ = h.partition.Close() // on a disk that nobody will read
+		}
+	}
+}
+
+// hosted keeps one replica running, and is its partition.Host.
+type hosted struct {
+	sim.Host
+	s     *server
+	place *api.Partition
+	// partition is nil while the replica is closed.
+	partition *partition.Partition
+
+	touched bool // it needs an Advance
+	wakeAt  time.Duration
+	working int // Go's works that have not finished
+	leading bool
+	// answered is set by its first reply since it was opened.
+	answered bool
+}
+
+func newHosted(s *server, place *api.Partition) *hosted {
+	h := &hosted{Host: sim.Host{Process: s.Process, Group: place.Id}, s: s, place: place}
+	h.open()
+	h.After(s.c.Draw(sim.Span{Max: replica.TickInterval}), func() {
+		h.Every(replica.TickInterval, func() { h.touch((*partition.Partition).Tick) })
+	})
+	return h
+}
+
+func (h *hosted) open() {
+	c := h.s.c
+	p, err := partition.Open(replica.Config{
+		Group: h.Group, Node: h.s.id, FS: h.FS, Dir: folderOf(h.Group), Peers: h.place.Nodes, Witness: h.Host,
+		FlushBytes: c.flushBytes, KeepLogBytes: c.keepLogBytes, Logger: slog.New(tracer{h}),
+		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
+		Store: store.Options{RowCacheBytes: 64 << 10, CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
+	}, h, c.layout)
+	if h.partition, h.answered = p, false; err != nil {
+		h.note("cannot open: %v", err)
+		h.After(reopenDelay, h.open)
+	}
+}
+
+// touch calls the partition, if there is one.
+func (h *hosted) touch(call func(*partition.Partition)) {
+	if h != nil && h.partition != nil {
+		h.touched = true
+		call(h.partition)
+	}
+}
+
+func (h *hosted) advance() {
+	if !h.touched || h.partition == nil {
+		return
+	}
+	h.touched = false
+	wait, err := h.partition.Advance()
+	if err != nil && h.working == 0 {
+		_ = h.partition.Close() // a failed disk may fail again
+		h.partition = nil
+		h.After(reopenDelay, h.open)
+		return
+	}
+	now, wait := h.s.c.Now(), max(wait, turnTime)
+	if err == nil && wait < replica.TickInterval && (h.wakeAt <= now || now+wait < h.wakeAt) {
+		h.wakeAt = now + wait
+		h.After(wait, func() { h.touched = true })
+	}
+}
+
+func (h *hosted) Go(work, done func()) {
+	h.working++
+	h.Host.Go(work, func() {
+		h.working--
+		h.touched = true
+		done()
+	})
+}
+
+func (h *hosted) Send(to uint32, m *replicapb.Message) {
+	if m.Digest != nil {
+		h.checkDigest(m.Digest)
+	}
+	h.Host.Send(to, m)
+}
+
+func (h *hosted) Leading(leading bool) {
+	if h.leading = leading; leading {
+		h.checkNewLeader()
+	}
+}
+
+// Relay says nothing of a batch that is lost, which leaves it to the courier's own time-out.
+func (h *hosted) Relay(slot uint32, batch []byte, done func(*api.Error)) {
+	h.s.c.counts["relay batches"]++
+	life := h.partition
+	h.s.link.attempt(&api.Call{Slot: slot, Relay: batch}, 0, func(answer *api.Answer) {
+		if h.partition != life || answer == nil && h.s.c.Chance(0.1) {
+			return
+		}
+		err := api.Errorf(api.Code_CODE_UNAVAILABLE, "no answer")
+		if answer != nil {
+			err = replyOf(answer).Error
+		}
+		h.touched = true
+		done(err)
+	})
+}
+
+func (h *hosted) note(format string, args ...any) {
+	h.s.c.note("  node %d, partition %d: %s", h.s.id, h.Group, fmt.Sprintf(format, args...))
+}
+
+// caller is one node's connection to a replica.
+type caller struct {
+	h    *hosted
+	node uint32
+}
+
+func (to caller) Answer(answers []*api.Answer) {
+	for _, answer := range answers {
+		to.h.checkAnswer(answer)
+		to.h.Process.Send(to.node, answer)
+	}
+}
+
+// tracer writes a replica's log to the run's.
+type tracer struct{ h *hosted }
+
+func (tracer) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (t tracer) WithAttrs([]slog.Attr) slog.Handler             { return t }
+func (t tracer) WithGroup(string) slog.Handler                  { return t }
+
+func (t tracer) Handle(_ context.Context, r slog.Record) error {
+	line := r.Message
+	r.Attrs(func(a slog.Attr) bool { line += " " + a.String(); return true })
+	t.h.note("%s", line)
+	return nil
+}
