@@ -1,4 +1,4 @@
-.PHONY: build chaos demo test lint generate help
+.PHONY: build chaos demo sim sim-replay mutants test lint generate help
 
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/faultynode
@@ -15,6 +15,17 @@ CHAOS_SEED ?= 0
 chaos: ## Check every promise on real processes under random faults (CHAOS_SECONDS, CHAOS_SEED)
 	go build -o bin/ ./internal/lab/chaosrun ./internal/lab/faultynode
 	bin/chaosrun --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED)
+
+SIM_SEED ?= 1
+SIM_SEEDS ?= 1000
+sim: ## Check every promise on simulated clusters: SIM_SEEDS runs, from SIM_SEED on
+	go test ./internal/lab/simulation -v -count=1 -timeout=0 -run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
+
+sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each request
+	go test ./internal/lab/simulation -v -count=1 -run='^TestSeed$$' -seed=$(SIM_SEED) -requests
+
+mutants: ## Plant bugs, one at a time, and show that the simulator catches each
+	go run ./internal/lab/simulation/mutants
 
 lint: ## Run the linter
 	go tool -modfile=tools/lint/go.mod golangci-lint run

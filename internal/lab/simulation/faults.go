@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	strikes = 30
+	strikes = 25
 	// longestFault is how long a fault can last before it is undone.
 	longestFault = 6 * time.Second
 )
@@ -98,7 +98,7 @@ func (n *nemesis) rage() {
 		}
 	}
 	for range strikes {
-		n.Run(n.upTo(4 * time.Second))
+		n.Run(n.upTo(3 * time.Second))
 		pick(n.cluster, chosen)()
 	}
 	n.onWrite = nil

@@ -40,7 +40,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 
 func drawShape(w *sim.World) shape {
 	of := func(choices ...int) int { return choices[w.Rand.IntN(len(choices))] }
-	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(8<<10, 32<<10, 128<<10, 32<<20)}
+	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(32<<10, 128<<10, 128<<10, 32<<20)}
 	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas+1)
 	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
 	return s
@@ -48,8 +48,12 @@ func drawShape(w *sim.World) shape {
 
 // startLoad gives each kind of user a pace of its own, so that some runs are mostly about one thing.
 func (c *cluster) startLoad() {
-	pace := func(usual time.Duration) time.Duration { return usual * pick(c, []time.Duration{1, 2, 8}) }
-	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(150*time.Millisecond)
+	slowness := []time.Duration{1, 2, 8}
+	if c.flushBytes < 64<<10 { // A repeatable store never compacts, so each flush makes it slower.
+		slowness = []time.Duration{3, 8}
+	}
+	pace := func(usual time.Duration) time.Duration { return usual * pick(c, slowness) }
+	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(300*time.Millisecond)
 	for _, id := range idsFrom(firstUserID, userNodes) {
 		user := c.startClient(id)
 		for range 2 {
@@ -57,7 +61,7 @@ func (c *cluster) startLoad() {
 		}
 		user.repeat(streamGap, (*task).useStream)
 		user.repeat(jobGap, (*task).pushJob)
-		user.repeat(runGap, (*task).useWorkflow)
+		user.repeat(runGap, (*task).useWorkflows)
 		for _, p := range c.layout.DataPartitions() {
 			user.repeat(jobGap, func(t *task) { t.popJobs(p) })
 		}

@@ -26,6 +26,8 @@ type run struct {
 	steps []*step
 	// undo compensates if the run is canceled. It takes the place after the step that failed.
 	undo *step
+	// restless is the chance that a worker lets go of the run before a step.
+	restless float64
 
 	// started is set once the run is sure to exist.
 	started     bool
@@ -55,6 +57,8 @@ type step struct {
 	delay        time.Duration
 	child        *run
 	arms         []*step
+	// meanwhile, if set, happens between the first attempt's read and its swap.
+	meanwhile func(*task)
 
 	// began is when it was first sent.
 	began time.Duration
@@ -85,6 +89,7 @@ func (c *cluster) reserveAt(site string) *step {
 
 func (c *cluster) planRun(depth int) *run {
 	r := c.newRun(pick(c, c.routes))
+	r.restless = 0.02
 	// Most steps want one of two keys, so that they conflict.
 	reservation := func() *step { return c.reserveAt(pick(c, []string{c.routes[0], c.routes[2], pick(c, c.routes)})) }
 	for range 1 + c.Rand.IntN(5) {
@@ -109,6 +114,13 @@ func (c *cluster) planRun(depth int) *run {
 
 func (r *run) start() *api.Effect {
 	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: []byte(r.id)}}}
+}
+
+// useWorkflows starts a few runs at once, so that keys get busy.
+func (t *task) useWorkflows() {
+	for range pick(t.c, []int{1, 1, 1, 1, 6}) {
+		t.work((*task).useWorkflow)
+	}
 }
 
 // useWorkflow starts a run, and leaves tasks behind to signal it and to meddle with it.

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"strconv"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// liveStep is a step that an activation is working on.
+type liveStep struct {
+	*task
+	*activation
+	*step
+	place *api.Place
+	// lost is set after a conflict, and atSite while attempts go straight to the step's site.
+	lost, atSite bool
+}
+
+// persist sends attempts until one is recorded. It begins by waiting if the step is already open.
+func (s *liveStep) persist(open bool) *api.Event {
+	var outcome *api.StepOutcome
+	if open {
+		outcome = s.await()
+	}
+	for !s.left && outcome.GetEvent() == nil {
+		if s.left = !s.checkLease(s.lease) || s.left; !s.left {
+			outcome = s.send(s.attempt())
+			s.lost = outcome.GetRefusal() != nil
+		}
+	}
+	return outcome.GetEvent()
+}
+
+// attempt runs the step's code.
+func (s *liveStep) attempt() *api.Command {
+	c, step := s.c, &api.Step{Hold: s.Hold, Place: s.place, Name: placeName(s.place), Compensating: s.step == s.run.undo}
+	cmd := &api.Command{Step: step}
+	if s.began == 0 {
+		s.began = c.Now()
+	}
+	switch s.kind {
+	case reserve:
+		step.Kind = api.StepKind_STEP_KIND_COMMIT
+		s.reserve(cmd)
+	case call:
+		step.Kind, step.Result = api.StepKind_STEP_KIND_CALL, []byte(s.execute().token)
+		if s.sleep(c.upTo(300 * time.Millisecond)); c.Chance(0.5) {
+			step.Result, step.Retry = nil, &api.Retry{Error: "try again", AfterMs: c.upTo(time.Second).Milliseconds()}
+		}
+	case sleep:
+		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ForMs: new(s.delay.Milliseconds())}
+	case awaitSignal:
+		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{Signal: "go", ForMs: new(s.delay.Milliseconds())}
+	case startChild:
+		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.child.start()}
+	case awaitChild:
+		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id}
+	case parallel:
+		step.Kind = api.StepKind_STEP_KIND_JOIN
+	}
+	step.Yield = (step.Wait != nil || step.Retry != nil) && c.Chance(0.5)
+	return cmd
+}
+
+// execute notes that the step's own code begins.
+func (s *liveStep) execute() *execution {
+	s.c.require(s.event.GetResult() == nil, stepsOnce, "worker %d runs a step of %s again, whose result %s was seen at %v",
+		s.id, s.run.id, s.event.GetResult(), s.seenAt)
+	e := &execution{token: s.c.token("step"), at: s.c.Now()}
+	s.attempts = append(s.attempts, e)
+	return e
+}
+
+func counterOf(route string) string { return within(route, "counter") }
+
+func numberOf(kv *api.KeyValue) int {
+	n, _ := strconv.Atoi(string(kv.Value)) // an absent key counts as 0
+	return n
+}
+
+func (s *liveStep) reserve(cmd *api.Command) {
+	c, e := s.c, s.execute()
+	read := &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get(counterOf(s.site))}
+	if s.atSite || c.layout.Owner(api.RouteSlot(namespace, s.site)).Slot == s.lease.slot {
+		if read.Turn = api.Turn_TURN_IF_BUSY; s.lost {
+			read.Turn = api.Turn_TURN_AFTER_CONFLICT
+		}
+	}
+	reply := s.ask(read)
+	if cmd.EndsTurn = reply.Turn; reply.Turn != 0 {
+		c.counts["turns"]++
+	}
+	if s.meanwhile != nil && len(s.attempts) == 1 {
+		s.meanwhile(s.task)
+	}
+	kv := reply.GetKey()
+	put := &api.Put{Key: kv.Key, Value: []byte(strconv.Itoa(numberOf(kv) + 1))}
+	mark, there := c.mark(s.site, e.token, stepsOnce)
+	sent, elsewhere := c.mark(s.sendTo, e.token+"-sent", stepsOnce)
+	e.fates = []*fate{there, elsewhere}
+
+	cmd.Conditions, cmd.Effects = []*api.Condition{kv.Unchanged()}, []*api.Effect{{Kind: &api.Effect_Put{Put: put}}, mark}
+	cmd.Step.Result, cmd.Step.Sent = []byte(e.token), []*api.Effect{sent}
+}
+
+// send returns once the step has an event or may be tried again, or the worker has left.
+func (s *liveStep) send(cmd *api.Command) *api.StepOutcome {
+	if s.atSite {
+		if outcome := s.sendToSite(cmd); outcome != nil {
+			return outcome
+		}
+	}
+	outcome := s.commit(cmd)
+	if outcome.Refusal.GetCode() == leaseLost {
+		s.c.counts["fenced steps"]++
+		s.handBack(s.task)
+	}
+	if !s.decided(outcome) {
+		outcome = s.await()
+	}
+	s.atSite = outcome.GetOpenAtSite()
+	return outcome
+}
+
+// sendToSite returns nil once the step has closed at its site with nothing applied.
+func (s *liveStep) sendToSite(cmd *api.Command) *api.StepOutcome {
+	s.c.counts["attempts at the site"]++
+	cmd.Step.AtSite = true
+	outcome := s.commit(cmd)
+	if cmd.Step.AtSite = false; outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
+		return outcome
+	}
+	outcome = s.await()
+	if s.atSite = false; outcome.GetEvent() == nil {
+		return nil
+	}
+	return outcome
+}
+
+func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
+	if s.left {
+		return new(api.StepOutcome)
+	}
+	superseded := s.run.epoch > s.Hold.Epoch
+	reply := s.do(cmd, leaseLost, api.Code_CODE_CONFLICT)
+	s.c.require(!superseded || reply.Error.GetCode() == leaseLost, stepsOnce, "a former holder of %s was not fenced: %v", s.run.id, reply)
+	if reply.Error != nil {
+		return &api.StepOutcome{Refusal: reply.Error}
+	}
+	return reply.GetStep()
+}
+
+func (s *liveStep) decided(outcome *api.StepOutcome) bool {
+	if outcome.Event != nil {
+		s.sawEvent(s.run, outcome.Event)
+	}
+	s.left = s.left || outcome.Yielded
+	return s.left || outcome.Event != nil || outcome.Refusal != nil || outcome.RetryNow
+}
+
+func (s *liveStep) await() *api.StepOutcome {
+	for !s.left {
+		reply := s.ask(&api.Query{
+			Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: pick(s.c, []uint32{10, 500}),
+			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.Hold, Place: s.place, PastSite: s.atSite}},
+		}, leaseLost, api.Code_CODE_NOT_FOUND)
+		switch outcome := reply.GetStep(); {
+		case reply.Error != nil:
+			s.handBack(s.task) // The refusal is only a hint.
+		case s.decided(outcome):
+			return outcome
+		case s.place.Branch == "" && s.c.Chance(10*s.run.restless):
+			s.activation.yield(s.task, &api.Yield{Reason: &api.Yield_Waiting{Waiting: outcome.News}})
+		}
+	}
+	return nil
+}
