@@ -90,6 +90,8 @@ It found these. None gave a wrong answer; each left a group or a member stuck fo
 5. **The best log was on a learner**, which cannot be elected (1 seed in 2,400). Both are in `old-disks.md`.
 6. **A learner that applied its own removal did not notice**, because it looked for a *newer* table without it
    (12 seeds in 4,800, once the fix for 5 had changed the timing).
+7. **A sound replica gave up its seat**, and then a minority of lost disks was one too many (1 seed in 6,000; also
+   in `old-disks.md`).
 
 It missed the one bug that could lose a write. Writing the proof in `old-disks.md` found that.
 

@@ -33,8 +33,8 @@ node answers with its term and last entry, even if it is in doubt or empty itsel
    before that begins again at 1.
 
 If a leader is at work, there is a second way: join as a new member, which has promised nothing. A replica takes it
-if its disk is empty or damaged, if it was removed, if the leader remembers more of it than it holds (Raft never
-resends that), or after 5 s of waiting. Its old folder is deleted only when the new member is a voter with all
+if its disk is empty or damaged, if it was removed, or if the leader remembers more of it than it holds (Raft never
+resends that). Its old folder is deleted only when the new member is a voter with all
 the data. Status says what a replica waits for, and `Vouch` lets an operator end the wait.
 
 ## Proof
@@ -72,8 +72,8 @@ disk defeats the witness, and is out of scope.
 The design asked for enough peers to cover every quorum: both others of three, but only three of the other four in a
 group of five. That is too few. A write is on 1, 2 and 3; 2 and 3 come back old; 2 hears from 3, 4 and 5, and none has
 it (`TestTwoOldDisksOfFiveDoNotVouchForEachOther`). And the one node not heard from may be the leader, about to count
-a forgotten acknowledgment. Asking all costs little: if three proven peers are up they have a leader, and the second
-way is open. After a power cut of the whole group, though, one node that never returns does need an operator.
+a forgotten acknowledgment. The price is that a rebooted node waits for as long as any peer is dead, even while the
+other three serve, unless an operator vouches for it.
 
 ## What we got wrong
 
@@ -86,6 +86,10 @@ way is open. After a power cut of the whole group, though, one node that never r
 - **The best log can be on a learner.** A leader sends before it syncs, so after a power cut a learner had one entry more
   than any voter, and could not be elected. Leaving learners out of the floor would be unsafe, since one may have been
   promoted without knowing it. Now a learner is sent only committed entries.
+- **A rebooted node of five used to take the second way after 5 s**, so as not to wait for a dead peer (5631fb7). That
+  gives up a sound disk's vote for a while. Two other disks failed in that while, and the group was stuck for good (1 seed
+  in 6,000). Letting the learner go back to its old folder did not help: the old member's removal was already in the log.
+  Now only a disk that is known to be of no use asks to be replaced.
 
 ## Beyond a minority
 

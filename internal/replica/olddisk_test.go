@@ -167,12 +167,17 @@ func TestTwoOldDisksOfFiveDoNotVouchForEachOther(t *testing.T) {
 	g.settle()
 }
 
-func TestRebootedNodeOfFiveDoesNotWaitForADeadPeerForEver(t *testing.T) {
+func TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead(t *testing.T) {
 	g := newGroup(t, 1, 5)
 	g.write(5)
 	g.powerCut(4, 5)
 	g.start(4)
+	g.Run(time.Minute)
+	g.write(5)
+	g.requireWaiting(4, "nodes [5]")
+	g.procs[4].Do(g.procs[4].r.Vouch)
 	g.await("node 4 to serve", func() bool { return g.status(4).Serving })
+	g.requireFounder(4)
 	g.kill(1)
 	g.write(5)
 }

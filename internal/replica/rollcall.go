@@ -10,10 +10,6 @@ import (
 	"keelson.dev/keelson/internal/witness"
 )
 
-// patienceTicks is how long a replica in doubt waits for a silent peer before
-// it asks a working leader to rebuild it instead.
-const patienceTicks = 5 * second
-
 // doubt is the state of a replica that may have forgotten something that it
 // acknowledged. journal/old-disks.md proves the rule. There are two ways out.
 //
@@ -23,7 +19,7 @@ const patienceTicks = 5 * second
 // the best one reported, the floor, it helps to elect no log below that, its
 // own included.
 //
-// As a new member: if a leader is at work and the first way is shut, it joins
+// As a new member: if the group cannot take it back as it is, a leader adds it
 // as a learner. The old disk stays in use, for reports, until a snapshot is here.
 type doubt struct {
 	why    string
@@ -59,7 +55,7 @@ func (r *Replica) checkWitness() {
 }
 
 func (r *Replica) newDoubt(why string) *doubt {
-	return &doubt{why: why, since: r.ticks, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]*replicapb.Report{}}
+	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]*replicapb.Report{}}
 }
 
 // startDoubt takes a running replica out of Raft.
@@ -201,9 +197,8 @@ func (r *Replica) disowned() bool {
 	return false
 }
 
-func (r *Replica) mustJoin() bool {
-	return r.standsAside() && (r.disowned() || r.ticks-r.doubt.since > patienceTicks)
-}
+// mustJoin is never true of a disk that may be sound: the group may need its vote.
+func (r *Replica) mustJoin() bool { return r.standsAside() && r.disowned() }
 
 // beyondRepair is true when an entry that this replica acknowledged is in no
 // log any more, and enough disks have lost writes for it to have been committed.

@@ -83,7 +83,7 @@ func (r *Replica) role() Role {
 	switch {
 	case r.err != nil:
 		return RoleStopped
-	case r.standsAside() && r.disowned():
+	case r.mustJoin():
 		return RoleJoining
 	case r.doubt != nil:
 		return RoleUnproven
@@ -106,7 +106,7 @@ func (r *Replica) waiting() string {
 	case r.incoming != nil:
 		in := r.incoming
 		return fmt.Sprintf("waiting for a snapshot from node %d: has %d of %d files", nodeOf(in.offer.From), in.file, len(in.offer.Files))
-	case r.standsAside() && r.disowned():
+	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
