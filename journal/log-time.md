@@ -54,7 +54,7 @@ after the election, so the election's own length was lost. We guessed that this 
 
 - A group of one has one clock, which is a majority. If it jumps ahead, `Time` follows. `Steady` follows only if
   the jump falls between the last entry and a restart, and then leases end early.
-- While `Time` trails, a timer that is set fires early in real terms once `Time` catches up. That takes an outage,
-  a slow clock and a missing node at once.
+- A timer that is set while `Time` trails would fire early once `Time` catches up, so delays count from `Time` plus a
+  logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
 - If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
 - Monotonic clocks are taken to run at the true rate. One that runs fast carries `Time` ahead by its drift, for good.

@@ -11,10 +11,10 @@ import (
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
-// An entry is: format, kind, time, steady, ceiling (8 bytes each), body.
+// An entry is: format, kind, time, steady, lag, ceiling (8 bytes each), body.
 const (
 	format      = 1 // of entries and of the replica's row; raised when their meaning changes
-	headerBytes = 2 + 3*8
+	headerBytes = 2 + 4*8
 )
 
 type kind byte
@@ -29,6 +29,7 @@ func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
 	b = append(b, format, byte(k))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.time))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.steady))
+	b = binary.BigEndian.AppendUint64(b, uint64(at.lag))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.ceiling))
 	return append(b, body...)
 }
@@ -42,7 +43,8 @@ func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
 	}
 	at.time = int64(binary.BigEndian.Uint64(b[2:]))
 	at.steady = int64(binary.BigEndian.Uint64(b[10:]))
-	at.ceiling = int64(binary.BigEndian.Uint64(b[18:]))
+	at.lag = int64(binary.BigEndian.Uint64(b[18:]))
+	at.ceiling = int64(binary.BigEndian.Uint64(b[26:]))
 	return kind(b[1]), at, b[headerBytes:], nil
 }
 
@@ -111,7 +113,7 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	switch k {
 	case kindProposal:
 		r.digests.stale = true
-		r.machine.Apply(here.index, Stamp{at.time, at.steady, here.term}, body)
+		r.machine.Apply(here.index, Stamp{at.time, at.steady, at.lag, here.term}, body)
 	case kindMembers:
 		members := new(replicapb.Members)
 		if err := members.UnmarshalVT(body); err != nil {

@@ -17,13 +17,14 @@ const (
 type Stamp struct {
 	Time   int64 // Unix microseconds; jumps only to a time that a majority's clocks have reached
 	Steady int64 // microseconds; never advances faster than real time, so leases count on it
+	Lag    int64 // microseconds by which Time may yet jump to catch up; a delay must allow for it
 	Term   uint64
 }
 
 // stamp is a Stamp as it is logged, in microseconds.
 type stamp struct {
-	time, steady int64
-	ceiling      int64 // the true time was no later than this
+	time, steady, lag int64
+	ceiling           int64 // the true time was no later than this
 }
 
 // clock makes a leader's stamps. Any majority of readings holds one from a
@@ -41,6 +42,7 @@ type clock struct {
 	// All of these are offsets from the leader's monotonic clock.
 	offset  stamp
 	reached int64 // what a majority's clocks have reached
+	nearby  int64 // the most that a right clock shows, if the one that gave reached is right
 	heard   bool  // reached and offset.ceiling were measured in this term
 
 	round clockRound
@@ -80,20 +82,31 @@ func (c *clock) stamp(host Host) stamp {
 	now := host.Mono().Microseconds()
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
 	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
-	return stamp{now + c.offset.time, now + c.offset.steady, ceiling}
+	return stamp{now + c.offset.time, now + c.offset.steady, c.lag(), ceiling}
+}
+
+// lag is how far log time may trail the true time. If a bare majority's clocks
+// disagree, the earlier is believed, or a fast one would hold timers up for as
+// long as it is wrong. But one that is behind log time itself is surely slow.
+func (c *clock) lag() int64 {
+	latest := c.offset.ceiling
+	if c.nearby >= c.offset.time {
+		latest = min(latest, c.nearby)
+	}
+	return max(latest-c.offset.time, 0)
 }
 
 // Now returns what a leader would stamp now. Any other replica returns its last applied stamp.
 func (r *Replica) Now() Stamp {
 	if !r.leader.leading {
-		return Stamp{r.clock.last.time, r.clock.last.steady, r.applied.term}
+		return Stamp{r.clock.last.time, r.clock.last.steady, r.clock.last.lag, r.applied.term}
 	}
 	if len(r.peers) == 0 { // its own clock is the majority, so a jump need not wait for a round
 		wall := r.host.Wall().UnixMicro()
 		r.clock.offset.time = max(r.clock.offset.time, wall-r.host.Mono().Microseconds())
 	}
 	now := r.host.Mono().Microseconds()
-	return Stamp{now + r.clock.offset.time, now + r.clock.offset.steady, r.term}
+	return Stamp{now + r.clock.offset.time, now + r.clock.offset.steady, r.clock.lag(), r.term}
 }
 
 func (r *Replica) tickClock() {
@@ -139,6 +152,7 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
 	c.reached, c.offset.ceiling = round.earliest[len(round.nodes)-majority], round.latest[majority-1]
+	c.nearby = c.reached + r.host.Mono().Microseconds() - round.asked + maxSkew
 	c.offset.time = max(c.offset.time, c.reached)
 	c.heard = true
 }

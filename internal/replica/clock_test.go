@@ -102,3 +102,25 @@ func TestCatchingUpShortensNoLease(t *testing.T) {
 		}
 	}
 }
+
+// A delay counts from Time plus Lag. If that is before the true time, the delay
+// ends early once log time has caught up. If it is far past it, the delay drags on.
+func TestLagCoversWhatLogTimeHasYetToCatchUp(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, 0, -time.Hour} {
+		g := newGroup(t, 1, 3)
+		g.write(1)
+		g.kill(g.ids...)
+		g.Run(time.Minute)
+		g.Node(2).Skew = skew
+		for _, returning := range [][]uint32{{1, 2}, {3}} {
+			g.start(returning...)
+			for range 3 {
+				at, made := g.stamp()
+				if over := time.UnixMicro(at.Time + at.Lag).Sub(sim.Epoch.Add(made)); over < -time.Microsecond || over > 300*time.Millisecond {
+					t.Errorf("node 2 off by %v, nodes %v back: a delay counts from %v after the true time", skew, returning, over)
+				}
+				g.Run(time.Second)
+			}
+		}
+	}
+}

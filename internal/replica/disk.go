@@ -269,7 +269,7 @@ func (r *Replica) loadState() error {
 	}
 	r.flusher = flusher{flushed: r.applied.index}
 	r.scheduleFlush()
-	r.clock.observe(r.applied, stamp{state.Time, state.Steady, state.Ceiling}, r.host.Mono())
+	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
 	r.setMembers(state.Members)
 	return nil
 }

@@ -116,3 +116,10 @@ func TestTopicsDiffer(t *testing.T) {
 		t.Error("two topics are the same")
 	}
 }
+
+func TestADelayAllowsForLogTimeCatchingUp(t *testing.T) {
+	at := state.Time{Now: 1000, Lag: 30}
+	if end, trueEnd := at.After(100), at.Now+at.Lag+100; end <= trueEnd {
+		t.Errorf("a delay that may last until %d ends at %d", trueEnd, end)
+	}
+}

@@ -18,10 +18,12 @@ type Time struct {
 	// Steady never advances faster than real time. Leases are counted on it, since their holders
 	// count on clocks of their own.
 	Steady int64
+	// Lag is how far Now may trail the true time, and so may yet jump with no time passing.
+	Lag int64
 }
 
 // After is the first log time by which a delay has surely passed. The stamp was rounded down.
-func (t Time) After(ms int64) int64 { return t.Now + ms + 1 }
+func (t Time) After(ms int64) int64 { return t.Now + t.Lag + ms + 1 }
 
 // LeaseEnd is the first steady time by which a lease that begins now has surely run out.
 func (t Time) LeaseEnd(ms int64) int64 { return t.Steady + ms + 1 }

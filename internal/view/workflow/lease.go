@@ -60,7 +60,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
 	case number == 0:
 		number, lease.Worker, lease.Workflows = tx.Next(), req.Worker, req.Workflows
-		lease.ScheduledMs = tx.After(req.LeaseMs)
+		lease.ScheduledMs = tx.FromSteady(tx.LeaseEnd(req.LeaseMs))
 		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, lease.ScheduledMs)
 	case !lives:
 		return nil, errLeaseEnded(number)
