@@ -201,7 +201,7 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 	case s.kind == awaitChild:
 		c.require(string(event.Result) == s.child.id, stepsOnce, "%s got the result %q from %s", r.id, event.Result, s.child.id)
 	case s.kind == reserve:
-		t.work(func(t *task) { t.checkVisible(r, s) })
+		t.spawn(func(t *task) { t.checkVisible(r, s) })
 	}
 }
 

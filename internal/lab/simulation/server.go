@@ -30,6 +30,8 @@ type server struct {
 	id     uint32
 	link   *link
 	hosted []*hosted
+	// events counts the messages and the finished disk work that its loop has handled.
+	events int
 }
 
 func newServer(c *cluster, id uint32, process *sim.Process) *server {
@@ -58,6 +60,7 @@ func (c *cluster) replica(node, partition uint32) *hosted {
 }
 
 func (s *server) Receive(from uint32, message any) {
+	s.events++
 	switch m := message.(type) {
 	case sim.Envelope:
 		s.c.replica(s.id, m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
@@ -165,6 +168,7 @@ func (h *hosted) Go(work, done func()) {
 	h.working++
 	h.Host.Go(work, func() {
 		h.working--
+		h.s.events++
 		h.touched = true
 		done()
 	})

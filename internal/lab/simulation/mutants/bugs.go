@@ -1,0 +1,82 @@
+package main
+
+type bug struct {
+	name  string
+	edits []edit
+}
+
+// edit replaces text that its file has exactly once.
+type edit struct{ file, old, new string }
+
+var bugs = []bug{
+	{"ack-before-fsync", []edit{
+		{"internal/replica/write.go", "w.kept = mark.Index", "w.kept = mark.Index; r.release(&w.current)"},
+	}},
+	{"no-duplicate-detection", []edit{
+		{"internal/view/session/session.go", "if id.Number <= session.Highest {", "if false {"},
+		{"internal/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
+	}},
+	{"snapshot-without-replies", []edit{
+		{"internal/store/disk.go", "return d.mark(dir)", `const replies = 5
+			db, err := pebble.Open(dir, &pebble.Options{FS: d.fs, DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, Logger: d.guard})
+			if err != nil { return err }
+			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.mark(dir))`},
+		{"internal/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
+	}},
+	{"read-without-read-index", []edit{
+		{"internal/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT:", "case true:"},
+	}},
+	{"no-fencing", []edit{
+		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
+	}},
+	{"effects-in-a-later-entry", []edit{
+		{"internal/view/workflow/step.go", "records, err := applyAtSite(tx, request, execute)", "records, err := applyLater(tx, request, execute)"},
+		{"internal/view/workflow/remote.go", "func serve(", `
+			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (records []*api.EffectRecord, err *api.Error) {
+				_ = tx.Atomically(func() *api.Error { records, err = applyAtSite(tx, request, execute); return new(api.Error) })
+				for i := range records {
+					effect := request.Effects[i]
+					relay.Send(tx, api.RouteSlot(tx.Namespace, effect.Route()), api.Encode(&pb.Message{Kind: &pb.Message_Sent{Sent: effect}}))
+				}
+				return records, err
+			}
+			func serve(`},
+	}},
+	{"relay-applies-twice", []edit{
+		{"internal/view/relay/relay.go", "if message.Number > applied {\n\t\t\tapplied = message.Number", "{\napplied = max(applied, message.Number)"},
+		// A node survives the view's own alarm at a second outcome, so the record alone has to tell.
+		{"internal/view/machine.go", `{ panic(fmt.Sprintf("%v\n%s", cause, stack)) }`, "{}"},
+	}},
+	{"old-disk-votes", []edit{
+		// It takes part at once, and still answers nothing before it has caught up.
+		{"internal/replica/rollcall.go", "!d.vouched && (len(r.unheard()) > 0 || r.beyondRepair())", "false"},
+	}},
+
+	{"old-disk-answers", []edit{
+		{"internal/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
+	}},
+	{"no-fsync", []edit{
+		{"internal/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
+	}},
+	{"stale-read-goes-back", []edit{
+		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.Applied()", "p.Serving()"},
+	}},
+	{"relay-skips-a-batch", []edit{
+		{"internal/view/relay/relay.go", "if batch.After > applied {", "if false {"},
+	}},
+	{"outbox-never-drains", []edit{
+		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
+	}},
+	{"job-lease-ends-early", []edit{
+		{"internal/view/queue/queue.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
+	}},
+	{"timer-fires-early", []edit{
+		{"internal/view/workflow/wait.go", "r.tx.After(*wait.ForMs)", "r.tx.After(*wait.ForMs * 9 / 10)"},
+	}},
+	{"pause-frees-the-run", []edit{
+		{"internal/view/workflow/life.go", "r.Revoked = true", "r.release(true)"},
+	}},
+	{"claim-during-remote-step", []edit{
+		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},
+	}},
+}

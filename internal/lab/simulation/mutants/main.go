@@ -1,0 +1,122 @@
+// Command mutants proves that the simulator's checks can fail. It plants each bug in a copy of the
+// source, through the go command's overlay, and looks for a seed that catches it. Run it from the
+// repository's root, with the names of some bugs or none for all.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	simulator = "./internal/lab/simulation"
+	// A bug has survived if this many seeds pass.
+	seeds = 500
+	// coresPerBug is how many seeds of one bug are played at once.
+	coresPerBug = 4
+)
+
+func main() {
+	if err := run(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "mutants:", err)
+		os.Exit(1)
+	}
+}
+
+func run(names []string) error {
+	chosen := slices.DeleteFunc(bugs, func(b bug) bool { return len(names) > 0 && !slices.Contains(names, b.name) })
+	if len(chosen) < len(names) {
+		return fmt.Errorf("not all of %q are in bugs.go", names)
+	}
+	dir, err := os.MkdirTemp("", "mutants")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	sound, err := build(dir, bug{name: "none"})
+	if err != nil {
+		return err
+	}
+	var hunts errgroup.Group
+	var missed atomic.Int32
+	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerBug, 1))
+	for _, b := range chosen {
+		hunts.Go(func() error {
+			verdict, err := hunt(dir, b, sound)
+			if err != nil {
+				verdict = "NOT CAUGHT: " + err.Error()
+				missed.Add(1)
+			}
+			fmt.Printf("%-28s %s\n", b.name, verdict)
+			return nil
+		})
+	}
+	if _ = hunts.Wait(); missed.Load() > 0 {
+		return fmt.Errorf("%d of %d bugs were not caught", missed.Load(), len(chosen))
+	}
+	return nil
+}
+
+var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
+
+func hunt(dir string, b bug, sound string) (verdict string, err error) {
+	mutant, err := build(dir, b)
+	if err != nil {
+		return "", err
+	}
+	cmd := exec.Command(mutant, "-test.run=^TestSeeds$", "-first-failure", fmt.Sprint("-seeds=", seeds))
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(coresPerBug, runtime.GOMAXPROCS(0))))
+	out, err := cmd.CombinedOutput()
+	if err == nil {
+		return "", fmt.Errorf("it survived %d seeds", seeds)
+	}
+	found := failure.FindStringSubmatch(string(out))
+	if found == nil {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
+	if exec.Command(sound, "-test.run=^TestSeed$", "-seed="+found[1]).Run() != nil {
+		return "", fmt.Errorf("seed %s fails without it too", found[1])
+	}
+	return fmt.Sprintf("seed %3s  %s", found[1], found[2]), nil
+}
+
+// build makes the simulator's test program with a bug in it.
+func build(dir string, b bug) (program string, err error) {
+	base, replace := filepath.Join(dir, b.name), map[string]string{}
+	for i, e := range b.edits {
+		path, ok := replace[e.file]
+		if !ok {
+			path = e.file
+		}
+		source, err := os.ReadFile(path)
+		if err != nil {
+			return "", err
+		}
+		if n := strings.Count(string(source), e.old); n != 1 {
+			return "", fmt.Errorf("%s has %q %d times, not once: bring the edit up to date", e.file, e.old, n)
+		}
+		replace[e.file] = fmt.Sprint(base, i, ".go")
+		if err := os.WriteFile(replace[e.file], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	if err = errors.Join(err, os.WriteFile(base+".json", overlay, 0o600)); err != nil {
+		return "", err
+	}
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", base+".json", "-o", base, simulator).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build: %w\n%s", err, out)
+	}
+	return base, nil
+}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// A step between partitions is struck once at each of its stages. A stage is a message that the
+// victim receives, or a log write that it finishes, between the run's start and its end.
+func TestALeaderDiesAtEveryStageOfAStepBetweenPartitions(t *testing.T) {
+	for _, victim := range []string{"home", "site"} {
+		for _, contested := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, contested %v", victim, contested), func(t *testing.T) {
+				stage := 0
+				for ; strikeAt(t, victim, contested, stage); stage++ {
+				}
+				if t.Logf("%d stages", stage); stage < 10 {
+					t.Error("the step has hardly begun")
+				}
+			})
+		}
+	}
+}
+
+// strikeAt reports whether the step had that many stages.
+func strikeAt(t *testing.T, victim string, contested bool, stage int) (struck bool) {
+	const seed = 1
+	cryptotest.SetGlobalRandom(t, seed)
+	c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3}, io.Discard)
+	err := c.play(func() {
+		home, site := c.routes[0], c.routes[2]
+		s := &step{kind: reserve, site: site, sendTo: site}
+		if contested {
+			s.meanwhile = func(t *task) { // The same number with a new version, so the first attempt loses.
+				t.do(command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: counterOf(site)}}}))
+			}
+		}
+		r := c.newRun(home, s)
+		c.await(c.unwell)
+		c.startWorker(firstWorkerID)
+		c.Run(time.Second)
+		leader := c.leader(map[string]uint32{"home": 1, "site": 2}[victim]).s
+		c.startClient(auditorID).work(func(t *task) {
+			t.do(command(r.start()))
+			r.started = true
+			t.awaitRuns()
+		})
+
+		struck = c.runToStage(leader, stage)
+		if struck {
+			c.Node(leader.id).PowerCut()
+		} else {
+			c.require(len(s.attempts) == 1+c.counts["attempts at the site"] && contested == (len(s.attempts) == 2), protocol,
+				"undisturbed, the step took %d attempts", len(s.attempts))
+		}
+		c.await(c.unfinished)
+		c.require(s.event.Failure == nil, stepsOnce, "the step failed: %v", s.event.Failure)
+		c.start(leader.id)
+		c.windDown()
+		c.audit()
+	})
+	if err != nil {
+		t.Fatalf("stage %d: %v", stage, err)
+	}
+	return struck
+}
+
+// runToStage lets the server's loop do that many things other than tick, unless the work ends first.
+func (c *cluster) runToStage(s *server, stage int) bool {
+	until := s.events + stage
+	c.RunUntil(patience, func() bool { return c.busy == 0 || s.events >= until })
+	c.Run(0) // It sends what follows from the last.
+	return c.busy > 0
+}
