@@ -23,7 +23,6 @@ import (
 // as a learner. The old disk stays in use, for reports, until a snapshot is here.
 type doubt struct {
 	why    string
-	since  int64  // tick
 	ticket uint64 // marks the new member that it may ask to become
 
 	// The latest report from each node. Only those of the current round are enough to go on.
