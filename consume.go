@@ -18,6 +18,10 @@ const (
 	jobsPerPop = 128
 )
 
+// ErrAcked is for a handler of [Queue.Consume] to return once it has acked its job itself. That saves
+// the request with which Consume would try to.
+var ErrAcked = errors.New("the handler has acked the job")
+
 // ConsumeOptions tune [Queue.Consume].
 type ConsumeOptions struct {
 	// Concurrency is how many jobs are handled at once. The default is 16.
@@ -117,6 +121,7 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job) {
 	defer cancel()
 	var err error
 	switch s := k.client.With(reporting); {
+	case errors.Is(failure, ErrAcked):
 	case failure == nil:
 		err = job.Ack(s)
 	case ctx.Err() != nil:

@@ -19,7 +19,7 @@ import (
 
 const (
 	// readWidth is how many streams are read, or runs awaited, at once.
-	readWidth = 32
+	readWidth = 256
 	// createdSlack is how much earlier than its booking's arrival a run's start may be stamped.
 	createdSlack = 5 * time.Second
 )

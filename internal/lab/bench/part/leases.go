@@ -12,7 +12,7 @@ import (
 )
 
 // consumerWidth is how many of the leased jobs are handled at once, when they come back.
-const consumerWidth = 2048
+const consumerWidth = 8192
 
 // LeasedJobs is the workload's second queue. Each payload is the job's number.
 var LeasedJobs = keelson.NewQueue[int]("leased")
@@ -46,7 +46,7 @@ func (g *generator) leaseJobs(ctx context.Context) {
 			if !errors.Is(err, keelson.ErrLeaseLost) && g.answered(ctx, err, "the ack", job.Payload) {
 				g.observe(timeline.JobAcked, job.Payload)
 			}
-			return nil
+			return keelson.ErrAcked
 		})
 	}
 	if ctx.Err() == nil {

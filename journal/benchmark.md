@@ -1,0 +1,102 @@
+# How the benchmark measures and audits
+
+`tidewell bench` has to follow 5 million bookings at 80,000 steps a second, on the same cores as the system, while nodes and
+workers are killed, and then say whether every answer was right. `workloads/README.md` defines the figures. This entry says
+how they are got, and what the audit cannot see. Numbers here come from one 32-core machine that other work kept at a load
+of 30 to 130, so they say nothing of Keelson's speed.
+
+## Everything is drawn from the seed, and worked out afterwards
+
+A booking's trucks, shipper, sizes, times and payloads are a function of the seed and its number. So the generator, the
+workers and the audit each work out what they need, and the audit compares every byte of every event without storing one.
+
+The parts keep no statistics. Every 10 ms they send the benchmark plain observations: this step of this booking started, or
+was acknowledged, at this time. It keeps 88 bytes for each booking, without pointers. Figures are computed after the audit,
+when it is known how each booking ended. Histograms in each worker would be cheaper, but a step can be begun by one worker
+and finished by another, and a run that is replayed would be counted twice.
+
+| figure | from | to |
+|---|---|---|
+| time to reserve | the booking's due arrival | the first worker that learns the result of `reserve`, also if the truck was full |
+| take | the due arrival, so it includes the push | the claim's answer |
+| reserve, second leg, announce, give back | the previous step's acknowledgment | its own |
+| wait | the acknowledgment of `announce` | that of the commit which opens the wait |
+| wake lag | the signal's due time if it won, or else the deadline | the worker that has the wait's result |
+| charge | the wait's result | its acknowledgment, less the time that the gateway's ledger shows for the booking |
+| gap | work that needs only its home partition: pushes, takes, reserves and waits that are due | the next acknowledgment of any work with that home |
+| in flight | the take | the last step |
+
+Connecting to the gateway and backing off after a 503 thus count against the charge. With 1.5% of charges failing, the
+back-off is inside its p99, which is why the booking's first retry comes after 1 ms and not after the SDK's 100 ms.
+
+A killed worker takes up to 10 ms of observations with it. Those steps are counted as `unobserved_steps`, and are in no rate
+and no latency; a run of `smoke.json` had 2. The other choice was to date such a step by the booking's next observation. That
+is a true upper bound, but the next one may come after a wait of minutes, and would become the run's worst time to reserve.
+A step that was committed and never acknowledged is not lost in this way: the next worker finds it, late, and it counts then.
+
+## Keeping the harness small
+
+| | tried | measured |
+|---|---|---|
+| Pacing 16,000 requests a second: lateness p50, p99 (2 runs) | `time.Sleep` | 0.57 ms, 2.0 to 2.3 ms |
+| | **sleeping in `select(2)`** | 0.09 ms, 0.35 to 0.69 ms |
+| CPU for one charge, both ends, 200 connections (3 runs) | `net/http` | 120 to 136 µs |
+| | **`fasthttp`** | 50 to 51 µs |
+
+The client's half of that charge is the worker's CPU, whose aim is 200 µs for a whole booking.
+
+The generator's first profile had 17% in growing the stacks of new goroutines, and the second 11% in `select`'s locks, which
+we put down to every request waiting on one context. Senders now stay for the next request, and each has its own context.
+The stacks' share did not fall in the second profile: that run was overloaded, with far more requests open than senders kept.
+
+## The audit
+
+It reads every run, stream and truck from the cluster and the whole ledger from the gateway, and prints a line for each
+promise. For 480,000 bookings that took 2.7 s. Under a short retention it also reads during the run, three times in each
+retention period, and that load is in the figures.
+
+- **"Full" is not taken on the worker's word.** The audit adds up every reservation that can have been on the truck during the
+  step, from arrival to the observed give-back. If the load fits on top of that, there was room.
+- **"Started after it was acknowledged" uses a time from before the lease check.** The observer's own clock would blame a
+  worker that was frozen between the check and the observer, which no lease can prevent. So the SDK passes that time along.
+- **A signal that was acknowledged 100 ms before the deadline must win,** and one sent 100 ms after it must lose.
+- **A repeated push must return the first job's id.** Two jobs with one run id would become one run, and hide a double push.
+
+`audit_test.go` tells 32 lies, and each is caught. `bench_test.go` plants a double reservation, a second charge and a lost
+event in a real cluster.
+
+### What it cannot see
+
+- What a killed worker did in its last 10 ms, unless it left a trace in the cluster or the ledger.
+- A timer that fires early, or a lease that ends early, by less than it takes to tell a client: a few milliseconds.
+- A wrong "full" on a truck that was nearly full anyway, with other bookings in flight. The bound is loosest under overload.
+- Two errors on one truck that cancel out, or a truck that was overbooked only for a while and that no follower read caught.
+- A replica that has diverged and is never read. That is for the replicas' digests.
+- Whether a write was synced before it was acknowledged, unless the workload cuts the power.
+- Anything finer than the difference between the clocks, when parts run on several machines.
+
+## Faults
+
+`kill`, `pause`, `corrupt`, `wipe` and `rewind` act on the `keelson` program from outside. The rest need
+`internal/lab/faultynode`, which is the same node with its file system, sockets and clock wrapped. One such fault in a file puts
+every node of the run on that program, which reads what each write replaces, so its figures are worse than they need be.
+
+| fault | what is done |
+|---|---|
+| `power_loss` | Syncs stop returning, the node runs on for 30 ms, every unsynced write and change of names is undone on the real disk, and the node is killed and loses its witness. Whole writes are dropped; none is torn |
+| `isolate` | Bytes to and from all peers vanish, without a reset. Clients still reach the node, which is the harder case |
+| `isolate_one_way` | The node still sends to its peers, and hears nothing from them |
+| `drop_replies` | Calls arrive and apply, forwarded ones too, and nothing goes back on their connections |
+| `slow_disk`, `disk_full` | 250 ms more for each sync; `ENOSPC` for each write and new file |
+| `corrupt` | One bit in each log segment and table. A bit in a part that is never read again goes unnoticed, rightly |
+| `rewind` | The target is not known 30 s ahead, so each candidate's disk is copied then, which pauses it briefly |
+| `stop_gateway` | SIGKILL. The ledger is a file, written before each answer |
+
+A faulty node counts the operations that each fault harmed, and a fault that harmed none fails the run. That check caught the
+first `drop_replies`, which did nothing: it looked for the request's path in the connection's first read, and that read was too short.
+
+## What the first runs showed
+
+`smoke.json` passed at the first attempt. `sprint.json` and `scarce.json` did not drain: with plain retries, a busy truck
+starved its bookings. One that arrived in the first second of `sprint.json` had not reserved 90 s later. The same file with guarded adds
+drained and passed. `scarce.json` passed once contenders took turns on busy keys.
