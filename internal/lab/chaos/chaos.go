@@ -74,7 +74,7 @@ func Run(ctx context.Context, opts Options) error {
 // storm returns the clients' record, which is complete unless there is an error.
 func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options) (ops []history.Op, err error) {
 	load, err := StartLoad(ctx, c.Addrs(), opts.Seed,
-		Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Bookings(gateway.NewClient(workers.gatewayAddr)))
+		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Bookings(gateway.NewClient(workers.gatewayAddr)))
 	if err != nil {
 		return nil, err
 	}
@@ -85,9 +85,9 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 	began := history.Now()
 	report := func(op history.Op) {
 		load.record(op)
-		fmt.Fprintf(opts.Out, "  %s +%5.1fs for %4.1fs  %s: %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
-			time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0],
-			map[history.Outcome]string{history.NotApplied: " (it harmed nothing, so it is tried again)"}[op.Outcome])
+		fmt.Fprintf(opts.Out, "  %s +%5.1fs for %4.1fs  %s: %s %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
+			time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0], op.Value,
+			map[history.Outcome]string{history.NotApplied: "(it harmed nothing, so it is tried again)"}[op.Outcome])
 	}
 	until, random := time.Now().Add(opts.Duration), func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(opts.Seed, ^n)) }
 	err = process.Each([]func() error{

@@ -1,13 +1,20 @@
 package chaos
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/fault"
 	"keelson.dev/keelson/internal/lab/process"
 )
 
@@ -20,6 +27,49 @@ func (s *strike) corrupt() error {
 	s.corrupted = s.node
 	_, err := s.node.Corrupt(s.Rand)
 	return err
+}
+
+// spoil removes any one file, cuts its tail off, or flips one of its bits.
+func (s *strike) spoil() error {
+	s.corrupted = s.node
+	byKind := map[string][]string{} // or it would nearly always be a table
+	err := filepath.WalkDir(s.node.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			kind := strings.Trim(entry.Name(), "0123456789")
+			byKind[kind] = append(byKind[kind], path)
+		}
+		return err
+	})
+	if err != nil || len(byKind) == 0 {
+		return errors.Join(err, cluster.ErrMissed)
+	}
+	paths := byKind[slices.Sorted(maps.Keys(byKind))[s.IntN(len(byKind))]]
+	path := paths[s.IntN(len(paths))]
+	data, err := os.ReadFile(path)
+	used := len(bytes.TrimRight(data, "\x00"))
+	switch way := s.IntN(3); {
+	case err != nil:
+		return err
+	case way == 0 || used == 0:
+		s.detail = "removed " + path
+		return os.Remove(path)
+	case way == 1:
+		s.detail, data = "cut "+path, data[:s.IntN(used)]
+	default:
+		s.detail = "flipped a bit of " + path
+		data[s.IntN(used)] ^= 1 << s.IntN(8)
+	}
+	return os.WriteFile(path, data, 0)
+}
+
+// setbacks can befall a node while it rebuilds its replicas.
+var setbacks = []func(*strike) error{
+	func(s *strike) error { return errors.Join(s.node.Kill(), s.start(s.node)) },
+	func(s *strike) error { return errors.Join(s.powerOff(s.node), s.start(s.node)) },
+	(*strike).pause,
+	(*strike).isolate,
+	imposing(fault.Conditions{DiskFull: true}),
+	imposing(fault.Conditions{FailSync: true}),
 }
 
 // rewind goes back a second or two, or to the node's last rewind, which may be from before a wipe.
@@ -47,15 +97,15 @@ func (s *strike) damage(harm func() error) error {
 	return s.node.Reboot()
 }
 
-// loseDisk lasts until the node has rebuilt its replicas, and sometimes kills it while it does.
+// loseDisk lasts until the node has rebuilt its replicas, and often sets it back while it does.
 func (s *strike) loseDisk(harm func() error) error {
 	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, time.Second)
 	if err := errors.Join(s.damage(harm), s.start(s.node)); err != nil {
 		return err
 	}
-	if s.IntN(3) == 0 {
-		sleep(s.ctx, s.upTo(time.Second))
-		if err := errors.Join(s.node.Kill(), s.start(s.node)); err != nil {
+	for s.IntN(2) == 0 {
+		sleep(s.ctx, s.upTo(700*time.Millisecond))
+		if err := setbacks[s.IntN(len(setbacks))](s); err != nil && !errors.Is(err, cluster.ErrMissed) {
 			return err
 		}
 	}
@@ -97,11 +147,7 @@ func (s *strike) trap() error {
 		return err
 	}
 	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, 10*time.Second)
-	err = errors.Join(process.Each(witnesses, (*cluster.Node).Kill), s.damage(harm))
-	if healed := heal(s.ctx); !errors.Is(healed, cluster.ErrMissed) {
-		err = errors.Join(err, healed)
-	}
-	if err = errors.Join(err, s.start(s.node)); err != nil {
+	if err := errors.Join(process.Each(witnesses, (*cluster.Node).Kill), s.damage(harm), s.healQuietly(heal), s.start(s.node)); err != nil {
 		return err
 	}
 	s.load.ProbeComeback(s.ctx, s.node, canaries, 3*time.Second)

@@ -44,6 +44,9 @@ var faults = []struct {
 	{"power loss", oneNode, func(s *strike) error { return s.outage(s.only(), s.powerOff) }},
 	{"kill all", allNodes, func(s *strike) error { return s.outage(s.cluster.Nodes, (*cluster.Node).Kill) }},
 	{"power loss everywhere", allNodes, func(s *strike) error { return s.outage(s.cluster.Nodes, s.powerOff) }},
+	{"power loss on a slow disk", oneNode, func(s *strike) error { return s.blackout(s.only()) }},
+	{"power loss on slow disks everywhere", allNodes, func(s *strike) error { return s.blackout(s.cluster.Nodes) }},
+	{"kill all, with a wrong clock", allNodes, (*strike).outageWithWrongClock},
 	{"isolate", oneNode, (*strike).isolate},
 	{"split", oneNode, (*strike).split},
 	{"mute", oneNode, func(s *strike) error { return s.during(s.cluster.Cut(s.ctx, s.only(), s.cluster.Nodes)) }},
@@ -60,6 +63,7 @@ var faults = []struct {
 	{"wipe", oneDisk, func(s *strike) error { return s.loseDisk(s.wipe) }},
 	{"rewind", oneDisk, (*strike).rewind},
 	{"corrupt", oneDisk, func(s *strike) error { return s.loseDisk(s.corrupt) }},
+	{"spoil one file", oneDisk, func(s *strike) error { return s.loseDisk(s.spoil) }},
 	{"lose a disk while its witness is down", allNodes, (*strike).trap},
 }
 
@@ -120,8 +124,9 @@ func (n *nemesis) run(ctx context.Context, random *rand.Rand, lanes int, until t
 type strike struct {
 	*nemesis
 	*rand.Rand
-	ctx  context.Context
-	node *cluster.Node
+	ctx    context.Context
+	node   *cluster.Node
+	detail string // for the report
 }
 
 func (s *strike) play(ctx context.Context, card int) (err error) {
@@ -134,6 +139,7 @@ func (s *strike) play(ctx context.Context, card int) (err error) {
 		err = f.strike(s)
 		cancel()
 		release()
+		op.Value = s.detail
 		if op = shown(op); errors.Is(err, cluster.ErrMissed) {
 			op.Outcome = history.NotApplied
 		}
@@ -212,6 +218,47 @@ func (s *strike) start(nodes ...*cluster.Node) error {
 func (s *strike) powerOff(n *cluster.Node) error {
 	_, err := n.PowerOff(s.ctx)
 	return err
+}
+
+// blackout cuts the power while syncs are slow, so that much is lost that was written.
+func (s *strike) blackout(nodes []*cluster.Node) error {
+	var heals []cluster.Heal
+	for _, n := range nodes {
+		heal, err := n.Impose(s.ctx, fault.Conditions{SyncDelay: 20*time.Millisecond + s.upTo(300*time.Millisecond)})
+		if err != nil {
+			return err
+		}
+		heals = append(heals, heal)
+	}
+	sleep(s.ctx, time.Second)
+	if err := process.Each(nodes, s.powerOff); err != nil {
+		return err
+	}
+	return errors.Join(process.Each(heals, s.healQuietly), s.start(nodes...))
+}
+
+// healQuietly ends a condition that only prepares for the fault proper, and so need not have hit.
+func (s *strike) healQuietly(heal cluster.Heal) error {
+	if err := heal(s.ctx); !errors.Is(err, cluster.ErrMissed) {
+		return err
+	}
+	return nil
+}
+
+// outageWithWrongClock brings the nodes back one by one, so that a bare majority has to guess the time.
+func (s *strike) outageWithWrongClock() error {
+	heal, err := s.node.Impose(s.ctx, fault.Conditions{Skew: time.Hour - 2*time.Hour*time.Duration(s.IntN(2))})
+	if err = errors.Join(err, process.Each(s.cluster.Nodes, (*cluster.Node).Kill)); err != nil {
+		return err
+	}
+	s.last()
+	for _, n := range append(s.only(), s.others()...) {
+		if err := s.start(n); err != nil {
+			return err
+		}
+		sleep(s.ctx, s.upTo(2*time.Second))
+	}
+	return heal(s.ctx)
 }
 
 func (s *strike) pause() error {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -195,4 +196,15 @@ func Expiries(_ context.Context, l *Load) (func(context.Context) error, error) {
 		}
 		return err
 	}, nil
+}
+
+// Ballast rewrites some megabytes again and again, so that logs are cut and snapshots take a while.
+// It is judged only by the replicas' digests.
+func Ballast(_ context.Context, l *Load) (func(context.Context) error, error) {
+	l.write(2, 50*time.Millisecond, func(a *actor) {
+		value := make([]byte, a.IntN(64<<10))
+		rand.Read(value)
+		_ = plainKeys.Put(a.client.With(a.ctx), fmt.Sprint("ballast/", a.IntN(512)), string(value))
+	})
+	return func(context.Context) error { return nil }, nil
 }
