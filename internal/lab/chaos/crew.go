@@ -40,7 +40,7 @@ func (c *crew) start(seed uint64) (err error) {
 		return err
 	}
 	c.gatewayAddr = listener.Addr().String()
-	go c.gateway.Serve(listener)
+	go func() { _ = c.gateway.Serve(listener) }() // if it fails, bookings do not end
 	for i := range 3 {
 		name := fmt.Sprint("worker", i+1)
 		c.workers = append(c.workers, &process.Process{Name: name, Log: filepath.Join(c.dir, name+".log")})
