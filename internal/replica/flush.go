@@ -63,6 +63,9 @@ func (r *Replica) startFlush() {
 // truncate drops the log that no restart needs and no follower is likely to.
 func (r *Replica) truncate() {
 	upTo := min(r.flusher.flushed, r.indexLeaving(r.cfg.KeepLogBytes))
+	if r.raft != nil { // it hears of applied entries a batch at a time, and reads the rest again to campaign
+		upTo = min(upTo, r.raft.BasicStatus().Applied)
+	}
 	for _, p := range r.progress() {
 		if !r.silent(p.peer) {
 			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+maxExtraLogBytes)))

@@ -163,3 +163,23 @@ func TestDamagedStateIsNeverOffered(t *testing.T) {
 	g.settle()
 	g.requireFounder(2, 3)
 }
+
+// Raft hears that entries are applied only at the end of their batch, and reads them again to campaign.
+func TestCampaignWhileALongBacklogIsFlushedAndTruncated(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) {
+		if cfg.Node != 3 {
+			cfg.KeepLogBytes = 64 << 20
+		}
+	})
+	g.padding = 2 << 10
+	g.write(1)
+	g.kill(3)
+	g.write(400)
+	g.Node(3).WorkTime = sim.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+	g.start(3)
+	g.await("a part of the backlog to be applied", func() bool { return g.procs[3].count > 100 })
+	g.kill(1, 2)
+	g.Run(10 * time.Second)
+	g.start(1, 2)
+	g.settle()
+}
