@@ -54,6 +54,8 @@ type shape struct {
 	nodes, partitions, replicas int
 	flushBytes                  int
 	keepLogBytes                int64
+	// wander is the chance that a call goes to any replica, and not to the supposed leader.
+	wander float64
 }
 
 // cluster is one run: the servers, and what is known to be true about them.

@@ -45,7 +45,9 @@ var faults = []fault{
 	{"cut the power of all, at a write, not only of", (*nemesis).blackOut},
 	{"crash at a write", (*nemesis).crashAtWrite},
 	{"crash at a sync", (*nemesis).crashAtSync},
+	{"crash amid the files of", (*nemesis).crashAmidFiles},
 	{"pause", (*nemesis).pause},
+	{"pause at a write", (*nemesis).pauseAtWrite},
 	{"hand over from", (*nemesis).handOver},
 	{"give a new layout to", (*nemesis).changeLayout},
 	{"cut from its peers", (*nemesis).isolate},
@@ -55,6 +57,7 @@ var faults = []fault{
 	{"stall the disk of", (*nemesis).stallDisk},
 	{"slow the disk of", (*nemesis).slowDisk},
 	{"fail the log syncs of", (*nemesis).failSyncs},
+	{"fill the disk of", (*nemesis).fillDisk},
 }
 
 var frailFaults = []fault{
@@ -139,7 +142,15 @@ func (n *nemesis) later(undo func()) {
 	n.After(d, undo)
 }
 
-func (n *nemesis) restartLater(id uint32) { n.later(func() { n.start(id) }) }
+// restartLater may strike again while the node recovers, which is when it installs snapshots.
+func (n *nemesis) restartLater(id uint32) {
+	n.later(func() {
+		if n.start(id); n.Chance(0.15) {
+			n.note("crash amid the files of %d", id)
+			n.crashAmidFiles(id)
+		}
+	})
+}
 
 func (n *nemesis) kill(id uint32) {
 	n.Node(id).Kill()
@@ -172,9 +183,26 @@ func isLogSync(op errorfs.Op) bool {
 	return strings.Contains(op.Path, "/log/") && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData)
 }
 
-func (n *nemesis) crashAtSync(id uint32) {
+func (n *nemesis) crashAtSync(id uint32) { n.crashAt(id, isLogSync) }
+
+func makesName(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpLink || op.Kind == errorfs.OpMkdirAll
+}
+
+// crashAmidFiles strikes within a flush, a snapshot, or a change of the log's segment.
+func (n *nemesis) crashAmidFiles(id uint32) {
+	spared := n.Rand.IntN(pick(n.cluster, []int{4, 40}))
+	n.crashAt(id, func(op errorfs.Op) bool {
+		if makesName(op) {
+			spared--
+		}
+		return spared < 0
+	})
+}
+
+func (n *nemesis) crashAt(id uint32, when func(errorfs.Op) bool) {
 	p := n.Node(id).Process()
-	p.CrashAt(n.Chance(0.5), isLogSync)
+	p.CrashAt(n.Chance(0.5), when)
 	n.later(func() {
 		p.OnDisk(nil)
 		n.start(id)
@@ -185,6 +213,11 @@ func (n *nemesis) pause(id uint32) {
 	p := n.Node(id).Process()
 	p.Pause()
 	n.later(p.Resume)
+}
+
+// pauseAtWrite leaves a leader that will answer from the past when it wakes.
+func (n *nemesis) pauseAtWrite(uint32) {
+	n.onWrite = func(id uint32) { n.strike(fault{"pause", (*nemesis).pause}, id) }
 }
 
 func (n *nemesis) onReplicas(id uint32, call func(*partition.Partition)) {
@@ -259,11 +292,19 @@ func (n *nemesis) slowDisk(id uint32) {
 	n.later(func() { n.Node(id).WorkTime.Max = time.Millisecond })
 }
 
-func (n *nemesis) failSyncs(id uint32) {
+func (n *nemesis) failSyncs(id uint32) { n.failDisk(id, isLogSync, syscall.EIO) }
+
+func (n *nemesis) fillDisk(id uint32) {
+	n.failDisk(id, func(op errorfs.Op) bool {
+		return op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+	}, syscall.ENOSPC)
+}
+
+func (n *nemesis) failDisk(id uint32, when func(errorfs.Op) bool, err error) {
 	p := n.Node(id).Process()
 	p.OnDisk(func(op errorfs.Op) error {
-		if isLogSync(op) {
-			return syscall.EIO
+		if when(op) {
+			return err
 		}
 		return nil
 	})

@@ -35,7 +35,7 @@ func newLink(c *cluster, process *sim.Process) *link {
 func (l *link) attempt(call *api.Call, wait time.Duration, done func(*api.Answer)) {
 	p := l.c.layout.Owner(call.Slot)
 	node := l.guesses[p.Id]
-	if node == 0 || call.Stale || l.c.Chance(0.02) {
+	if node == 0 || call.Stale || l.c.Chance(l.c.wander) {
 		node = pick(l.c, p.Nodes)
 	}
 	l.attemptAt(node, call, wait, func(answer *api.Answer) {

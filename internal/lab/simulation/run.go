@@ -43,6 +43,7 @@ func drawShape(w *sim.World) shape {
 	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(32<<10, 128<<10, 128<<10, 32<<20)}
 	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas+1)
 	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
+	s.wander = float64(of(2, 2, 40)) / 100
 	return s
 }
 
