@@ -172,5 +172,5 @@ func (m *machine) Lead(leading bool) {
 }
 
 func viewTime(at replica.Stamp) state.Time {
-	return state.Time{Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000}
+	return state.Time{Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000}
 }

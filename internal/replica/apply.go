@@ -113,7 +113,7 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	switch k {
 	case kindProposal:
 		r.digests.stale = true
-		r.machine.Apply(here.index, Stamp{at.time, at.steady, at.lag, here.term}, body)
+		r.machine.Apply(here.index, at.inTerm(here.term), body)
 	case kindMembers:
 		members := new(replicapb.Members)
 		if err := members.UnmarshalVT(body); err != nil {

@@ -18,7 +18,9 @@ type Stamp struct {
 	Time   int64 // Unix microseconds; jumps only to a time that a majority's clocks have reached
 	Steady int64 // microseconds; never advances faster than real time, so leases count on it
 	Lag    int64 // microseconds by which Time may yet jump to catch up; a delay must allow for it
-	Term   uint64
+	// Ceiling is no earlier than the true time, even where Lag falls short. A fast clock can put it far ahead.
+	Ceiling int64
+	Term    uint64
 }
 
 // stamp is a Stamp as it is logged, in microseconds.
@@ -26,6 +28,8 @@ type stamp struct {
 	time, steady, lag int64
 	ceiling           int64 // the true time was no later than this
 }
+
+func (s stamp) inTerm(term uint64) Stamp { return Stamp{s.time, s.steady, s.lag, s.ceiling, term} }
 
 // clock makes a leader's stamps. Any majority of readings holds one from a
 // right clock. So the majority-th latest is not ahead of the true time, and the
@@ -99,14 +103,13 @@ func (c *clock) lag() int64 {
 // Now returns what a leader would stamp now. Any other replica returns its last applied stamp.
 func (r *Replica) Now() Stamp {
 	if !r.leader.leading {
-		return Stamp{r.clock.last.time, r.clock.last.steady, r.clock.last.lag, r.applied.term}
+		return r.clock.last.inTerm(r.applied.term)
 	}
 	if len(r.peers) == 0 { // its own clock is the majority, so a jump need not wait for a round
 		wall := r.host.Wall().UnixMicro()
 		r.clock.offset.time = max(r.clock.offset.time, wall-r.host.Mono().Microseconds())
 	}
-	now := r.host.Mono().Microseconds()
-	return Stamp{now + r.clock.offset.time, now + r.clock.offset.steady, r.clock.lag(), r.term}
+	return r.clock.stamp(r.host).inTerm(r.term)
 }
 
 func (r *Replica) tickClock() {

@@ -20,6 +20,9 @@ type Time struct {
 	Steady int64
 	// Lag is how far Now may trail the true time, and so may yet jump with no time passing.
 	Lag int64
+	// Ceiling is no earlier than the true time. It lies beyond Lag while clocks disagree and no
+	// majority can tell which is wrong.
+	Ceiling int64
 }
 
 // After is the first log time by which a delay has surely passed. The stamp was rounded down.

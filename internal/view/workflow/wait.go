@@ -14,6 +14,12 @@ func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline := r.deadline(wait)
 	o.Step.Signal, o.Step.ChildRunId, o.Step.WakeAtMs = wait.Signal, wait.ChildRunId, deadline
+	if tx := r.tx; wait.ForMs != nil && tx.Ceiling > tx.Now+tx.Lag {
+		o.ProvenSteadyMs, o.ProvenMs = tx.LeaseEnd(*wait.ForMs), tx.Ceiling+*wait.ForMs+1
+		if wait.UntilMs != nil {
+			o.ProvenMs = min(o.ProvenMs, *wait.UntilMs)
+		}
+	}
 
 	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
 	key, signal := r.oldestSignal(wait.Signal)
@@ -58,6 +64,10 @@ func (r *run) fireTimers() {
 	}
 	for _, o := range slices.Clone(r.Open) {
 		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now {
+			continue
+		}
+		if proven := min(o.ProvenMs, r.tx.FromSteady(o.ProvenSteadyMs)); proven > r.tx.Now {
+			o.Step.WakeAtMs = proven // Log time has jumped, and less has really passed.
 			continue
 		}
 		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {

@@ -17,6 +17,28 @@ func TestATimerNeverFiresEarly(t *testing.T) {
 	want(t, "history", show(w.take().History...), "0:sleep!timeout")
 }
 
+// Two clocks are an hour apart, and the earlier is believed. Whichever proves wrong, the timer takes its time.
+func TestATimerSetWhileTheTimeIsInDoubt(t *testing.T) {
+	const hour = 60 * minute
+	for name, test := range map[string]struct{ jump, pass int64 }{
+		"the later clock was fast":                  {0, minute},
+		"the earlier clock was slow":                {hour, minute},
+		"it was slow, and an outage went uncounted": {hour + minute, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			c.at.Ceiling = c.at.Now + hour
+			h.step("0", yielding(sleep(minute)))
+			c.at.Now += test.jump
+			c.pass(0)
+			c.pass(test.pass)
+			w.findsNothing()
+			c.pass(1)
+			want(t, "history", show(w.take().History...), "0:sleep!timeout")
+		})
+	}
+}
+
 func TestStampsDecideBetweenSignalAndTimer(t *testing.T) {
 	deadline := dawn + minute
 	until := func() *api.Command { return wait("s", &api.Wait{Signal: "s", UntilMs: &deadline}) }

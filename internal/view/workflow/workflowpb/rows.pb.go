@@ -478,9 +478,13 @@ type Open struct {
 	// Room in the history that is kept for a remote step's event.
 	ReservedBytes uint32 `protobuf:"varint,3,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// What the site answered, until the place is tried again.
-	Refusal       *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// For a timer that was set while the time was in doubt: the steady time and the log time, of
+	// which either proves that it has run its length.
+	ProvenSteadyMs int64 `protobuf:"varint,5,opt,name=proven_steady_ms,json=provenSteadyMs,proto3" json:"proven_steady_ms,omitempty"`
+	ProvenMs       int64 `protobuf:"varint,6,opt,name=proven_ms,json=provenMs,proto3" json:"proven_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -539,6 +543,20 @@ func (x *Open) GetRefusal() *api.Error {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Open) GetProvenSteadyMs() int64 {
+	if x != nil {
+		return x.ProvenSteadyMs
+	}
+	return 0
+}
+
+func (x *Open) GetProvenMs() int64 {
+	if x != nil {
+		return x.ProvenMs
+	}
+	return 0
 }
 
 type Ending struct {
@@ -952,12 +970,14 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xa8\x01\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xef\x01\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
 	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12+\n" +
-	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\"~\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12(\n" +
+	"\x10proven_steady_ms\x18\x05 \x01(\x03R\x0eprovenSteadyMs\x12\x1b\n" +
+	"\tproven_ms\x18\x06 \x01(\x03R\bprovenMs\"~\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
