@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/replica"
@@ -56,7 +57,33 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 		refusal.OutcomeUnknown = true
 		return nil, refusal
 	}
+	if err := n.awaitFounders(ctx, layout); err != nil {
+		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster is founded, but not ready: see `keelson cluster status`: %v", err)
+		refusal.OutcomeUnknown = true
+		return nil, refusal
+	}
 	return layout, nil
+}
+
+// awaitFounders waits until every replica takes part in its group. A new one has no witness, and so
+// stands aside until it has heard from all of its peers: the loss of one node before that would
+// stop its partitions.
+func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
+	ctx, cancel := context.WithTimeout(ctx, reservationTime)
+	defer cancel()
+	aside := func(r *api.ReplicaStatus) bool { return r.Role != "leader" && r.Role != "follower" }
+	for _, node := range layout.Nodes {
+		for pause := new(driver.Backoff); ; {
+			status, err := n.clusterClient(node.Addr).LocalStatus(ctx, &api.Empty{})
+			if err == nil && !slices.ContainsFunc(status.Replicas, aside) {
+				break
+			}
+			if stop := pause.Wait(ctx); stop != nil {
+				return fmt.Errorf("%s: %w", node.Addr, errors.Join(err, stop))
+			}
+		}
+	}
+	return nil
 }
 
 func (n *Node) tellAll(
