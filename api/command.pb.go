@@ -27,8 +27,8 @@ const (
 	Consistency_CONSISTENCY_LINEARIZABLE Consistency = 0
 	// From a follower that has applied min_index.
 	Consistency_CONSISTENCY_STALE Consistency = 1
-	// From the leader's state, without confirming that it still leads. For reads that a later
-	// command turns into conditions.
+	// From the leader's state, without confirming that it still leads, unless it is behind min_index.
+	// For reads that a later command turns into conditions.
 	Consistency_CONSISTENCY_HINT Consistency = 2
 )
 

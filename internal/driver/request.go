@@ -126,7 +126,7 @@ func (d *Driver) giveBack(namespace string, jobs []*api.Job) {
 // Ask answers a query, retrying until ctx ends. It fills in the slots of a query about one name.
 // For any other the caller sets them, and gets MOVED if they do not lie in one partition.
 //
-// A stale read reflects every answer that this Driver has had before, from whichever node.
+// A stale read, or a hint, reflects every answer that this Driver has had before, from whichever node.
 func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	if q.Namespace == "" {
 		q.Namespace = api.DefaultNamespace
@@ -158,7 +158,8 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api
 
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
-	if c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE; c.wire.Stale {
+	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
+	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		q.MinIndex = max(leastIndex, lane.index.Load())
 	}
 	c.wire.Query = c.encode(q)

@@ -36,7 +36,8 @@ func (p *Partition) admitReads() {
 		case p.leader == nil:
 			p.refuse(r, errNotLeader)
 		case r.query.Turn != api.Turn_TURN_UNSPECIFIED && p.leader.turns.join(r):
-		case consistency == api.Consistency_CONSISTENCY_HINT:
+		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied():
+			// A leader that is behind its caller may have been deposed, and must find out.
 			rs.admit(r)
 		default:
 			linearizable = append(linearizable, r)

@@ -168,7 +168,7 @@ func (t *task) ask(q *api.Query, expected ...api.Code) *api.Reply {
 	q.Namespace = namespace
 	q.Address()
 	stale := q.Consistency == api.Consistency_CONSISTENCY_STALE
-	if stale {
+	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		q.MinIndex = t.seen[t.c.layout.Owner(q.Slot).Id]
 	}
 	t.c.counts["queries"]++

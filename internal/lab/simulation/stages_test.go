@@ -33,24 +33,8 @@ func strikeAt(t *testing.T, victim string, contested bool, stage int) (struck bo
 	cryptotest.SetGlobalRandom(t, seed)
 	c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3}, io.Discard)
 	err := c.play(func() {
-		home, site := c.routes[0], c.routes[2]
-		s := &step{kind: reserve, site: site, sendTo: site}
-		if contested {
-			s.meanwhile = func(t *task) { // The same number with a new version, so the first attempt loses.
-				t.do(command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: counterOf(site)}}}))
-			}
-		}
-		r := c.newRun(home, s)
-		c.await(c.unwell)
-		c.startWorker(firstWorkerID)
-		c.Run(time.Second)
+		s := c.beginRemoteStep(contested)
 		leader := c.leader(map[string]uint32{"home": 1, "site": 2}[victim]).s
-		c.startClient(auditorID).work(func(t *task) {
-			t.do(command(r.start()))
-			r.started = true
-			t.awaitRuns()
-		})
-
 		struck = c.runToStage(leader, stage)
 		if struck {
 			c.Node(leader.id).PowerCut()
@@ -68,6 +52,28 @@ func strikeAt(t *testing.T, victim string, contested bool, stage int) (struck bo
 		t.Fatalf("stage %d: %v", stage, err)
 	}
 	return struck
+}
+
+// beginRemoteStep has the auditor start a run of one step, whose home is partition 1 and whose site
+// is partition 2. If the step is contested, its first attempt loses.
+func (c *cluster) beginRemoteStep(contested bool) *step {
+	home, site := c.routes[0], c.routes[2]
+	s := &step{kind: reserve, site: site, sendTo: site}
+	if contested {
+		s.meanwhile = func(t *task) { // the same number, with a new version
+			t.do(command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: counterOf(site)}}}))
+		}
+	}
+	r := c.newRun(home, s)
+	c.await(c.unwell)
+	c.startWorker(firstWorkerID)
+	c.Run(time.Second)
+	c.startClient(auditorID).work(func(t *task) {
+		t.do(command(r.start()))
+		r.started = true
+		t.awaitRuns()
+	})
+	return s
 }
 
 // runToStage lets the server's loop do that many things other than tick, unless the work ends first.
