@@ -39,7 +39,7 @@ type ConsumeOptions struct {
 // handle runs. A job is acked if handle returns nil, and released if it fails or panics.
 //
 // The context that handle is given ends with ctx, or when the lease is lost. handle may ack the job
-// itself, in a Tx with the writes that the job stands for: they then apply exactly once.
+// itself, in a Tx with the writes that the job stands for: they then apply exactly once. See [ErrAcked].
 func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, handle func(context.Context, Job[T]) error) error {
 	if opts.Concurrency < 0 {
 		return invalidf("the concurrency is %d, and must not be negative", opts.Concurrency)
