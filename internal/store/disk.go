@@ -154,7 +154,7 @@ func (d *disk) settle() {
 // overlap each other, and none of the table's older files but the last.
 func (d *disk) anchor(b *pebble.Batch, l *layer) error {
 	key := []byte{l.table, 0xFF, 0xFF, 0xFF, 0xFF}
-	if l.get(key).kind != untouched {
+	if l.rows.reaches(key) || l.dead.reaches(key) {
 		return nil
 	}
 	value, closer, err := d.db.Get(key)

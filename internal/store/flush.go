@@ -2,8 +2,6 @@ package store
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -12,7 +10,7 @@ import (
 // Checkpoint if one is wanted, then Finish. Only then may the next one start.
 type Flush struct {
 	disk    *disk
-	layers  []*layer // in table order; both goroutines only read them
+	layers  []*layer // in table order; only the loop may search them, and nobody changes their rows
 	size    int      // bytes, rounded up
 	digest  uint64
 	written bool
@@ -65,7 +63,7 @@ func (s *Store) Finish(f *Flush) {
 	s.closeIterators()
 	for _, t := range s.tables {
 		if t != nil && !t.frozen.empty() {
-			t.setLayers(t.active, newLayer(t.active.table))
+			t.frozen = newLayer(t.active.table)
 		}
 	}
 	s.flush, f.layers = nil, nil
@@ -77,18 +75,15 @@ func (l *layer) writeTo(b *pebble.Batch) (err error) {
 		err = b.Set(key, value, nil)
 		return err == nil
 	}
-	var rows merger
-	rows.use(l)
-	rows.seek(nil)
-	var key []byte
-	for _, dead := range slices.Sorted(maps.Keys(l.dead)) {
-		key = append(key[:0], dead...)
-		if !rows.until(key, set) {
-			return err
+	rows, dead := cursor{in: &l.rows}, cursor{in: &l.dead}
+	dead.until(tableStart(ownTable), func(key, _ []byte) bool {
+		if rows.until(key, set) {
+			err = b.Delete(key, nil)
 		}
-		if err := b.Delete(key, nil); err != nil {
-			return err
-		}
+		return err == nil
+	})
+	if err != nil {
+		return err
 	}
 	rows.until(tableStart(ownTable), set)
 	return err

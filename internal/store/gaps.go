@@ -68,13 +68,13 @@ func (g *gaps) add(start, end []byte) {
 }
 
 // reopen takes the keys from first to last, both included, out of the gap that holds them, if any.
-func (g *gaps) reopen(first, last string) {
-	i := g.after([]byte(first))
-	if i == len(g.list) || string(g.list[i].start) > first {
+func (g *gaps) reopen(first, last []byte) {
+	i := g.after(first)
+	if i == len(g.list) || bytes.Compare(g.list[i].start, first) > 0 {
 		return
 	}
 	old := g.list[i]
-	halves := []gap{{old.start, []byte(first), old.used}, {[]byte(last + "\x00"), old.end, old.used}}
+	halves := []gap{{old.start, bytes.Clone(first), old.used}, {append(bytes.Clone(last), 0), old.end, old.used}}
 	halves = slices.DeleteFunc(halves, func(h gap) bool { return bytes.Equal(h.start, h.end) })
 	g.list = slices.Replace(g.list, i, i+1, halves...)
 	g.trim()
@@ -82,18 +82,11 @@ func (g *gaps) reopen(first, last string) {
 
 // reopenAround leaves of each gap what lies before all of l's rows in it, and what lies after.
 func (g *gaps) reopenAround(l *layer) {
-	rows := l.rows.Iter()
 	for _, old := range slices.Clone(g.list) {
-		end := string(old.end)
-		if !rows.Seek(string(old.start)) || rows.Key() >= end {
-			continue
+		at := l.from(old.start)
+		if first := at.row(); first != nil && bytes.Compare(first.key, old.end) < 0 {
+			g.reopen(first.key, l.from(old.end).previous().key)
 		}
-		l.rows.Descend(end, func(last string, _ change) bool {
-			if last < end {
-				g.reopen(rows.Key(), last)
-			}
-			return last == end
-		})
 	}
 }
 

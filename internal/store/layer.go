@@ -2,12 +2,11 @@ package store
 
 import (
 	"bytes"
-
-	"github.com/tidwall/btree"
+	"slices"
 )
 
 // rowOverhead is about what a row in a layer takes besides its bytes.
-const rowOverhead = 80
+const rowOverhead = 96
 
 // change is what a layer says about a key.
 type change struct {
@@ -26,7 +25,7 @@ const (
 
 func (c change) exists() bool { return c.kind == inserted || c.kind == replaced }
 
-func (c change) size(key string) int {
+func (c change) size(key []byte) int {
 	if c.kind == untouched {
 		return 0
 	}
@@ -34,65 +33,74 @@ func (c change) size(key string) int {
 }
 
 // layer holds one table's writes between two flushes. A key is in at most one of rows and dead.
-// Deleted keys are kept out of the tree so that a scan never steps over them there.
+// Deleted keys are kept apart so that a scan never steps over them.
 type layer struct {
-	table byte
-	rows  btree.Map[string, change]
-	dead  map[string]struct{}
+	table      byte
+	rows, dead sorted
 }
 
-func newLayer(table byte) *layer { return &layer{table: table, dead: map[string]struct{}{}} }
+func newLayer(table byte) *layer { return &layer{table: table} }
 
-func (l *layer) empty() bool { return l.rows.Len() == 0 && len(l.dead) == 0 }
+func (l *layer) empty() bool { return l.rows.count+l.dead.count == 0 }
 
 func (l *layer) deletes(key []byte) bool {
-	_, ok := l.dead[string(key)]
-	return ok
+	_, r := l.dead.find(key)
+	return r != nil
 }
 
 func (l *layer) get(key []byte) change {
+	if _, r := l.rows.find(key); r != nil {
+		return r.change
+	}
 	if l.deletes(key) {
 		return change{kind: deleted}
 	}
-	c, _ := l.rows.Get(string(key))
-	return c
+	return change{}
 }
 
 // apply makes a write, and returns what the layer said about the key before it and after it.
-func (l *layer) apply(key string, c change) (before, after change) {
-	if _, dead := l.dead[key]; dead {
-		if c.exists() {
-			c.kind = replaced
-			l.set(key, c)
+// Only the first write of a key can tell whether something below has it.
+func (l *layer) apply(key []byte, c change) (before, after change) {
+	at, r := l.rows.find(key)
+	if r != nil {
+		if before = r.change; c.exists() {
+			r.value = c.value
+			return before, r.change
 		}
-		return change{kind: deleted}, c
-	}
-	if c.kind == deleted {
-		if before, _ = l.rows.Delete(key); before.kind == inserted {
+		if at.remove(); before.kind == inserted {
 			return before, change{}
 		}
-		l.dead[key] = struct{}{}
-		return before, c
 	}
-	// Only the first write of a key can tell whether something below has it.
-	if before, _ = l.rows.Set(key, c); before.exists() && before.kind != c.kind {
-		c.kind = before.kind
-		l.rows.Set(key, c)
+	grave, dead := l.dead.find(key)
+	switch {
+	case dead != nil && c.exists():
+		grave.remove()
+		before.kind, c.kind = deleted, replaced
+		at.insert(key, c)
+	case dead != nil:
+		before = c
+	case c.exists():
+		at.insert(key, c)
+	default:
+		grave.insert(key, c)
 	}
 	return before, c
 }
 
 // set makes c what the layer says about key, whatever it said before.
-func (l *layer) set(key string, c change) {
-	if c.exists() {
-		l.rows.Set(key, c)
-	} else {
-		l.rows.Delete(key)
+func (l *layer) set(key []byte, c change) {
+	for _, s := range [...]*sorted{&l.rows, &l.dead} {
+		at, r := s.find(key)
+		if r != nil {
+			at.remove()
+		}
 	}
-	if c.kind == deleted {
-		l.dead[key] = struct{}{}
-	} else {
-		delete(l.dead, key)
+	if c.exists() {
+		at, _ := l.rows.find(key)
+		at.insert(key, c)
+	} else if c.kind == deleted {
+		at, _ := l.dead.find(key)
+		at.insert(key, c)
 	}
 }
 
@@ -100,31 +108,29 @@ func (l *layer) set(key string, c change) {
 // if it was stopped.
 type visitor = func(key, value []byte) bool
 
-// merger lays a layer's rows over the rows that are found below it. It can be used again and again.
-type merger struct {
-	rows  btree.MapIter[string, change]
-	valid bool
-	key   []byte
+// from returns a cursor at the layer's first row from key on.
+func (l *layer) from(key []byte) cursor {
+	at, _ := l.rows.find(key)
+	return at
 }
 
-func (m *merger) use(l *layer) { m.rows = l.rows.Iter() }
-
-func (m *merger) seek(from []byte) { m.valid = m.rows.Seek(string(from)) }
-
-// until visits the layer's rows before key.
-func (m *merger) until(key []byte, visit visitor) bool {
-	for ; m.valid && m.rows.Key() < string(key); m.valid = m.rows.Next() {
-		m.key = append(m.key[:0], m.rows.Key()...)
-		if !visit(m.key, m.rows.Value().value) {
+// until visits the cursor's rows before key.
+func (at *cursor) until(key []byte, visit visitor) bool {
+	for r := at.row(); r != nil && bytes.Compare(r.key, key) < 0; r = at.row() {
+		if at.index++; !visit(slices.Clip(r.key), r.value) {
 			return false
 		}
 	}
 	return true
 }
 
-// through visits the layer's rows before a row from below, then that row unless the layer replaces it.
-func (m *merger) through(key, value []byte, visit visitor) bool {
-	return m.until(key, visit) && (m.valid && m.rows.Key() == string(key) || visit(key, value))
+// through visits the cursor's rows before a row from below, then that row unless the layer replaces it.
+func (at *cursor) through(key, value []byte, visit visitor) bool {
+	if !at.until(key, visit) {
+		return false
+	}
+	r := at.row()
+	return r != nil && bytes.Equal(r.key, key) || visit(key, value)
 }
 
 func earlier(a, b []byte) []byte {

@@ -11,7 +11,7 @@ type Savepoint struct {
 
 // undo is what the active layer said about a key before a write.
 type undo struct {
-	key    string
+	keyAt  int // in undoKeys
 	before change
 }
 
@@ -28,8 +28,10 @@ func (s *Store) RollBack(p Savepoint) {
 	}
 	for i := len(s.undos) - 1; i >= p.undos; i-- {
 		u := s.undos[i]
-		s.tables[u.key[0]].restore(u.key, u.before)
-		s.cache.drop(xxhash.Sum64String(u.key))
+		key := s.undoKeys[u.keyAt:]
+		s.tables[key[0]].restore(key, u.before)
+		s.cache.drop(xxhash.Sum64(key))
+		s.undoKeys = s.undoKeys[:u.keyAt]
 	}
 	clear(s.undos[p.undos:])
 	s.undos, s.dirty, s.digest = s.undos[:p.undos], p.dirty, p.digest
@@ -38,5 +40,5 @@ func (s *Store) RollBack(p Savepoint) {
 // Forget ends all savepoints and keeps the writes.
 func (s *Store) Forget() {
 	clear(s.undos)
-	s.undos, s.saving = s.undos[:0], false
+	s.undos, s.undoKeys, s.saving = s.undos[:0], s.undoKeys[:0], false
 }

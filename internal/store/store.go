@@ -59,8 +59,9 @@ type Store struct {
 	dirty  int
 	digest uint64
 
-	undos  []undo
-	saving bool // there is a savepoint
+	undos    []undo
+	undoKeys []byte
+	saving   bool // there is a savepoint
 
 	checkInserts bool
 	scanning     bool
@@ -129,9 +130,9 @@ func (s *Store) write(key []byte, c change) {
 	if s.scanning {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
-	t, k, hash := s.table(key), string(key), xxhash.Sum64(key)
-	before, after := t.active.apply(k, c)
-	s.dirty += after.size(k) - before.size(k)
+	t, hash := s.table(key), xxhash.Sum64(key)
+	before, after := t.active.apply(key, c)
+	s.dirty += after.size(key) - before.size(key)
 	if t.cached {
 		s.cache.update(hash, key, c.value, c.exists())
 	}
@@ -139,7 +140,7 @@ func (s *Store) write(key []byte, c change) {
 		s.digest = fold(s.digest, hash, c.value, c.exists())
 	}
 	if s.saving {
-		s.undos = append(s.undos, undo{k, before})
+		s.undos, s.undoKeys = append(s.undos, undo{len(s.undoKeys), before}), append(s.undoKeys, key...)
 	}
 }
 

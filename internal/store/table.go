@@ -27,21 +27,12 @@ type table struct {
 	cached         bool // the row cache may hold some of its rows
 
 	// The state of the one scan in progress, kept here to spare it allocations.
-	overBase, overFiles merger
-	hidden              int    // rows of the base that scans found deleted in a layer
-	emptySince          []byte // the scan has found no row of the base from here on
+	hidden     int    // rows of the base that scans found deleted in a layer
+	emptySince []byte // the scan has found no row of the base from here on
 }
 
 func newTable(db *pebble.DB, id int) *table {
-	t := &table{files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
-	t.setLayers(newLayer(byte(id)), newLayer(byte(id)))
-	return t
-}
-
-func (t *table) setLayers(active, frozen *layer) {
-	t.active, t.frozen = active, frozen
-	t.overBase.use(active)
-	t.overFiles.use(frozen)
+	return &table{active: newLayer(byte(id)), frozen: newLayer(byte(id)), files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
 }
 
 func (t *table) inMemory(key []byte) (value []byte, ok, known bool) {
@@ -53,7 +44,7 @@ func (t *table) inMemory(key []byte) (value []byte, ok, known bool) {
 }
 
 // restore undoes a write, which may uncover a row of the base.
-func (t *table) restore(key string, before change) {
+func (t *table) restore(key []byte, before change) {
 	t.active.set(key, before)
 	if before.kind == untouched {
 		t.gaps.reopen(key, key)
@@ -63,12 +54,11 @@ func (t *table) restore(key string, before change) {
 // freeze moves the active layer into the base, so its rows must leave the gaps.
 func (t *table) freeze() {
 	t.gaps.reopenAround(t.active)
-	t.setLayers(newLayer(t.active.table), t.active)
+	t.active, t.frozen = newLayer(t.active.table), t.active
 }
 
 func (t *table) scan(from, to []byte, visit visitor) bool {
-	m := &t.overBase
-	m.seek(from)
+	m := t.active.from(from)
 	return t.scanBase(from, to, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(to, visit)
 }
@@ -117,8 +107,7 @@ func (t *table) walked() int { return t.hidden + t.files.steps() }
 // scanStretch is scanBase without the gaps.
 func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	unlessDeleted := func(key, value []byte) bool { return t.hides(t.active, key) || visit(key, value) }
-	m := &t.overFiles
-	m.seek(from)
+	m := t.frozen.from(from)
 	return t.files.scan(from, to, func(key, value []byte) bool {
 		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
 	}) && m.until(to, unlessDeleted)

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+)
+
+const (
+	leafRows = 64
+	// A mark is seven bytes of a key, and in its last byte the slot of the key's row.
+	slotMask = 0xFF
+)
+
+// sorted is a map from keys to changes, in order: a list of leaves, found by binary search. Two
+// levels are enough, because a layer's size is bounded.
+//
+// It stands in for a general B-tree, which spent most of its time waiting for keys that it had to
+// fetch from memory only to compare them. Here a search reads a leaf's marks, and then only keys
+// that the marks cannot tell apart. A removed row leaves its key's memory to the next one.
+//
+// Every leaf holds the keys from its own bound to the next leaf's, and the first bound is empty.
+// Any two neighbours were over half a leaf together when one of them last shrank.
+type sorted struct {
+	bounds [][]byte
+	leaves []*leaf
+	count  int
+	recent int // the leaf of the last search, which is often that of the next
+}
+
+type leaf struct {
+	count int
+	// shared is how many leading bytes the leaf's bounds have in common, and so all of its keys.
+	shared int
+	// marks are in the order of their keys. Those from count on name the free slots.
+	marks [leafRows]uint64
+	slots [leafRows]row
+}
+
+type row struct {
+	key []byte
+	change
+}
+
+// cursor is a place in a sorted, until that changes.
+type cursor struct {
+	in          *sorted
+	leaf, index int
+}
+
+func (l *leaf) row(i int) *row { return &l.slots[l.marks[i]&slotMask%leafRows] }
+
+func (l *leaf) mark(key []byte) uint64 {
+	rest := key[l.shared:]
+	if len(rest) >= 8 {
+		return binary.BigEndian.Uint64(rest) &^ slotMask
+	}
+	var padded [8]byte
+	copy(padded[:], rest)
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+// find returns the key's row, or else nil and the place where it would go.
+func (s *sorted) find(key []byte) (cursor, *row) {
+	if len(s.leaves) == 0 {
+		return cursor{in: s}, nil
+	}
+	if at := s.recent; at > 0 && bytes.Compare(key, s.bounds[at]) < 0 || at+1 < len(s.bounds) && bytes.Compare(key, s.bounds[at+1]) >= 0 {
+		s.recent = sort.Search(len(s.bounds)-1, func(i int) bool { return bytes.Compare(key, s.bounds[i+1]) < 0 })
+	}
+	l := s.leaves[s.recent]
+	mark, low, high := l.mark(key), 0, l.count
+	for low < high {
+		middle := (low + high) / 2
+		other := l.marks[middle] &^ slotMask
+		before := mark < other
+		if mark == other {
+			r := l.row(middle)
+			order := bytes.Compare(key, r.key)
+			if order == 0 {
+				return cursor{s, s.recent, middle}, r
+			}
+			before = order < 0
+		}
+		if before {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return cursor{s, s.recent, low}, nil
+}
+
+// insert adds a row, with a copy of its key, where find said that it would go.
+func (at cursor) insert(key []byte, c change) {
+	s := at.in
+	if len(s.leaves) == 0 {
+		s.bounds, s.leaves = [][]byte{nil}, []*leaf{newLeaf()}
+	}
+	if s.leaves[at.leaf].count == leafRows {
+		s.split(at)
+		at, _ = s.find(key)
+	}
+	r := s.leaves[at.leaf].open(at.index, key)
+	r.key, r.change = append(r.key[:0], key...), c
+	s.count++
+}
+
+// remove takes out the row that find found.
+func (at cursor) remove() {
+	s, l := at.in, at.in.leaves[at.leaf]
+	l.row(at.index).change = change{}
+	freed := l.marks[at.index]
+	copy(l.marks[at.index:], l.marks[at.index+1:l.count])
+	l.count--
+	l.marks[l.count] = freed
+	s.count--
+	for _, left := range [...]int{at.leaf, at.leaf - 1} {
+		if left >= 0 && left+1 < len(s.leaves) && s.leaves[left].count+s.leaves[left+1].count <= leafRows/2 {
+			s.join(left)
+		}
+	}
+}
+
+func newLeaf() *leaf {
+	l := new(leaf)
+	for slot := range l.marks {
+		l.marks[slot] = uint64(slot)
+	}
+	return l
+}
+
+// open makes room for a key at index i, and returns its slot.
+func (l *leaf) open(i int, key []byte) *row {
+	slot := l.marks[l.count] & slotMask
+	copy(l.marks[i+1:], l.marks[i:l.count])
+	l.marks[i] = l.mark(key) | slot
+	l.count++
+	return l.row(i)
+}
+
+// split halves a full leaf, unless rows are arriving in order, and would leave every leaf half empty.
+func (s *sorted) split(at cursor) {
+	left, right, kept := s.leaves[at.leaf], newLeaf(), leafRows/2
+	if at.index == leafRows && at.leaf == len(s.leaves)-1 {
+		kept = leafRows - 1
+	}
+	s.bounds = slices.Insert(s.bounds, at.leaf+1, bytes.Clone(left.row(kept).key))
+	s.leaves = slices.Insert(s.leaves, at.leaf+1, right)
+	left.moveTo(right, kept)
+	s.remark(at.leaf)
+	s.remark(at.leaf + 1)
+}
+
+// join moves the next leaf's rows into this one.
+func (s *sorted) join(left int) {
+	s.leaves[left+1].moveTo(s.leaves[left], 0)
+	s.bounds, s.leaves = slices.Delete(s.bounds, left+1, left+2), slices.Delete(s.leaves, left+1, left+2)
+	s.remark(left)
+	s.recent = left
+}
+
+// moveTo appends the rows from an index on to another leaf, whose marks must then be made anew.
+func (l *leaf) moveTo(other *leaf, from int) {
+	for i := from; i < l.count; i++ {
+		mine, theirs := l.row(i), other.row(other.count)
+		*mine, *theirs = *theirs, *mine
+		other.count++
+	}
+	l.count = from
+}
+
+// remark makes a leaf's marks for its present bounds.
+func (s *sorted) remark(at int) {
+	l := s.leaves[at]
+	if l.shared = 0; at+1 < len(s.bounds) {
+		for low, high := s.bounds[at], s.bounds[at+1]; l.shared < len(low) && low[l.shared] == high[l.shared]; {
+			l.shared++
+		}
+	}
+	for i := range l.count {
+		l.marks[i] = l.mark(l.row(i).key) | l.marks[i]&slotMask
+	}
+}
+
+// row moves on to the first row at or after the cursor, and returns it, or nil at the end.
+func (at *cursor) row() *row {
+	for ; at.leaf < len(at.in.leaves); at.leaf, at.index = at.leaf+1, 0 {
+		if l := at.in.leaves[at.leaf]; at.index < l.count {
+			return l.row(at.index)
+		}
+	}
+	return nil
+}
+
+// previous returns the last row before the cursor. There must be one.
+func (at cursor) previous() *row {
+	for at.index == 0 {
+		at.leaf--
+		at.index = at.in.leaves[at.leaf].count
+	}
+	return at.in.leaves[at.leaf].row(at.index - 1)
+}
+
+// reaches tells whether any key is at or beyond this one. Unlike find, it changes nothing.
+func (s *sorted) reaches(key []byte) bool {
+	return s.count > 0 && bytes.Compare(cursor{s, len(s.leaves), 0}.previous().key, key) >= 0
+}

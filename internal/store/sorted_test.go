@@ -1,0 +1,56 @@
+package store
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The keys share long prefixes and end in zero bytes, which marks cannot tell from padding. Each
+// seed grows the map to many leaves and empties it again, twice.
+func TestSortedAgainstMap(t *testing.T) {
+	parts := []string{"", "\x00", "\x00\x00\x00", "a", "b", "a long shared part", "\xff"}
+	for seed := range uint64(10) {
+		random, s, want := rand.New(rand.NewPCG(seed, 0)), new(sorted), map[string]string{}
+		for step := range 40_000 {
+			var name strings.Builder
+			for range 4 {
+				name.WriteString(parts[random.IntN(len(parts))])
+			}
+			key, growing := name.String(), step/10_000%2 == 0
+			at, r := s.find([]byte(key))
+			if value, ok := want[key]; ok != (r != nil) || ok && string(r.value) != value {
+				t.Fatalf("seed %d: found %v for %q, want %q, %v", seed, r, key, value, ok)
+			}
+			if r == nil && growing {
+				want[key] = key + "'s value"
+				at.insert([]byte(key), change{value: []byte(want[key])})
+			} else if r != nil && (!growing || step%4 == 0) {
+				delete(want, key)
+				at.remove()
+			}
+			if step%500 == 0 {
+				checkSorted(t, s, slices.Sorted(maps.Keys(want)))
+			}
+		}
+	}
+}
+
+func checkSorted(t *testing.T, s *sorted, want []string) {
+	t.Helper()
+	var got []string
+	for at := (cursor{in: s}); at.row() != nil; at.index++ {
+		if len(got) > 0 && string(at.previous().key) != got[len(got)-1] {
+			t.Fatalf("the row before %q is not %q", at.row().key, got[len(got)-1])
+		}
+		got = append(got, string(at.row().key))
+	}
+	if !slices.Equal(got, want) || s.count != len(want) {
+		t.Fatalf("%d keys %q, want %q", s.count, got, want)
+	}
+	if len(s.leaves) > 2+len(want)/(leafRows/8) {
+		t.Fatalf("%d leaves for %d keys", len(s.leaves), len(want))
+	}
+}
