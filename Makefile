@@ -1,5 +1,8 @@
 .PHONY: build chaos demo sim sim-replay mutants test lint generate help
 
+# Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
+export CGO_ENABLED ?= 0
+
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/faultynode
 

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -50,6 +51,7 @@ If its address turns out to be part of a cluster, it rebuilds its replicas from 
 			if err := adjust(&cfg); err != nil {
 				return err
 			}
+			go collector.Run(cmd.Context())
 			n, err := node.Start(cfg)
 			if err != nil {
 				return err

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
@@ -81,6 +82,7 @@ func replayPeak(b *testing.B, path string) {
 	s, err := store.Open(vfs.Default, b.TempDir(), store.Options{BlockCache: cache})
 	check(b, err)
 	defer s.Close()
+	go collector.Run(b.Context())
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 
