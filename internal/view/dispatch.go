@@ -14,12 +14,15 @@ import (
 // This file says which view handles what.
 
 func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
+	reply := state.Borrow[api.Reply](tx)
 	if cmd.Step != nil {
 		outcome, err := workflow.Step(tx, cmd, execute)
-		return &api.Reply{Kind: &api.Reply_Step{Step: outcome}}, err
+		reply.Kind = &api.Reply_Step{Step: outcome}
+		return reply, err
 	}
 	results, err := execute(tx, cmd.Conditions, cmd.Effects)
-	return &api.Reply{Results: results}, err
+	reply.Results = results
+	return reply, err
 }
 
 // execute judges every condition, then applies all the effects in order, or none.

@@ -27,8 +27,9 @@ const (
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
-	tx      *state.Tx
-	applied Applied
+	tx       *state.Tx
+	sessions session.Ledger
+	applied  Applied
 }
 
 // Applied is what an entry gave. It is valid until the next Apply.
@@ -78,26 +79,31 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	for _, command := range entry.Commands {
 		out.Commands = append(out.Commands, m.command(command, false))
 	}
+	m.sessions.Close(tx)
 	budget := dueRowsPerEntry + dueRowsPerInsert*tx.Inserted()
 	tx.RunDue(state.Deadlines, budget, handleDue)
 	tx.RunDue(state.Chores, budget, handleDue)
 	for _, poll := range entry.Polls {
 		out.Polls = append(out.Polls, m.command(poll, true))
 	}
+	m.sessions.Close(tx)
 	out.Woken = tx.End()
 	return out, nil
 }
 
 func (m *Machine) command(data []byte, poll bool) []byte {
-	tx, cmd := m.tx, new(api.Command)
+	tx := m.tx
+	tx.Enter("")
+	cmd := state.Borrow[api.Command](tx)
+	cmd.Id = state.Borrow[api.RequestId](tx)
 	if err := cmd.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded()
 	}
-	tx.Enter(cmd.Namespace)
-	return session.Once(tx, cmd, func() []byte {
+	tx.Namespace = cmd.Namespace
+	return m.sessions.Once(tx, cmd, func() []byte {
 		var reply *api.Reply
 		if err := guarded(tx, func() (err *api.Error) {
 			reply, err = perform(tx, cmd)

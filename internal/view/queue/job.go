@@ -37,7 +37,8 @@ type job struct {
 }
 
 func load(tx *state.Tx, number uint64, slot uint32) (*job, bool) {
-	j := &job{number: number, slot: slot}
+	j := state.Borrow[job](tx)
+	j.number, j.slot = number, slot
 	return j, tx.Load(j.key(tx, Jobs), &j.JobRow)
 }
 

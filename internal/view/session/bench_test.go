@@ -30,7 +30,7 @@ func BenchmarkOnce(b *testing.B) {
 			defer s.Close()
 			tx, reply := state.Open(s), make([]byte, 16)
 			tx.Configure(&viewpb.Config{LayoutVersion: 1, Settings: api.DefaultSettings()})
-			cmd := request(0, 0, 0)
+			cmd, ledger := request(0, 0, 0), new(session.Ledger)
 			b.ReportAllocs()
 			for i := uint64(0); b.Loop(); i++ {
 				n := i / c.sessions
@@ -40,7 +40,10 @@ func BenchmarkOnce(b *testing.B) {
 					cmd.IdempotencyKey = strconv.FormatUint(i*0x9E3779B97F4A7C15, 36)
 				}
 				tx.Enter(api.DefaultNamespace)
-				session.Once(tx, cmd, func() []byte { return reply })
+				ledger.Once(tx, cmd, func() []byte { return reply })
+				if (i+1)%c.round == 0 {
+					ledger.Close(tx)
+				}
 				if i%100_000 == 99_999 {
 					b.StopTimer() // A replica flushes in the background.
 					flush := s.Freeze()

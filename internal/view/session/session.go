@@ -27,15 +27,41 @@ const (
 	aheadMs = int64(2 * time.Hour / time.Millisecond)
 	// freeAtOnce bounds the replies that one command deletes. Later commands delete the rest.
 	freeAtOnce = 8 * state.StepRows
+	// usualBatch is how many of their keys fit on the stack.
+	usualBatch = 32
 )
+
+// Ledger keeps the row of one session at hand, since a client's commands come in runs. The store is
+// behind it until Close, which must come before anything else reads a session, and before the entry ends.
+type Ledger struct {
+	key     state.Key // empty while closed
+	session viewpb.Session
+	changed bool
+}
+
+// Close writes the row at hand.
+func (l *Ledger) Close(tx *state.Tx) {
+	if l.changed {
+		tx.Save(l.key, &l.session)
+	}
+	l.key, l.changed = l.key[:0], false
+}
+
+func (l *Ledger) open(tx *state.Tx, key state.Key) *viewpb.Session {
+	if !bytes.Equal(key, l.key) {
+		l.Close(tx)
+		l.key, l.session = append(l.key, key...), viewpb.Session{}
+		tx.Load(key, &l.session)
+	}
+	return &l.session
+}
 
 // Once returns the command's first reply. If it has none yet, run makes it. If run returns nil, the
 // command has done nothing and leaves no record.
-func Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	id, key := cmd.Id, sessionKey(tx, cmd.Id)
-	var session viewpb.Session
-	tx.Load(key, &session)
-	if reply := judged(tx, cmd, &session); reply != nil {
+	session := l.open(tx, key)
+	if reply := judged(tx, cmd, session); reply != nil {
 		return reply
 	}
 	tx.Origin = binary.BigEndian.AppendUint64(append(tx.BareKey(0)[:0], id.Session...), id.Number)
@@ -54,7 +80,7 @@ func Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		session.ScheduledMs = session.KeepUntilMs
 		tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
 	}
-	tx.Save(key, &session)
+	l.changed = true
 	return reply
 }
 
@@ -96,7 +122,7 @@ func tooOld(tx *state.Tx, message string) []byte {
 
 // free deletes replies from one number up to another, and returns how far it came.
 func free(tx *state.Tx, session []byte, from, to uint64) uint64 {
-	var keys []state.Key
+	keys := make([]state.Key, 0, usualBatch)
 	for key := range tx.Scan(replyKey(tx, session, from), replyKey(tx, session, to)) {
 		if len(keys) == freeAtOnce {
 			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])

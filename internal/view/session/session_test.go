@@ -50,7 +50,7 @@ func TestNothingRunsTwice(t *testing.T) {
 				}
 				cmd := sent[len(sent)-1-rapid.IntRange(0, len(sent)-1).Draw(t, "age")]
 				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), session.Judged(tx, cmd), false
-				got := session.Once(tx, cmd, func() []byte {
+				got := onceAlone(tx, cmd, func() []byte {
 					running = true
 					return want
 				})
@@ -75,7 +75,7 @@ func TestManyRepliesAreDeletedInSteps(t *testing.T) {
 	tx := statetest.New(t)
 	once := func(number, doneBelow uint64) {
 		tx.Enter(api.DefaultNamespace)
-		session.Once(tx, request(number, doneBelow, tx.Now), func() []byte { return []byte{1} })
+		onceAlone(tx, request(number, doneBelow, tx.Now), func() []byte { return []byte{1} })
 	}
 	for number := range uint64(replies) {
 		once(number+1, 0)
@@ -101,7 +101,7 @@ func TestOriginNamesTheRequest(t *testing.T) {
 	other := request(1, 0, tx.Now)
 	other.Id.Session[0] = 1
 	for _, cmd := range []*api.Command{request(1, 0, tx.Now), request(2, 0, tx.Now), other} {
-		session.Once(tx, cmd, func() []byte {
+		onceAlone(tx, cmd, func() []byte {
 			origins[string(tx.Origin)] = true
 			return []byte{1}
 		})
@@ -109,4 +109,11 @@ func TestOriginNamesTheRequest(t *testing.T) {
 	if len(origins) != 3 {
 		t.Errorf("three requests had the origins %v", origins)
 	}
+}
+
+// onceAlone runs a command as the only one of its entry.
+func onceAlone(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+	var ledger session.Ledger
+	defer ledger.Close(tx)
+	return ledger.Once(tx, cmd, run)
 }

@@ -51,6 +51,7 @@ type Tx struct {
 	woken    []Topic
 	inserted int
 	arena    []byte
+	lenders  []lender
 }
 
 var (
@@ -83,10 +84,13 @@ func (tx *Tx) End() []Topic {
 	return tx.woken
 }
 
-// Enter turns to the next command, query or due item. Earlier keys are no longer valid.
+// Enter turns to the next command, query or due item. Earlier keys and borrowed values are no longer valid.
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.arena = namespace, nil, tx.arena[:0]
 	tx.Room = NewPage(api.MaxPage)
+	for _, l := range tx.lenders {
+		l.reclaim()
+	}
 	tx.store.Forget()
 }
 

@@ -27,7 +27,7 @@ type run struct {
 	key    state.Key
 	was    standing
 	outbox []*pb.Message
-	// The row's tapes lie here, so that loading it takes one allocation for them all.
+	// The row's tapes lie here, so that loading it takes no allocation for them.
 	tapes [3]pb.Tape
 }
 
@@ -40,7 +40,8 @@ type standing struct {
 
 // load gives an empty run if there is no row.
 func load(tx *state.Tx, id string) *run {
-	r := &run{tx: tx, id: id, slot: api.NameSlot(tx.Namespace, id)}
+	r := state.Borrow[run](tx)
+	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
 	r.Input, r.History, r.SignalKeys = &r.tapes[0], &r.tapes[1], &r.tapes[2]
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
 	if tx.Load(r.key, &r.Run) {
