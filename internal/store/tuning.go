@@ -16,6 +16,8 @@ const (
 
 	// fileBytes keeps a file's filter and index small enough to load on the loop.
 	fileBytes = 8 << 20
+	// flushFileBytes makes one file of a table's share of a flush, so that its iterator stays open.
+	flushFileBytes = 8 * fileBytes
 	// separateValues is the size from which a value goes to a blob file, which compactions leave alone.
 	separateValues = 2 << 10
 
@@ -44,7 +46,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 
 		L0CompactionThreshold:     2 * compactionDepth, // Pebble halves it
 		L0CompactionFileThreshold: never,
-		FlushSplitBytes:           8 * fileBytes,
+		FlushSplitBytes:           flushFileBytes,
 		LBaseMaxBytes:             256 << 20,
 		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
 	}
@@ -52,6 +54,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	for i := range o.TargetFileSizes {
 		o.TargetFileSizes[i] = fileBytes
 	}
+	o.TargetFileSizes[0] = flushFileBytes
 	o.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
 		BlockSize:      8 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
