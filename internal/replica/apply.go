@@ -63,11 +63,17 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
 }
 
+// mayApply has a follower finish the write that the leader is waiting for first. Otherwise its
+// acknowledgment would stand behind its apply, and each commit would take two applies in a row.
+func (r *Replica) mayApply() bool {
+	return r.unapplied != nil && (!r.writer.running || r.applyOverdue || r.leader.leading)
+}
+
 func (r *Replica) apply() {
-	batch := r.unapplied
-	if batch == nil {
+	if !r.mayApply() {
 		return
 	}
+	batch := r.unapplied
 	deadline := r.host.Mono() + maxApplyTime
 	for len(batch.Entries) > 0 && r.err == nil && !r.flushIsBehind() {
 		e := batch.Entries[0]
@@ -81,7 +87,7 @@ func (r *Replica) apply() {
 			batch.Responses = batch.Responses[1:]
 		}
 		if len(batch.Entries) == 0 {
-			r.unapplied = nil
+			r.unapplied, r.applyOverdue = nil, false
 		} else if r.host.Mono() > deadline {
 			return
 		}

@@ -54,9 +54,11 @@ type Replica struct {
 	members *replicapb.Members // as of applied; replaced, never changed
 	peers   []*peer            // the other members, in the table's order
 
-	applied    position
-	unapplied  *raftpb.Message // a batch of committed entries, partly applied
-	servesFrom uint64          // the index to apply before answering stale reads
+	applied   position
+	unapplied *raftpb.Message // a batch of committed entries, partly applied
+	// applyOverdue is set once they have waited for one write, so that they wait for no other.
+	applyOverdue bool
+	servesFrom   uint64 // the index to apply before answering stale reads
 
 	writer   writer
 	flusher  flusher
@@ -181,7 +183,7 @@ func (r *Replica) Pending() bool {
 	if r.err != nil || r.raft == nil {
 		return false
 	}
-	return r.unapplied != nil && !r.flushIsBehind() || len(r.leader.unsent) > 0 || r.raft.HasReady()
+	return r.mayApply() && !r.flushIsBehind() || len(r.leader.unsent) > 0 || r.raft.HasReady()
 }
 
 // drain carries out all that Raft asks for, except applying.

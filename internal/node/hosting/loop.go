@@ -97,7 +97,6 @@ func (l *loop) turn(layout *api.Layout) error {
 		if err != nil {
 			return err
 		}
-		l.flushPeers()
 		if serving := l.partition.Serving(); serving != l.serving {
 			l.change(func() { l.serving = serving })
 		}

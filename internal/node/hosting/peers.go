@@ -20,7 +20,7 @@ const (
 type peer struct {
 	node    uint32
 	conn    *transport.Conn
-	unsent  []transport.Message
+	held    []transport.Message
 	dialing bool
 	dialAt  time.Duration
 }
@@ -34,29 +34,24 @@ func (l *loop) peer(node uint32) *peer {
 	return p
 }
 
-// Send holds a message until the end of the turn, so that each peer gets one write.
+// Send writes at once, since the loop may go on to apply entries before it next looks up.
 func (l *loop) Send(to uint32, m *replicapb.Message) {
-	if p := l.peer(to); p.conn != nil || len(p.unsent) < heldMessages {
-		p.unsent = append(p.unsent, m)
+	p := l.peer(to)
+	if p.conn != nil {
+		_ = p.conn.SendNow(m) // Raft makes up for a lost message, and the reader for a dead connection.
+		return
+	}
+	if !p.dialing && l.Mono() >= p.dialAt {
+		l.dial(p)
+	}
+	if p.dialing && len(p.held) < heldMessages {
+		p.held = append(p.held, m)
 	}
 }
 
-func (l *loop) flushPeers() {
-	for _, p := range l.peers {
-		switch {
-		case len(p.unsent) == 0:
-		case p.conn != nil:
-			_ = p.conn.SendNow(p.unsent...) // Raft makes up for lost messages, and the reader for a dead connection.
-			p.drop()
-		case !p.dialing && l.Mono() >= p.dialAt:
-			l.dial(p)
-		}
-	}
-}
-
-func (p *peer) drop() {
-	clear(p.unsent)
-	p.unsent = p.unsent[:0]
+func (p *peer) connected(conn *transport.Conn) {
+	_ = conn.SendNow(p.held...) // as in Send
+	p.conn, p.held = conn, nil
 }
 
 func (l *loop) dial(p *peer) {
@@ -67,7 +62,7 @@ func (l *loop) dial(p *peer) {
 			p.dialing, p.dialAt = false, l.Mono()+peerRedialDelay
 			if err != nil && p.conn == nil {
 				l.logger.Debug("cannot reach a peer", "node", p.node, "error", err)
-				p.drop()
+				p.held = nil
 				l.partition.Unreachable(p.node)
 			}
 		})
@@ -99,7 +94,7 @@ func (h *Hosted) ServePeer(node uint32, accept func() (*transport.Conn, error)) 
 func (l *loop) servePeer(node uint32, conn *transport.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
-	l.post(func() { l.peer(node).conn = conn })
+	l.post(func() { l.peer(node).connected(conn) })
 	for {
 		messages, err := receiveFromPeer(conn)
 		if err != nil {
