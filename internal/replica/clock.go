@@ -45,9 +45,9 @@ type clock struct {
 
 	// All of these are offsets from the leader's monotonic clock.
 	offset  stamp
-	reached int64 // what a majority's clocks have reached
-	nearby  int64 // the most that a right clock shows, if the one that gave reached is right
-	heard   bool  // reached and offset.ceiling were measured in this term
+	reached int64   // what a majority's clocks have reached
+	nearby  []int64 // for each reading from reached up: the most that a right clock shows, if that one is right
+	heard   bool    // reached and offset.ceiling were measured in this term
 
 	round clockRound
 }
@@ -90,12 +90,12 @@ func (c *clock) stamp(host Host) stamp {
 }
 
 // lag is how far log time may trail the true time. If a bare majority's clocks
-// disagree, the earlier is believed, or a fast one would hold timers up for as
-// long as it is wrong. But one that is behind log time itself is surely slow.
+// disagree, the earliest is believed, or a fast one would hold timers up for as
+// long as it is wrong. But any that is behind log time itself is surely slow.
 func (c *clock) lag() int64 {
 	latest := c.offset.ceiling
-	if c.nearby >= c.offset.time {
-		latest = min(latest, c.nearby)
+	if i, _ := slices.BinarySearch(c.nearby, c.offset.time); i < len(c.nearby) {
+		latest = min(latest, c.nearby[i])
 	}
 	return max(latest-c.offset.time, 0)
 }
@@ -155,7 +155,10 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
 	c.reached, c.offset.ceiling = round.earliest[len(round.nodes)-majority], round.latest[majority-1]
-	c.nearby = c.reached + r.host.Mono().Microseconds() - round.asked + maxSkew
+	c.nearby = c.nearby[:0]
+	for _, earliest := range round.earliest[len(round.nodes)-majority:] {
+		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
+	}
 	c.offset.time = max(c.offset.time, c.reached)
 	c.heard = true
 }

@@ -124,3 +124,16 @@ func TestLagCoversWhatLogTimeHasYetToCatchUp(t *testing.T) {
 		}
 	}
 }
+
+// The slow clock is seen through, which must not leave the fast one to be believed.
+func TestASlowAndAFastClockTogetherHoldUpNoDelay(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.write(1)
+	g.Node(1).Skew, g.Node(2).Skew = -time.Hour, time.Hour
+	g.kill(4, 5)
+	g.Run(2 * time.Second)
+	at, made := g.stamp()
+	if over := time.UnixMicro(at.Time + at.Lag).Sub(sim.Epoch.Add(made)); over > 300*time.Millisecond {
+		t.Errorf("a delay counts from %v after the true time", over)
+	}
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -110,10 +111,12 @@ func (t *task) jobsLeft(p *api.Partition, queue string) uint64 {
 func (t *task) drainJobs() {
 	for _, p := range t.c.layout.DataPartitions() {
 		for t.jobsLeft(p, jobQueue) > 0 {
+			t.c.awaited = fmt.Sprint("the last jobs of partition ", p.Id)
 			t.popJobs(p)
 			t.sleep(10 * time.Millisecond)
 		}
 	}
+	t.c.awaited = ""
 }
 
 func (c *cluster) auditJobs() {
