@@ -3,7 +3,7 @@
 `tidewell bench` has to follow 5 million bookings at 80,000 steps a second, on the same cores as the system, while nodes and
 workers are killed, and then say whether every answer was right. `workloads/README.md` defines the figures. This entry says
 how they are got, and what the audit cannot see. Numbers here come from one 32-core machine that other work kept at a load
-of 30 to 130, so they say nothing of Keelson's speed.
+of 30 to 260, so they say nothing of Keelson's speed.
 
 ## Everything is drawn from the seed, and worked out afterwards
 
@@ -52,7 +52,8 @@ The stacks' share did not fall in the second profile: that run was overloaded, w
 ## The audit
 
 It reads every run, stream and truck from the cluster and the whole ledger from the gateway, and prints a line for each
-promise. For 480,000 bookings that took 2.7 s. Under a short retention it also reads during the run, three times in each
+promise. For 480,000 bookings that took 2.7 s, and 37 s when the cluster still had a backlog at a load of 260. It has
+not yet been timed on 5 million. Under a short retention it also reads during the run, three times in each
 retention period, and that load is in the figures.
 
 - **"Full" is not taken on the worker's word.** The audit adds up every reservation that can have been on the truck during the
@@ -99,4 +100,9 @@ first `drop_replies`, which did nothing: it looked for the request's path in the
 
 `smoke.json` passed at the first attempt. `sprint.json` and `scarce.json` did not drain: with plain retries, a busy truck
 starved its bookings. One that arrived in the first second of `sprint.json` had not reserved 90 s later. The same file with guarded adds
-drained and passed. `scarce.json` passed once contenders took turns on busy keys.
+drained and passed. `scarce.json` passed once contenders took turns on busy keys. `sprint.json` then failed to drain again,
+at a load of 140 to 260, with 177,000 bookings unfinished; that run cannot tell the system's share from the machine's.
+
+At `--rate 1000`, `failover.json` passed. `storm.json` first failed, with 18,500 leased jobs not yet consumed at the limit.
+The harness's consumer took 2,048 jobs at a time, and acked each twice: once to learn when, and once more inside `Consume`.
+With `ErrAcked` to spare the second, and 8,192 at a time, it passed. The machine's load also differed between the two runs.

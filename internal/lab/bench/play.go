@@ -113,9 +113,10 @@ func (r *run) drain(ctx context.Context, lastDue time.Duration) error {
 		quiet := time.Since(counts.lastStep)
 		ended := counts.ended == r.schedule.Len() && counts.jobs == r.Workload.LeasedJobs.Count && quiet > quietTime/10
 		if idle && (ended || t > lastDue+quietTime && quiet > quietTime) {
-			break
+			return nil
 		}
 	}
+	r.say("The run has not drained %s after its last deadline. What is unfinished will fail the audit.", drainLimit)
 	return nil
 }
 
