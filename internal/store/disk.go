@@ -136,8 +136,23 @@ func (d *disk) write(f *Flush) error {
 	if err := d.guard.err(); err != nil {
 		return err
 	}
+	if err := d.warm(f.sought); err != nil {
+		return err
+	}
 	d.settle()
 	return d.mark(d.dir)
+}
+
+// warm looks up some keys, so that the loop finds their new files open, and their filters and indexes cached.
+func (d *disk) warm(keys [][]byte) error {
+	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(keys) && it.Error() == nil; i++ {
+		it.SeekPrefixGE(keys[i])
+	}
+	return it.Close()
 }
 
 // settle makes a repeatable store wait for Pebble to delete the files that it is done with.

@@ -11,6 +11,7 @@ import (
 type Flush struct {
 	disk    *disk
 	layers  []*layer // in table order; only the loop may search them, and nobody changes their rows
+	sought  [][]byte // a key from each of the layers whose table is read by key
 	size    int      // bytes, rounded up
 	digest  uint64
 	written bool
@@ -28,6 +29,9 @@ func (s *Store) Freeze() *Flush {
 		if t != nil && !t.active.empty() {
 			t.freeze()
 			s.flush.layers = append(s.flush.layers, t.frozen)
+			if first := (&cursor{in: &t.frozen.rows}).row(); first != nil && t.cached {
+				s.flush.sought = append(s.flush.sought, first.key)
+			}
 		}
 	}
 	return s.flush
@@ -66,7 +70,7 @@ func (s *Store) Finish(f *Flush) {
 			t.frozen = newLayer(t.active.table)
 		}
 	}
-	s.flush, f.layers = nil, nil
+	s.flush, f.layers, f.sought = nil, nil, nil
 }
 
 // writeTo adds all of the layer's changes to b in order, which spares Pebble from sorting them.

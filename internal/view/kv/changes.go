@@ -21,14 +21,13 @@ func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 	tx.Insert(changeKey(tx, version).Name(e.name).In(e.key.Slot()), write)
 	tx.Wake(changed(tx))
 
-	var log viewpb.ChangeLog
-	key := logKey(tx)
-	tx.Load(key, &log)
+	key, log := logKey(tx), state.Borrow[viewpb.ChangeLog](tx)
+	tx.Load(key, log)
 	// A trim that is scheduled later than this was scheduled under a longer window.
 	if due := tx.After(tx.Settings().WatchWindowMs + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
 		tx.Reschedule(state.Chores, key, log.ScheduledMs, due)
 		log.ScheduledMs = due
-		tx.Save(key, &log)
+		tx.Save(key, log)
 	}
 }
 
@@ -98,7 +97,7 @@ func unchanged(tx *state.Tx, q *api.Changes) bool {
 	if q.Prefix {
 		return false
 	}
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.load(tx, q.Key)
 	return e.row.Version != 0 && e.row.Version <= *q.After
 }

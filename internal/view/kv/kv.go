@@ -46,8 +46,9 @@ func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
 }
 
 func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64) (version uint64) {
-	write := viewpb.KeyWrite{Version: tx.Next(), TimeMs: tx.Now, ExpiresAtMs: expiresAt, Value: value}
-	data := api.Encode(&write)
+	write := state.Borrow[viewpb.KeyWrite](tx)
+	write.Version, write.TimeMs, write.ExpiresAtMs, write.Value = tx.Next(), tx.Now, expiresAt, value
+	data := api.Encode(write)
 	if e.row.Version == 0 {
 		tx.Insert(e.key, data)
 	} else {
@@ -72,7 +73,7 @@ func keyValue(name string, row *viewpb.KeyWrite) *api.KeyValue {
 
 // Get reads a key. Its version is 0 if it is absent.
 func Get(tx *state.Tx, name string) *api.KeyValue {
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.loadLive(tx, name)
 	return keyValue(name, &e.row)
 }
@@ -86,7 +87,7 @@ func (e *entry) loadLive(tx *state.Tx, name string) {
 
 // Judge says why a condition does not hold, if it does not.
 func Judge(tx *state.Tx, c *api.KeyCondition) *api.Error {
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.loadLive(tx, c.Key)
 	if err := e.expect(c.Version, c.Value); err != nil || c.AtLeast == nil && c.AtMost == nil {
 		return err
@@ -103,7 +104,7 @@ func Judge(tx *state.Tx, c *api.KeyCondition) *api.Error {
 
 // Put writes a key, if it is as the put expects.
 func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.loadForWrite(tx, put.Key)
 	if err := e.expect(put.IfVersion, put.IfValue); err != nil {
 		return nil, err
@@ -117,7 +118,7 @@ func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
 
 // Delete removes a key, if it is as the delete expects.
 func Delete(tx *state.Tx, del *api.Delete) (*api.DeleteResult, *api.Error) {
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.loadForWrite(tx, del.Key)
 	if err := e.expect(del.IfVersion, nil); err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ func Delete(tx *state.Tx, del *api.Delete) (*api.DeleteResult, *api.Error) {
 
 // Add changes a number, if the sum stays within its bounds.
 func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
-	var e entry
+	e := state.Borrow[entry](tx)
 	e.loadForWrite(tx, add.Key)
 	n, ok := e.number()
 	if !ok {

@@ -97,9 +97,8 @@ func (j *job) leave(tx *state.Tx) {
 }
 
 func (j *job) count(tx *state.Tx, delta int64) {
-	var counts viewpb.QueueCounts
-	key := countsKey(tx, j.Queue)
-	existed := tx.Load(key, &counts)
+	key, counts := countsKey(tx, j.Queue), state.Borrow[viewpb.QueueCounts](tx)
+	existed := tx.Load(key, counts)
 	switch j.State {
 	case leased:
 		counts.Leased += delta
@@ -115,9 +114,9 @@ func (j *job) count(tx *state.Tx, delta int64) {
 	case counts.Waiting+counts.Leased+counts.Dead == 0:
 		tx.Delete(key)
 	case existed:
-		tx.Save(key, &counts)
+		tx.Save(key, counts)
 	default:
-		tx.Create(key, &counts)
+		tx.Create(key, counts)
 	}
 }
 

@@ -32,7 +32,8 @@ func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, nam
 // Push adds a job.
 func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 	route := push.JobRoute()
-	j := &job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
+	j := state.Borrow[job](tx)
+	*j = job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
 		Queue: push.Queue, Route: route, PayloadBytes: uint32(len(push.Payload)), PushedAtMs: tx.Now, Origin: tx.Origin,
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
 		ByRoute: push.Route != "" || push.RunId == "", DueMs: dueAfter(tx, push.DelayMs), MaxAttempts: push.MaxAttempts,

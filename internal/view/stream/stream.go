@@ -31,7 +31,8 @@ type stream struct {
 }
 
 func load(tx *state.Tx, name string) *stream {
-	s := &stream{name: name, slot: api.NameSlot(tx.Namespace, name)}
+	s := state.Borrow[stream](tx)
+	s.name, s.slot = name, api.NameSlot(tx.Namespace, name)
 	s.exists = tx.Load(s.key(tx), &s.StreamHead)
 	return s
 }
