@@ -21,11 +21,12 @@ chaos: ## Check every promise on real processes under random faults (CHAOS_SECON
 
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000
-sim: ## Check every promise on simulated clusters: SIM_SEEDS runs, from SIM_SEED on
-	go test ./internal/lab/simulation -v -count=1 -timeout=0 -run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
+SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/simulation/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
+sim: ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
+	$(SIMULATE) -test.run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
 
 sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each request
-	go test ./internal/lab/simulation -v -count=1 -run='^TestSeed$$' -seed=$(SIM_SEED) -requests
+	$(SIMULATE) -test.run='^TestSeed$$' -seed=$(SIM_SEED) -requests
 
 mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 	go run ./internal/lab/simulation/mutants

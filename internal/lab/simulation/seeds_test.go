@@ -87,7 +87,7 @@ func TestSeeds(t *testing.T) {
 	eachSeed(*seeds, func(seed uint64) bool {
 		result, err := playApart(t, seed)
 		if err != nil {
-			t.Errorf("seed %d broke %v\nreplay it with: make sim-replay SIM_SEED=%[1]d", seed, err)
+			t.Errorf("seed %d broke %v\nreplay it with: make sim-replay SIM_SEED=%[1]d SIM_TIGHT=%[3]s", seed, err, os.Getenv("SIM_TIGHT"))
 		}
 		mu.Lock()
 		defer mu.Unlock()

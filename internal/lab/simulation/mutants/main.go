@@ -1,6 +1,8 @@
 // Command mutants proves that the simulator's checks can fail. It plants each bug in a copy of the
 // source, through the go command's overlay, and looks for a seed that catches it. Run it from the
 // repository's root, with the names of some bugs or none for all.
+//
+// With "tight" and then a test's flags, it runs the simulator with tiny limits instead.
 package main
 
 import (
@@ -34,16 +36,23 @@ func main() {
 	}
 }
 
-func run(names []string) error {
-	chosen := slices.DeleteFunc(bugs, func(b bug) bool { return len(names) > 0 && !slices.Contains(names, b.name) })
-	if len(chosen) < len(names) {
-		return fmt.Errorf("not all of %q are in bugs.go", names)
-	}
+func run(args []string) error {
 	dir, err := os.MkdirTemp("", "mutants")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
+	if len(args) > 0 && args[0] == "tight" {
+		return playTight(dir, args[1:])
+	}
+	return huntAll(dir, args)
+}
+
+func huntAll(dir string, names []string) error {
+	chosen := slices.DeleteFunc(bugs, func(b bug) bool { return len(names) > 0 && !slices.Contains(names, b.name) })
+	if len(chosen) < len(names) {
+		return fmt.Errorf("not all of %q are in bugs.go", names)
+	}
 	sound, err := build(dir, bug{name: "none"})
 	if err != nil {
 		return err

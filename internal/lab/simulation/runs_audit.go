@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"fmt"
+
+	"keelson.dev/keelson/api"
+)
+
+// awaitRuns returns when every run has ended, with its whole history seen.
+func (t *task) awaitRuns() {
+	for _, r := range t.c.runs.all {
+		describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.id}}
+		for r.started {
+			info := t.ask(&api.Query{WaitMs: 1000, Kind: describe}, api.Code_CODE_NOT_FOUND).GetRun()
+			if info.GetStatus().Ended() {
+				t.readHistory(r)
+				break
+			}
+			t.c.awaited = fmt.Sprintf("the end of run %s, which is %v", r.id, info)
+		}
+	}
+	t.c.awaited = ""
+}
+
+// readHistory gives nil for a run that does not exist.
+func (t *task) readHistory(r *run) *api.HistoryResult {
+	history := t.ask(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: r.id}}}, api.Code_CODE_NOT_FOUND).GetHistory()
+	for _, event := range history.GetEvents() {
+		t.sawEvent(r, event)
+	}
+	return history
+}
+
+func (t *task) auditRuns() {
+	c, reserved := t.c, map[string]int{}
+	for _, r := range c.runs.all {
+		history := t.readHistory(r)
+		c.require(r.started == (history != nil), stepsOnce, "whether %s was started is %v, and its history is %v", r.id, r.started, history)
+		if history == nil {
+			continue
+		}
+		recorded := 0
+		for _, s := range r.everyStep() {
+			c.auditStep(r, s)
+			if s.event == nil {
+				continue
+			}
+			if recorded++; s.event.Failure == nil && s.kind == reserve {
+				reserved[s.site]++
+			}
+		}
+		c.require(recorded == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, recorded, len(history.Events))
+		c.auditSignal(r)
+		c.auditEnd(r, history.Run, recorded)
+	}
+	for _, route := range c.routes {
+		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())
+		c.require(count == reserved[route], stepsOnce, "%d steps have counted on %s, and it is at %d", reserved[route], route, count)
+	}
+}
+
+func (r *run) everyStep() []*step {
+	all := []*step{r.undo}
+	for _, s := range r.steps {
+		all = append(append(all, s), s.arms...)
+	}
+	return all
+}
+
+// auditStep settles the fates of the attempts' effects.
+func (c *cluster) auditStep(r *run, s *step) {
+	for i, attempt := range s.attempts {
+		won := s.event != nil && s.event.Failure == nil && string(s.event.Result) == attempt.token
+		last := s.attempts[len(s.attempts)-1]
+		c.require(!won || i == len(s.attempts)-1, stepsOnce, "%s recorded %s, which began at %v, and ran the step again at %v as %s",
+			r.id, attempt.token, attempt.at, last.at, last.token)
+		for _, f := range attempt.fates {
+			if f.refused(); won {
+				f.applied()
+			}
+		}
+	}
+}
+
+func (c *cluster) auditSignal(r *run) {
+	unread := len(r.signaled)
+	c.require(unread <= 1, requestsOnce, "%s accepted one signal %d times", r.id, unread)
+	for _, s := range r.steps {
+		switch {
+		case s.kind != awaitSignal || s.event == nil:
+		case s.event.Failure == nil:
+			unread--
+			c.require(unread == 0, requestsOnce, "%s read a signal more often than it accepted it", r.id)
+		case s.event.Failure.Kind == api.Failure_KIND_TIMEOUT:
+			c.require(unread == 0 || r.signaled[0] > s.began, durability, "%s timed out, though its signal had come before it waited", r.id)
+		}
+	}
+}
+
+func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {
+	var right bool
+	switch info.Status {
+	case api.RunStatus_RUN_STATUS_COMPLETED:
+		right = string(info.Result) == r.id && recorded == len(r.everyStep())-1
+	case api.RunStatus_RUN_STATUS_CANCELED:
+		right = (r.canceled || info.ParentRunId != "") && r.undo.event != nil
+	case api.RunStatus_RUN_STATUS_TERMINATED:
+		right = r.terminated
+	}
+	c.require(right, stepsOnce, "%s should not have ended as %v", r.id, info)
+	c.counts["runs"]++
+}
