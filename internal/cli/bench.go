@@ -17,13 +17,15 @@ func (g *globals) benchCommand() *cobra.Command {
 	kv := g.benchVerb("kv", "Put keys, or swap them", &opts, func() load.Workload { return choose(swap, load.Swap, load.Put) })
 	kv.Flags().BoolVar(&swap, "swap", false, "compare-and-swap in place of put")
 	kv.Flags().IntVar(&opts.Keys, "keys", 100_000, "how many keys to spread over")
-	cmd := noun("bench", "Measure a cluster, and check its answers", kv,
-		g.benchVerb("stream", "Append single records", &opts, func() load.Workload { return load.Append }),
+	stream := g.benchVerb("stream", "Append single records", &opts, func() load.Workload { return load.Append })
+	stream.Flags().Uint64Var(&opts.KeepBytes, "keep-bytes", 0, "retention, for all of the streams together (default: keep everything)")
+	cmd := noun("bench", "Measure a cluster, and check its answers", kv, stream,
 		g.benchVerb("queue", "Push, pop and ack jobs; latency is from the push until a consumer has the job", &opts, func() load.Workload { return load.Jobs }))
 	cmd.Long = cmd.Short + ".\n\nEach run writes to a new namespace, and removes its data once it has passed its audit."
 	flags := cmd.PersistentFlags()
 	flags.DurationVar(&opts.Duration, "duration", 10*time.Second, "how long to measure")
 	flags.DurationVar(&opts.Warmup, "warmup", 2*time.Second, "how long to run before that")
+	flags.Uint64Var(&opts.Requests, "requests", 0, "stop after this many, if --duration has not passed first")
 	flags.IntVar(&opts.Connections, "connections", 4, "connections, which are spread over the nodes")
 	flags.IntVar(&opts.Callers, "callers", 2048, "requests under way at once")
 	flags.IntVar(&opts.Rate, "rate", 0, "requests a second, with latency counted from when each was due (default: as fast as answered)")

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
@@ -19,6 +20,8 @@ import (
 const (
 	// stampBytes begin each value, and say which caller made it, and in which of its requests.
 	stampBytes = 16
+	// noiseBytes is how much random data the rest of each value is cut from, so that none of it compresses.
+	noiseBytes = 16 << 20
 	// graceTime is how long the last requests, and then the audit, may take.
 	graceTime = time.Minute
 )
@@ -34,9 +37,13 @@ type Options struct {
 	// sends its next request as soon as the last is answered.
 	Rate             int
 	Warmup, Duration time.Duration
-	ValueBytes       int
+	// Requests ends the run before Duration is over, unless it is 0.
+	Requests   uint64
+	ValueBytes int
 	// Keys is how many keys Put and Swap spread over.
 	Keys int
+	// KeepBytes is how much Append keeps, of all its streams together. With 0 it keeps everything.
+	KeepBytes uint64
 }
 
 // Report covers the requests that were answered after the warm-up. Latencies are in milliseconds.
@@ -58,6 +65,7 @@ type Run struct {
 	clients []*keelson.Client
 	side    *errgroup.Group
 	samples histogram
+	elapsed time.Duration
 }
 
 // Caller makes one request after another, each about things that no other caller touches.
@@ -67,14 +75,15 @@ type Caller struct {
 	scope  keelson.Scope
 	id     int
 	// done counts its requests, and so is the number of the next.
-	done   uint64
-	buffer []byte
+	done          uint64
+	buffer, noise []byte
 }
 
 // value is that of request n. It is valid until the next call.
 func (c *Caller) value(n uint64) []byte {
 	binary.BigEndian.PutUint64(c.buffer, uint64(c.id))
 	binary.BigEndian.PutUint64(c.buffer[8:], n)
+	copy(c.buffer[stampBytes:], c.noise[xxhash.Sum64(c.buffer[:stampBytes])%noiseBytes:])
 	return c.buffer
 }
 
@@ -104,19 +113,20 @@ func Measure(ctx context.Context, workload Workload, opts Options) (Report, erro
 	if err := run.side.Wait(); err != nil {
 		return Report{}, err
 	}
-	return run.samples.report(opts.Duration), nil
+	return run.samples.report(run.elapsed), nil
 }
 
 func (r *Run) drive(ctx context.Context, request, audit func(*Caller) error) error {
-	callers := make([]*Caller, r.Callers)
+	callers, noise := make([]*Caller, r.Callers), make([]byte, noiseBytes+r.ValueBytes)
+	rand.Read(noise)
 	for id := range callers {
-		callers[id] = &Caller{client: r.clients[id%len(r.clients)], id: id, buffer: make([]byte, r.ValueBytes)}
-		rand.Read(callers[id].buffer)
+		callers[id] = &Caller{client: r.clients[id%len(r.clients)], id: id, buffer: make([]byte, r.ValueBytes), noise: noise}
 	}
 	start := time.Now()
 	if err := together(ctx, callers, func(c *Caller) error { return r.repeat(c, start, request) }); err != nil {
 		return err
 	}
+	r.elapsed = min(time.Since(start)-r.Warmup, r.Duration)
 	return together(ctx, callers, audit)
 }
 
@@ -137,9 +147,12 @@ func together(ctx context.Context, callers []*Caller, fn func(*Caller) error) er
 func (r *Run) repeat(c *Caller, start time.Time, request func(*Caller) error) error {
 	end := r.Warmup + r.Duration
 	for due := time.Since(start); ; c.done++ {
+		turn := c.done*uint64(r.Callers) + uint64(c.id)
+		if r.Requests > 0 && turn >= r.Requests {
+			return nil
+		}
 		if r.Rate > 0 {
-			turn := float64(c.done)*float64(r.Callers) + float64(c.id)
-			due = time.Duration(turn / float64(r.Rate) * float64(time.Second))
+			due = time.Duration(float64(turn) / float64(r.Rate) * float64(time.Second))
 			time.Sleep(min(due, end) - time.Since(start))
 		}
 		if max(due, time.Since(start)) >= end {

@@ -64,19 +64,45 @@ func Swap(_ context.Context, r *Run) (request, audit func(*Caller) error) {
 
 func (c *Caller) stream() string { return "stream/" + strconv.Itoa(c.id) }
 
-// Append adds one record at a time to a stream for each caller.
-func Append(context.Context, *Run) (request, audit func(*Caller) error) {
-	return func(c *Caller) error {
+// Append adds one record at a time to a stream for each caller. With retention, most records are
+// gone before the audit, so a caller also reads its stream back each time it has filled it rereadAfter times.
+func Append(_ context.Context, r *Run) (request, audit func(*Caller) error) {
+	const rereadAfter = 8
+	var kept uint64
+	if r.KeepBytes > 0 {
+		kept = max(r.KeepBytes/uint64(r.Callers*r.ValueBytes), 1)
+	}
+	request = func(c *Caller) (err error) {
+		switch {
+		case kept == 0:
+		case c.done == 0:
+			err = streams.Retain(c.ctx, c.client, c.stream(), keelson.Retention{MaxBytes: kept * uint64(r.ValueBytes)})
+		case (c.done+uint64(c.id)*rereadAfter*kept/uint64(r.Callers))%(rereadAfter*kept) == 0:
+			err = c.reread(kept)
+		}
+		if err != nil {
+			return err
+		}
 		offset, err := streams.Append(c.scope, c.stream(), c.value(c.done)).Get()
 		if err == nil && offset != c.done {
 			err = fmt.Errorf("wrong answer: record %d of %s got the offset %d", c.done, c.stream(), offset)
 		}
 		return err
-	}, auditStream
+	}
+	return request, func(c *Caller) error {
+		if err := c.reread(kept); err != nil {
+			return err
+		}
+		return streams.Retain(c.ctx, c.client, c.stream(), keelson.Retention{MaxAge: time.Millisecond})
+	}
 }
 
-func auditStream(c *Caller) error {
+// reread demands that a caller's stream holds exactly its last kept records, or all of them if kept is 0.
+func (c *Caller) reread(kept uint64) error {
 	var n uint64
+	if kept > 0 {
+		n = c.done - min(c.done, kept)
+	}
 	for record, err := range streams.Read(c.ctx, c.client, c.stream(), keelson.ReadOptions{}) {
 		if err != nil {
 			return err
@@ -89,7 +115,7 @@ func auditStream(c *Caller) error {
 	if n != c.done {
 		return fmt.Errorf("wrong answer: %s has %d records of %d", c.stream(), n, c.done)
 	}
-	return streams.Retain(c.ctx, c.client, c.stream(), keelson.Retention{MaxAge: time.Millisecond})
+	return nil
 }
 
 // Jobs pushes to one queue, which every connection consumes. A request ends when its job reaches a
