@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	// replica must hear from all of its peers.
 	WitnessDir string
 	Logger     *slog.Logger
+	// ClientBytes bounds what all clients' connections hold together. 0 means the default.
+	ClientBytes int64
 
 	// These stand between the node and its machine, so that tests can put faults there.
 	FS   vfs.FS
@@ -49,6 +52,7 @@ type Node struct {
 	logger *slog.Logger
 	lock   io.Closer
 	server *http.Server
+	lobby  *lobby.Lobby
 	client *http.Client
 
 	ctx     context.Context

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/transport"
@@ -21,9 +23,13 @@ import (
 
 // What a slow or idle connection can hold on to.
 const (
-	headerTime  = 10 * time.Second
+	headerTime = 10 * time.Second
+	// bodyTime is for the whole of a request. A response may take as long as it likes.
+	bodyTime    = time.Minute
 	idleTime    = 2 * time.Minute
 	headerBytes = 64 << 10
+	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
+	defaultClientBytes = 384 << 20
 )
 
 var errEmpty = api.Errorf(api.Code_CODE_UNAVAILABLE,
@@ -46,12 +52,17 @@ func (n *Node) newServer() *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Server{
+	server := &http.Server{
 		Handler: mux, Protocols: &protocols,
-		ReadHeaderTimeout: headerTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
+		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
+	n.lobby = lobby.New(cmp.Or(n.cfg.ClientBytes, defaultClientBytes), func(guests int) {
+		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
+	})
+	n.lobby.Watch(server)
+	return server
 }
 
 func (n *Node) driver() (*driver.Driver, error) {
@@ -68,7 +79,12 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if conn, err := transport.Accept(w, r); err == nil {
-		go m.gateway.Serve(conn, false)
+		guest := n.lobby.Enter(func() { go conn.Close() })
+		conn.Meter(guest.Hold)
+		go func() {
+			defer guest.Leave()
+			m.gateway.Serve(conn, false)
+		}()
 	}
 }
 

@@ -50,17 +50,15 @@ func newLeader(p *Partition) *leader {
 }
 
 func (l *leader) submit(r *Request) {
-	switch {
-	case r.command.GetWaitMs() > 0:
+	if r.command.GetWaitMs() > 0 {
 		l.submitPoll(r)
-	case len(l.queue) >= queuedRequests || l.queuedBytes >= queuedBytes:
-		l.refuse(r, errOverloaded)
-	default:
-		l.enqueue(r)
+	} else {
+		l.admit(r)
 	}
 }
 
 func (l *leader) enqueue(r *Request) {
+	r.queuedAt = l.host.Mono()
 	l.queue = append(l.queue, r)
 	l.queuedBytes += len(r.body)
 	l.turns.queued(r.command)

@@ -14,8 +14,13 @@ const (
 	// Past these, a command is refused as OVERLOADED before it is logged.
 	queuedRequests = 64 << 10
 	queuedBytes    = 64 << 20
-	// Past this many waiting reads, or as many waiting polls, another is refused as OVERLOADED.
-	parkedRequests = 256 << 10
+	// So it is once the first in the queue has waited this long. See admit.
+	newWorkDelay   = 100 * time.Millisecond
+	begunWorkDelay = time.Second
+	// Past this many parked reads, another that could wait is refused as OVERLOADED. Parked polls, and
+	// reads that are on their way to an answer, each have as many. Parked requests also sit in their
+	// gateway's route, and must leave room there for the writes that they wait for.
+	parkedRequests = 64 << 10
 	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
 	readBytesPerRound = 16 << 20
 

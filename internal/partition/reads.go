@@ -29,7 +29,8 @@ func (p *Partition) admitReads() {
 			p.leader.turns.end(r.query.EndsTurn)
 		}
 		switch consistency := r.query.Consistency; {
-		case rs.confirming+len(linearizable)+len(rs.early)+rs.parked.len() >= parkedRequests:
+		case rs.confirming+len(linearizable)+len(rs.early) >= parkedRequests,
+			r.query.WaitMs > 0 && rs.parked.len() >= parkedRequests:
 			p.refuse(r, errOverloaded)
 		case consistency == api.Consistency_CONSISTENCY_STALE:
 			rs.early = append(rs.early, r)

@@ -27,7 +27,7 @@ type Request struct {
 	relayed bool
 	refusal *api.Error
 
-	deadline time.Duration
+	queuedAt, deadline time.Duration
 
 	// Where it is parked.
 	topic  state.Topic

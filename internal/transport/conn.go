@@ -61,6 +61,7 @@ type Conn struct {
 	gathering bool          // gather is running
 	sent      bool          // a message was queued since the last beat
 	progress  chan struct{} // if not nil, closed when queued falls or err is set
+	meter     func(int)     // see Meter
 	pinger    *time.Timer   // nil in a Pipe
 	err       error         // why nothing more can be sent
 }
@@ -73,7 +74,7 @@ func Pipe() (*Conn, *Conn) {
 
 // newConn wraps a socket from which the bytes in early were already read.
 func newConn(socket net.Conn, early []byte) *Conn {
-	return &Conn{socket: socket, tryWrite: eagerWriter(socket), in: newReader(early)}
+	return &Conn{socket: socket, tryWrite: eagerWriter(socket), in: newReader(early), meter: func(int) {}}
 }
 
 // watch starts the pings, and the count of the peer's silence.
@@ -83,6 +84,14 @@ func (c *Conn) watch() *Conn {
 	c.pinger = time.AfterFunc(beat, c.ping)
 	_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
 	return c
+}
+
+// Meter has hold told of each change in the size of the connection's buffers, and, with 0 if nothing
+// is freed, of each batch that the peer has taken. It must come before any other call, and hold must not block.
+func (c *Conn) Meter(hold func(bytes int)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meter = hold
 }
 
 // RemoteAddr returns the peer's address.
@@ -111,6 +120,14 @@ func (c *Conn) fail(err error) {
 	if c.pinger != nil {
 		c.pinger.Stop()
 	}
-	c.out, c.spare = nil, nil
+	c.dropBuffers()
 	c.wake()
+}
+
+// dropBuffers is for a caller who holds mu.
+func (c *Conn) dropBuffers() {
+	if held := cap(c.out) + cap(c.spare); held > 0 {
+		c.meter(-held)
+	}
+	c.out, c.spare = nil, nil
 }

@@ -51,6 +51,10 @@ func (c *Conn) Receive() ([][]byte, error) {
 // socket. It also spares busy connections from setting a deadline for each read.
 func (c *Conn) read() error {
 	space := c.in.space()
+	if change := cap(c.in.buf) - c.in.metered; change != 0 {
+		c.in.metered += change
+		c.meter(change)
+	}
 	// The first deadline was set earlier, so it ends only part of a beat.
 	for silent := 0; ; silent++ {
 		n, err := c.socket.Read(space)
@@ -90,6 +94,7 @@ func (c *Conn) abort(err error) error {
 type reader struct {
 	buf     []byte // read, and not yet delivered
 	awaited int    // the size, with its prefix, of the message that buf starts with, if known
+	metered int    // the size of buf that the Conn's meter knows of
 	crowded bool   // the last read filled buf
 	err     error  // what ended the stream
 }

@@ -92,6 +92,9 @@ func (c *Conn) enqueue(msgs []Message) (err error) {
 			return err
 		}
 	}
+	if grown := cap(out) - cap(c.out); grown > 0 {
+		c.meter(grown)
+	}
 	c.queued += len(out) - len(c.out)
 	c.out, c.sent = out, true
 	c.calls++
@@ -176,8 +179,12 @@ func (c *Conn) release(done []byte, err error) (next []byte) {
 	c.writing = false
 	c.queued -= len(done)
 	c.wake()
-	if cap(done) <= maxReusedBytes {
+	switch {
+	case cap(done) > maxReusedBytes:
+		c.meter(-cap(done))
+	case done != nil: // and not a ping
 		c.spare = done[:0]
+		c.meter(0)
 	}
 	if c.hurry {
 		return c.claim()
@@ -193,7 +200,8 @@ func (c *Conn) ping() {
 	c.mu.Lock()
 	idle := c.err == nil && !c.sent && !c.writing && c.queued == 0
 	if idle {
-		c.out, c.spare, c.writing = nil, nil, true
+		c.dropBuffers()
+		c.writing = true
 	}
 	if c.sent = false; c.err == nil {
 		c.pinger.Reset(beat)

@@ -25,11 +25,19 @@ const (
 	dueRowsPerInsert = 2
 )
 
+// replyBytesPerEntry bounds what one entry's commands can make a replica read, store and send: a pop
+// of a few bytes may have a reply of megabytes. Those after it are refused, and leave no record.
+const replyBytesPerEntry = 8 << 20
+
+var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more large replies to make than it can hold: try again").Encoded()
+
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
 	tx       *state.Tx
 	sessions session.Ledger
 	applied  Applied
+	// replyBytes counts the replies of the present entry.
+	replyBytes int
 }
 
 // Applied is what an entry gave. It is valid until the next Apply.
@@ -65,6 +73,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx, out := m.tx, &m.applied
 	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0]}
 
+	m.replyBytes = 0
 	tx.Begin(at, term)
 	if entry.Config != nil {
 		configure(tx, entry.Config)
@@ -92,6 +101,9 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 }
 
 func (m *Machine) command(data []byte, poll bool) []byte {
+	if m.replyBytes >= replyBytesPerEntry {
+		return noRoomForReply
+	}
 	tx := m.tx
 	tx.Enter("")
 	cmd := state.Borrow[api.Command](tx)
@@ -103,7 +115,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		return err.Encoded()
 	}
 	tx.Namespace = cmd.Namespace
-	return m.sessions.Once(tx, cmd, func() []byte {
+	reply := m.sessions.Once(tx, cmd, func() []byte {
 		var reply *api.Reply
 		if err := guarded(tx, func() (err *api.Error) {
 			reply, err = perform(tx, cmd)
@@ -116,6 +128,9 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		}
 		return api.Encode(reply)
 	})
+	// A claim's reply is short until Complete has added what the claim took room for.
+	m.replyBytes += max(len(reply), tx.Room.Bytes())
+	return reply
 }
 
 func foundNoWork(reply *api.Reply) bool {

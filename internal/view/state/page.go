@@ -32,6 +32,9 @@ func (p *Page) Fits(size int) bool {
 	return true
 }
 
+// Bytes is how much of the page is taken.
+func (p *Page) Bytes() int { return p.bytes }
+
 // Visit accounts for a row that a scan has come to. False means that the answer ends before it.
 func (p *Page) Visit(wanted bool, size int) bool {
 	if wanted {

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/transport"
+)
+
+const (
+	namespace = "flood"
+	// large names a key and a queue, whose values are as large as can be.
+	large     = "large"
+	largeJobs = 512
+
+	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
+	postHead = "POST /keelson.v1.Keys/%s HTTP/1.1\r\nHost: x\r\nKeelson-Namespace: " + namespace +
+		"\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+	getBody = `{"key":"` + large + `"}`
+)
+
+// A behavior is the life of one connection.
+type behavior func(context.Context, *flood) error
+
+var (
+	getLarge = fmt.Sprintf(postHead, "Get", len(getBody)) + getBody
+	mostOf   = strings.Repeat(" ", api.MaxCommandBytes*3/4)
+
+	kinds = map[string]behavior{
+		"idle":         dripping(upgrade, "\x00"),
+		"idle-http":    dripping(fmt.Sprintf(postHead, "Get", 2)+"{}", ""),
+		"trickle":      dripping(upgrade+string(binary.AppendUvarint(nil, api.MaxCommandBytes))+mostOf, " "),
+		"trickle-http": dripping(fmt.Sprintf(postHead, "Put", api.MaxCommandBytes)+mostOf, " "),
+		"deaf-http":    dripping(strings.Repeat(getLarge, 32), "\r\n"),
+		"reads-http":   readOverHTTP,
+		"deaf":         calling(32, false, get),
+		"reads":        calling(32, true, get),
+		"pops":         calling(32, true, pop),
+		"watches":      calling(1000, true, watch),
+		"puts":         calling(1000, true, put),
+	}
+)
+
+func prepare(addr string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	d, err := driver.Connect(ctx, driver.Options{Addrs: []string{addr}})
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if reply, err := d.Ask(ctx, query(large)); err != nil || len(reply.GetKey().GetValue()) > 0 {
+		return err
+	}
+	value := make([]byte, api.MaxValueBytes)
+	rand.Read(value)
+	for range largeJobs {
+		push := &api.Push{Queue: large, Route: large, Payload: value, MaxAttempts: 1 << 30}
+		if _, err := d.Do(ctx, command(&api.Effect{Kind: &api.Effect_Push{Push: push}})); err != nil {
+			return err
+		}
+	}
+	_, err = d.Do(ctx, command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: large, Value: value}}}))
+	return err
+}
+
+func (f *flood) withSocket(ctx context.Context, use func(net.Conn) error) error {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", f.addr)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	return use(socket)
+}
+
+// dripping sends first, and then drop twice a second. It never reads.
+func dripping(first, drop string) behavior {
+	opening := []byte(first)
+	return func(ctx context.Context, f *flood) error {
+		return f.withSocket(ctx, func(socket net.Conn) error {
+			_, err := socket.Write(opening)
+			for ; err == nil; _, err = io.WriteString(socket, drop) {
+				sleep(ctx, time.Second/2)
+			}
+			return err
+		})
+	}
+}
+
+func readOverHTTP(ctx context.Context, f *flood) error {
+	return f.withSocket(ctx, func(socket net.Conn) error {
+		for in := bufio.NewReader(socket); ; {
+			if _, err := io.WriteString(socket, getLarge); err != nil {
+				return err
+			}
+			response, err := http.ReadResponse(in, nil)
+			if err != nil {
+				return err
+			}
+			f.count(response.Status)
+			if err := response.Body.Close(); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// calling keeps a number of calls under way, and follows a refusal with another call at once.
+func calling(calls int, reads bool, next func(*api.RequestId) *api.Call) behavior {
+	return func(ctx context.Context, f *flood) error {
+		conn, err := transport.Dial(ctx, f.addr, api.CallsPath, nil)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		id := &api.RequestId{Session: []byte(rand.Text()[:api.SessionBytes])}
+		for due := calls; err == nil; {
+			for ; due > 0 && err == nil; due-- {
+				id.Number, id.FirstSentMs = id.Number+1, time.Now().UnixMilli()
+				id.DoneBelow = id.Number - min(id.Number, uint64(calls))
+				call := next(id)
+				call.Tag = id.Number
+				err = conn.SendWait(ctx, call)
+			}
+			if !reads {
+				sleep(ctx, time.Second)
+				due = 1
+			} else if err == nil {
+				due, err = f.hear(conn)
+			}
+		}
+		return err
+	}
+}
+
+func (f *flood) hear(conn *transport.Conn) (answers int, err error) {
+	messages, err := conn.Receive()
+	for _, message := range messages {
+		var answer api.Answer
+		var reply api.Reply
+		if answer.UnmarshalVTUnsafe(message) != nil || reply.UnmarshalVTUnsafe(answer.Reply) != nil {
+			f.count("garbage")
+		} else if reply.Error != nil {
+			f.count(reply.Error.Code.Name())
+		} else if answer.Tag != 0 {
+			f.count("ok")
+		}
+	}
+	return len(messages), err
+}
+
+func query(key string) *api.Query {
+	return &api.Query{Namespace: namespace, Kind: &api.Query_Get{Get: &api.Get{Key: key}}}
+}
+
+func command(effect *api.Effect) *api.Command {
+	return &api.Command{Namespace: namespace, Effects: []*api.Effect{effect}}
+}
+
+func asking(q *api.Query) *api.Call {
+	q.Address()
+	return &api.Call{Slot: q.Slot, Query: api.Encode(q)}
+}
+
+func doing(id *api.RequestId, effect *api.Effect) *api.Call {
+	cmd := command(effect)
+	cmd.Id = id
+	_ = cmd.Address(nil) // the node would refuse it, which is counted
+	return &api.Call{Slot: cmd.Slot, Command: api.Encode(cmd)}
+}
+
+func get(*api.RequestId) *api.Call { return asking(query(large)) }
+
+func watch(*api.RequestId) *api.Call {
+	return asking(&api.Query{Namespace: namespace, WaitMs: 30_000, Kind: &api.Query_Read{Read: &api.Read{Stream: "empty"}}})
+}
+
+// pop leases for so short a time that the queue is never empty.
+func pop(id *api.RequestId) *api.Call {
+	return doing(id, &api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: large, Route: large, Limit: 2, LeaseMs: 1}}})
+}
+
+func put(id *api.RequestId) *api.Call {
+	return doing(id, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("{small}", id.Number%1000), Value: id.Session}}})
+}

@@ -1,0 +1,65 @@
+// Command flood is a crowd of bad clients. It shows what a node does under them when it is run beside
+// a good one, such as `keelson bench kv`. It writes to the namespace "flood".
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+func main() {
+	addr := flag.String("addr", "localhost:7420", "the node to flood")
+	kind := flag.String("kind", "", fmt.Sprint("one of ", slices.Sorted(maps.Keys(kinds))))
+	clients := flag.Int("clients", 1000, "how many connections; each is made again when it ends")
+	duration := flag.Duration("duration", 20*time.Second, "how long")
+	flag.Parse()
+	behave := kinds[*kind]
+	if behave == nil {
+		log.Fatalf("there is no flood of the kind %q: see -help", *kind)
+	}
+	if err := prepare(*addr); err != nil {
+		log.Fatal(err)
+	}
+	f := &flood{addr: *addr, seen: map[string]int{}}
+	ctx, cancel := context.WithTimeout(context.Background(), *duration)
+	defer cancel()
+	var all sync.WaitGroup
+	for range *clients {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				if _ = behave(ctx, f); ctx.Err() == nil {
+					f.count("connection ended")
+					sleep(ctx, time.Second)
+				}
+			}
+		})
+	}
+	all.Wait()
+	fmt.Println(f.seen)
+}
+
+// flood counts what its clients are told.
+type flood struct {
+	addr string
+	mu   sync.Mutex
+	seen map[string]int
+}
+
+func (f *flood) count(what string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.seen[what]++
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
