@@ -10,7 +10,8 @@ each flush; they all see the same writes, and would otherwise all flush at once.
 and the last stamp are one row in the same flush. If a flush is slow and 64 MiB more pile up, applying waits.
 
 After a flush, the log is cut behind the flushed index, keeping 640 MiB: a minute at 10 MB/s. A leader keeps up to
-4 GiB more for any member that it has heard from in the last 10 s. That one rule prevents snapshot loops. Fetching
+4 GiB more for any member that it has heard from in the last 10 s, and four times the size of its snapshot on top
+([field-tests.md](field-tests.md) says why). That one rule prevents snapshot loops. Fetching
 counts as being heard from, so the log stays put during the transfer and the catching up after it. Without the
 rule, `TestSlowSnapshotUnderLoadIsSentOnce` fails.
 

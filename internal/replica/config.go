@@ -67,6 +67,8 @@ type Config struct {
 	FlushBytes int
 	// KeepLogBytes is how much log is kept for followers that are away.
 	KeepLogBytes int64
+	// ExtraLogBytes is kept on top of that for a follower that is catching up.
+	ExtraLogBytes int64
 }
 
 // Propose and Barrier fail with these. A refused proposal was not logged.
@@ -99,10 +101,12 @@ const (
 
 // Bounds on memory, disk and work.
 const (
-	defaultFlushBytes   = 32 << 20
-	defaultKeepLogBytes = 640 << 20 // a minute at 10 MB/s
-	// maxExtraLogBytes is kept on top of that for a follower that is catching up.
-	maxExtraLogBytes = 4 << 30
+	defaultFlushBytes    = 32 << 20
+	defaultKeepLogBytes  = 640 << 20 // a minute at 10 MB/s
+	defaultExtraLogBytes = 4 << 30
+	// A follower's extra log also grows by this many times the size of its snapshot. With a fixed
+	// bound, a large state would arrive too late to be of use, again and again.
+	extraLogPerSnapshot = 4
 
 	maxAppendBytes    = 1 << 20 // in one message, unless one entry is larger
 	maxInflightBytes  = 8 << 20 // to one follower

@@ -84,10 +84,12 @@ func (r *Replica) fetch() {
 
 func (r *Replica) tickIncoming() {
 	in := r.incoming
-	if in == nil || in.busy || in.whole() {
+	if in == nil {
 		return
 	}
-	in.allowance = fetchBytesPerTick
+	if in.allowance = fetchBytesPerTick; in.busy || in.whole() {
+		return
+	}
 	if r.ticks-in.heardAt > abandonTicks || !r.wants(in.offer) {
 		r.logger.Warn("gave up on a snapshot", "from", nodeOf(in.offer.From))
 		r.dropIncoming()

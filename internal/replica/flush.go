@@ -62,13 +62,24 @@ func (r *Replica) startFlush() {
 
 // truncate drops the log that no restart needs and no follower is likely to.
 func (r *Replica) truncate() {
-	upTo := min(r.flusher.flushed, r.indexLeaving(r.cfg.KeepLogBytes))
+	usual := r.indexLeaving(r.cfg.KeepLogBytes)
+	upTo := min(r.flusher.flushed, usual)
 	if r.raft != nil { // it hears of applied entries a batch at a time, and reads the rest again to campaign
 		upTo = min(upTo, r.raft.BasicStatus().Applied)
 	}
 	for _, p := range r.progress() {
-		if !r.silent(p.peer) {
-			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+maxExtraLogBytes)))
+		switch {
+		case r.silent(p.peer):
+		case p.match >= usual:
+			p.snapshotBytes = 0
+		case p.snapshot != nil && p.snapshot.state == nil:
+			return // its size will be known soon
+		default:
+			if p.snapshot != nil {
+				p.snapshotBytes = p.snapshot.bytes()
+			}
+			extra := r.cfg.ExtraLogBytes + extraLogPerSnapshot*p.snapshotBytes
+			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+extra)))
 		}
 	}
 	r.log.Truncate(upTo)

@@ -54,6 +54,8 @@ type peer struct {
 	learner  bool
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
 	snapshot *outgoing
+	// snapshotBytes is the size of the last that was made for it, until it has caught up.
+	snapshotBytes int64
 }
 
 func (r *Replica) peer(id uint64) *peer {

@@ -30,6 +30,13 @@ type outgoing struct {
 	used  int64 // the tick at which it was last fetched from
 }
 
+func (s *outgoing) bytes() (sum int64) {
+	for _, file := range s.files {
+		sum += file.Size
+	}
+	return sum
+}
+
 func (r *Replica) wantSnapshot(p *peer) {
 	if p.snapshot == nil {
 		id := r.rand.Uint64()

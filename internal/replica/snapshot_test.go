@@ -69,6 +69,29 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	}
 }
 
+// While a large state is on its way, the leader writes more than the log that it keeps for a small one.
+func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
+	const extra = 64 << 10
+	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.ExtraLogBytes = extra })
+	g.padding = 4 << 10
+	g.leaveBehind(400)
+	g.padding = 200
+	g.Node(3).WorkTime = sim.Span{Min: 10 * time.Millisecond, Max: 20 * time.Millisecond}
+	stop := g.load(5 * time.Millisecond)
+	g.start(3)
+	before := g.acked
+	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
+	if written := int(g.acked-before) * g.padding; written < 2*extra {
+		t.Fatalf("only %d bytes were written meanwhile", written)
+	}
+	target := g.acked
+	g.await("node 3 to catch up", func() bool { return g.procs[3].count > target+200 })
+	stop()
+	if g.settle(); strings.Count(g.trace.String(), "fetching a snapshot") != 1 {
+		t.Fatal("it fetched more than one snapshot")
+	}
+}
+
 func TestSnapshotSurvivesAKillOfEitherEnd(t *testing.T) {
 	for _, victim := range []uint32{1, 3} {
 		g := newGroup(t, 1, 3, smallLog)

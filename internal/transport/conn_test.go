@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -273,5 +274,25 @@ func TestMessageThatArrivesWithTheHandshakeIsKept(t *testing.T) {
 	wantErr(t, err, nil)
 	if got := receiveN(t, newConn(client, early), 1); string(got[0]) != "hello" {
 		t.Fatalf("received %q", got)
+	}
+}
+
+func TestMeterFollowsTheBuffers(t *testing.T) {
+	a, b := Pipe()
+	defer b.Close()
+	var held atomic.Int64
+	a.Meter(func(bytes int) { held.Add(int64(bytes)) })
+	const size = 3 << 20
+	if err := a.Send(make(blob, size)); err != nil || held.Load() < size {
+		t.Fatalf("%d bytes are held for an unread message: %v", held.Load(), err)
+	}
+	if _, err := b.Receive(); err != nil {
+		t.Fatal(err)
+	}
+	a.mu.Lock()
+	err := a.awaitBelow(t.Context(), 1)
+	a.mu.Unlock()
+	if err != nil || held.Load() != 0 {
+		t.Fatalf("%d bytes are held after it was read: %v", held.Load(), err)
 	}
 }

@@ -221,3 +221,45 @@ func TestABugCostsOnlyItsRequest(t *testing.T) {
 	}
 	p.do(effect(&api.Push{Queue: "q"}))
 }
+
+func TestOneEntrysRepliesAreBounded(t *testing.T) {
+	const pops, bound = 24, 16 << 20
+	p := newPartition(t)
+	var commands [][]byte
+	add := func(op proto.Message) {
+		cmd := &api.Command{Effects: []*api.Effect{effect(op)}}
+		cmd.Id = &api.RequestId{Session: sessionID("flood"), Number: uint64(len(commands) + 1), FirstSentMs: p.at.Now}
+		if err := p.prepare(cmd); err != nil {
+			t.Fatal(err)
+		}
+		commands = append(commands, api.Encode(cmd))
+	}
+	for range pops {
+		p.do(effect(&api.Push{Queue: "q", Route: "r", Payload: make([]byte, api.MaxValueBytes)}))
+		add(&api.Pop{Queue: "q", Route: "r"})
+	}
+	add(&api.Put{Key: "bystander"})
+
+	jobs := map[string]bool{}
+	for entries := 0; len(commands) > 0; entries++ {
+		var refused [][]byte
+		var size int
+		for i, encoded := range p.apply(&viewpb.Entry{Commands: commands}).replies {
+			size += len(encoded)
+			if reply := p.decode(encoded); reply.Error.GetCode() == api.Code_CODE_OVERLOADED && (entries > 0 || i < pops) {
+				refused = append(refused, commands[i])
+			} else if reply.Error != nil {
+				t.Fatalf("command %d: %v", i, reply.Error)
+			} else if popped := reply.Results[0].GetPop(); popped != nil {
+				jobs[popped.Jobs[0].Id] = true
+			}
+		}
+		if size > bound || len(refused) == len(commands) {
+			t.Fatalf("the replies have %d bytes, and %d of %d are refusals", size, len(refused), len(commands))
+		}
+		commands = refused
+	}
+	if len(jobs) != pops {
+		t.Fatalf("%d pops, sent again when refused, got %d jobs", pops, len(jobs))
+	}
+}

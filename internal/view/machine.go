@@ -6,6 +6,7 @@ package view
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -18,16 +19,19 @@ import (
 // Version is the newest Entry.Version that this code can apply.
 const Version = 1
 
-// An entry handles this many due rows on each agenda, and more for each row that it has added, so
-// that clean-up keeps pace with any load.
+// An entry handles dueRowsPerEntry rows on each agenda, and more for the rows that it has added, so
+// that both keep pace with any load. A deadline never comes as the only new row, and it must not get a
+// larger share than it needs: when a great many are due, live commands pay for that share.
 const (
-	dueRowsPerEntry  = 256
-	dueRowsPerInsert = 2
+	dueRowsPerEntry    = 256
+	choreRowsPerInsert = 2
+	insertsPerDeadline = 2
 )
 
 // replyBytesPerEntry bounds what one entry's commands can make a replica read, store and send: a pop
 // of a few bytes may have a reply of megabytes. Those after it are refused, and leave no record.
-const replyBytesPerEntry = 8 << 20
+// Pops and claims get only half, so that a flood of them keeps out nothing else.
+const replyBytesPerEntry = 12 << 20
 
 var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more large replies to make than it can hold: try again").Encoded()
 
@@ -89,9 +93,9 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		out.Commands = append(out.Commands, m.command(command, false))
 	}
 	m.sessions.Close(tx)
-	budget := dueRowsPerEntry + dueRowsPerInsert*tx.Inserted()
-	tx.RunDue(state.Deadlines, budget, handleDue)
-	tx.RunDue(state.Chores, budget, handleDue)
+	inserted := tx.Inserted()
+	tx.RunDue(state.Deadlines, dueRowsPerEntry+inserted/insertsPerDeadline, handleDue)
+	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, handleDue)
 	for _, poll := range entry.Polls {
 		out.Polls = append(out.Polls, m.command(poll, true))
 	}
@@ -101,15 +105,15 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 }
 
 func (m *Machine) command(data []byte, poll bool) []byte {
-	if m.replyBytes >= replyBytesPerEntry {
-		return noRoomForReply
-	}
 	tx := m.tx
 	tx.Enter("")
 	cmd := state.Borrow[api.Command](tx)
 	cmd.Id = state.Borrow[api.RequestId](tx)
 	if err := cmd.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
+	}
+	if m.replyBytes >= replyBytesPerEntry || m.replyBytes >= replyBytesPerEntry/2 && slices.ContainsFunc(cmd.Effects, takesWork) {
+		return noRoomForReply
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded()
@@ -132,6 +136,8 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	m.replyBytes += max(len(reply), tx.Room.Bytes())
 	return reply
 }
+
+func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
 
 func foundNoWork(reply *api.Reply) bool {
 	result := reply.Results[0]
