@@ -115,7 +115,10 @@ func (s *strike) loseDisk(harm func() error) error {
 
 // awaitRebuilt waits until the node votes in all of its groups.
 func (s *strike) awaitRebuilt() error {
-	return await(s.ctx, func() error {
+	err := await(s.ctx, func() error {
+		if s.cluster.Crash() != nil {
+			return nil
+		}
 		status, err := s.node.Status(s.ctx)
 		lacking := func(r *api.ReplicaStatus) bool { return r.Problem != "" || r.Role != "follower" && r.Role != "leader" }
 		if err == nil && (len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacking)) {
@@ -123,6 +126,7 @@ func (s *strike) awaitRebuilt() error {
 		}
 		return err
 	})
+	return errors.Join(err, s.cluster.Crash())
 }
 
 // trap makes the newest writes while as many nodes as can be spared are cut off, and then brings
