@@ -35,4 +35,4 @@ node's is wiped. A fault that harmed nothing, as when another had left its targe
 
 - A lease is counted from before its pop was sent, and durations get 2 ms of slack. A smaller overlap passes.
 - A seed fixes the cluster's shape and the order of faults, and not the interleaving. To replay a run, use the simulator.
-- Continue-as-new, forks, schedules, scans, redrives and retention are not among the workloads.
+- Forks, schedules, scans, redrives and retention are not among the workloads.

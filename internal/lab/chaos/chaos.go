@@ -74,7 +74,7 @@ func Run(ctx context.Context, opts Options) error {
 // storm returns the clients' record, which is complete unless there is an error.
 func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options) (ops []history.Op, err error) {
 	load, err := StartLoad(ctx, c.Addrs(), opts.Seed,
-		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Bookings(gateway.NewClient(workers.gatewayAddr)))
+		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Rounds, Bookings(gateway.NewClient(workers.gatewayAddr)))
 	if err != nil {
 		return nil, err
 	}

@@ -165,7 +165,7 @@ func (a *actor) auditRun(ctx context.Context, id string, endings []string) ([]ke
 			if err := json.Unmarshal(step.Result, &e); err != nil {
 				return nil, fmt.Errorf("step %s of run %s: %w", step.Name, id, err)
 			}
-			a.note(history.Op{Kind: history.Effect, Name: e.Stream, Values: []string{e.Value}, Expect: e.Offset})
+			a.note(e.op())
 		}
 	}
 	return h.Steps, nil

@@ -62,6 +62,7 @@ func Work(ctx context.Context, addr, gatewayAddr string, file io.Writer) error {
 	r := workerRecord{file, fail}
 	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe})
 	errand.Handle(w, r.errand)
+	rounds.Handle(w, r.rounds)
 	chore.Handle(w, func(run *keelson.Run, p plan) (string, error) { return p.Token, tallyStep(run, "chore", p.Far, p) })
 	bookings := &tidewell.Service{
 		Gateway: gateway.NewClient(gatewayAddr),
@@ -116,12 +117,16 @@ func (r workerRecord) errand(run *keelson.Run, p plan) (string, error) {
 }
 
 func tallyStep(run *keelson.Run, name, stream string, p plan) error {
-	_, err := keelson.Commit(run, name, func(tx *keelson.Tx) (effect, error) {
-		value := p.Token + "/" + name
+	_, err := commitTally(run, name, stream, p.Token)
+	return err
+}
+
+func commitTally(run *keelson.Run, name, stream, token string) (effect, error) {
+	return keelson.Commit(run, name, func(tx *keelson.Tx) (effect, error) {
+		value := token + "/" + name
 		offset, err := tally(tx, stream, value)
 		return effect{stream, value, strconv.FormatUint(offset, 10)}, err
 	})
-	return err
 }
 
 func mailStep(run *keelson.Run, p plan) error {
