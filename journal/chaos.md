@@ -27,8 +27,8 @@ the plain register refuses. The same four records pass, and the two that were ti
 
 ## What the faults may do
 
-Any number of nodes may be down or cut off at once. Only one clock is wrong at a time, and a disk is lost only once the
-last one has been rebuilt. A flipped bit can lie unnoticed for ever, so after one, no other node loses its disk until that
+Any number of nodes may be down or cut off at once. Only one clock is wrong at a time, and disks are lost only on a
+minority, and only once the last have been rebuilt. A flipped bit can lie unnoticed for ever, so after one, no other node loses its disk until that
 node's is wiped. A fault that harmed nothing, as when another had left its target idle, is aimed again, and fails the run after eight misses.
 
 ## What it cannot see

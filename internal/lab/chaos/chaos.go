@@ -93,7 +93,7 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 	err = process.Each([]func() error{
 		func() error { return newNemesis(c, load, report).run(ctx, random(0), 1+len(c.Nodes)/2, until) },
 		func() error { return workers.harass(ctx, random(1), until, report) },
-	}, func(harm func() error) error { return harm() })
+	}, call)
 	if err != nil {
 		return nil, err
 	}

@@ -136,8 +136,7 @@ func (s *strike) trap() error {
 		return err
 	}
 	others := s.others()
-	spare := len(s.cluster.Layout.Partitions[0].Nodes) / 2
-	behind, witnesses := others[:spare], others[spare:]
+	behind, witnesses := others[:s.spare()], others[s.spare():]
 	harm := s.wipe
 	if s.IntN(3) > 0 {
 		backup, err := s.node.Backup()
@@ -161,3 +160,33 @@ func (s *strike) trap() error {
 	s.load.ProbeComeback(s.ctx, s.node, canaries, 5*time.Second)
 	return s.cluster.AwaitHealthy(s.ctx)
 }
+
+// disaster cuts the power everywhere, and as many nodes as a group can spare come back with an old or empty disk.
+func (s *strike) disaster() error {
+	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
+		return err
+	}
+	var losses []func() error
+	for _, n := range append(s.only(), s.others()...)[:s.spare()] {
+		backup, err := n.Backup()
+		if err != nil {
+			return err
+		}
+		losses = append(losses, []func() error{n.Wipe, func() error { return n.Rewind(backup) }}[s.IntN(2)])
+	}
+	s.last()
+	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, time.Second)
+	if err := process.Each(s.cluster.Nodes, s.powerOff); err != nil {
+		return err
+	}
+	if err := errors.Join(process.Each(losses, call), s.start(s.cluster.Nodes...)); err != nil {
+		return err
+	}
+	s.load.ProbeComeback(s.ctx, s.node, canaries, 5*time.Second)
+	return s.cluster.AwaitHealthy(s.ctx)
+}
+
+// spare is the largest minority of a group.
+func (s *strike) spare() int { return len(s.cluster.Layout.Partitions[0].Nodes) / 2 }
+
+func call(f func() error) error { return f() }

@@ -65,12 +65,13 @@ var faults = []struct {
 	{"corrupt", oneDisk, func(s *strike) error { return s.loseDisk(s.corrupt) }},
 	{"spoil one file", oneDisk, func(s *strike) error { return s.loseDisk(s.spoil) }},
 	{"lose a disk while its witness is down", allNodes, (*strike).trap},
+	{"power loss everywhere, and a minority of disks lost", allNodes, (*strike).disaster},
 }
 
 // nemesis deals out faults, several at a time.
 //
 // It stays within what the promises cover. Any number of nodes may be down or cut off, but only one
-// clock is wrong, and a disk is lost only once the last one has been rebuilt. A flipped bit can lie
+// clock is wrong, and disks are lost only once the last have been rebuilt. A flipped bit can lie
 // unnoticed for ever, so until that node's disk is wiped no other is lost.
 type nemesis struct {
 	cluster *cluster.Cluster
