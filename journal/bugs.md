@@ -1,3 +1,4 @@
+# Bugs, and how they were found
 
 ## Timers, delays and TTLs ended early after an election
 
