@@ -100,6 +100,13 @@ func (s *share) end(ctx context.Context) error {
 	return err
 }
 
+// Pause returns once the node is frozen. It lets an order finish first, which would keep Resume waiting.
+func (n *Node) Pause() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.Process.Pause()
+}
+
 // Resume undoes Pause.
 func (n *Node) Resume() error {
 	n.mu.Lock()

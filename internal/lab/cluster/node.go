@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/internal/lab/process"
 )
 
-// Node is one node through all of its restarts. Pause, Resume and Usage are those of its process.
+// Node is one node through all of its restarts. Usage is that of its process.
 type Node struct {
 	*process.Process
 	Addr  string
