@@ -32,6 +32,9 @@ type leader struct {
 	polls *lot
 	// stirred are the topics on which a parked poll may find work.
 	stirred []state.Topic
+	// served has the sums of the polls that have just found work. A copy of one needs none: it may
+	// be the only one whose caller still listens.
+	served map[uint64]bool
 	// arrivals are the polls that have not been looked at yet.
 	arrivals []*Request
 
@@ -46,7 +49,7 @@ type batch struct {
 }
 
 func newLeader(p *Partition) *leader {
-	return &leader{Partition: p, polls: newLot(), courier: newCourier(p), turns: newTurns(p)}
+	return &leader{Partition: p, polls: newLot(), served: map[uint64]bool{}, courier: newCourier(p), turns: newTurns(p)}
 }
 
 func (l *leader) submit(r *Request) {
@@ -167,7 +170,9 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		}
 		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Polls[i]), Index: index})
 		// It may have left work for the next in line.
-		l.stir(r.topic)
+		if l.stir(r.topic); l.polls.has(r.topic) {
+			l.served[r.sum] = true
+		}
 	}
 	for _, topic := range applied.Woken {
 		l.stir(topic)

@@ -2,6 +2,8 @@ package partition_test
 
 import (
 	"bytes"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,8 +11,12 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // desk is a partition of one replica, whose clock and disk move only when a test says so. The
@@ -35,7 +41,12 @@ func newDesk(t *testing.T) *desk {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { d.commit(); d.p.Close() })
+	t.Cleanup(func() {
+		if d.leading {
+			d.commit()
+		}
+		d.p.Close()
+	})
 	for !d.leading {
 		d.pass(replica.TickInterval)
 	}
@@ -227,4 +238,19 @@ func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
 	want(t, "the next has its turn", d.reply(next).GetTurn() != 0, true)
 	d.pass(time.Minute)
 	want(t, "turn on a key that has calmed down", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
+}
+
+// A damaged replica is set aside and rebuilt, which a node that only needs an upgrade must not be.
+func TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage(t *testing.T) {
+	d := newDesk(t)
+	_, err := d.p.Propose(api.Encode(&viewpb.Entry{Version: view.Version + 1}))
+	want(t, "error of the proposal", err, nil)
+	for ; err == nil; _, err = d.p.Advance() {
+		for ; len(d.work) > 0; d.work = d.work[1:] {
+			d.work[0]()
+		}
+	}
+	if !strings.Contains(err.Error(), "upgrade it") || store.IsDamage(err) || errors.Is(err, raftlog.ErrDamaged) {
+		t.Errorf("the replica stopped with %v", err)
+	}
 }

@@ -26,7 +26,7 @@ func (l *leader) submitPoll(r *Request) {
 	}
 	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
 	r.topic, r.limit = view.Awaits(r.command)
-	r.wants = wants(r.command.Effects[0])
+	r.wants, r.sum = wants(r.command.Effects[0]), xxhash.Sum64(r.body)
 	l.arrivals = append(l.arrivals, r)
 }
 
@@ -82,15 +82,18 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 				l.stirred = append(l.stirred, topic)
 				return false
 			}
-			work, known := left[r.wants]
-			if !known {
-				work = l.views.Work(r.command) + coming[topic]
-			}
-			if left[r.wants] = work - r.limit; work <= 0 {
-				return false
+			if !l.served[r.sum] {
+				work, known := left[r.wants]
+				if !known {
+					work = l.views.Work(r.command) + coming[topic]
+				}
+				if left[r.wants] = work - r.limit; work <= 0 {
+					return false
+				}
 			}
 			entry.Polls, size = append(entry.Polls, r.body), size+len(r.body)
 			return true
 		})
 	}
+	clear(l.served)
 }

@@ -37,6 +37,8 @@ type Request struct {
 	// For a poll: how much work it would take, and a hash that is equal for polls after the same work.
 	limit int
 	wants uint64
+	// sum is a hash of a poll's body, which its copies share.
+	sum uint64
 }
 
 // Decode needs no partition, so that connections can do this work beside its loop.

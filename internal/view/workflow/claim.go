@@ -113,6 +113,10 @@ func (c *claim) take(s supply, limit int) int {
 		for _, job := range jobs {
 			c.startJob(job, s.source.Workflow)
 		}
+		// A claim that has spent its limit on jobs which gave it no run is parked, and must look again.
+		if len(jobs) > 0 && len(c.result.Runs) == 0 {
+			c.tx.Wake(state.WorkTopic(c.tx.Namespace))
+		}
 		return len(jobs)
 	}
 	var taken []*run

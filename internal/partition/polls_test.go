@@ -1,0 +1,39 @@
+package partition_test
+
+import (
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// The first copy came through a connection that is dead, though the leader does not know it yet.
+func TestACopyOfAPollIsAnsweredAsSoonAsTheOriginalIs(t *testing.T) {
+	d := newDesk(t)
+	cmd := pop(api.MaxWait)
+	original, again := d.send(cmd), d.send(cmd)
+	d.send(push())
+	d.commit()
+	want(t, "jobs of the original", d.jobs(original), 1)
+	want(t, "jobs of the copy", d.jobs(again), 1)
+}
+
+func TestAClaimGoesOnPastJobsWhoseRunsExist(t *testing.T) {
+	d := newDesk(t)
+	effect := func(e *api.Effect) *api.Command { return &api.Command{Effects: []*api.Effect{e}} }
+	d.send(effect(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "old", Workflow: "other"}}}))
+	for _, id := range []string{"old", "old", "new"} {
+		d.send(effect(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q", RunId: id}}}))
+	}
+	opened := d.send(effect(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: time.Hour.Milliseconds()}}}))
+	d.commit()
+
+	claim := effect(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{
+		Lease: d.reply(opened).Results[0].GetRenew().Lease, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "q"}},
+	}}})
+	claim.WaitMs = uint32(api.MaxWait.Milliseconds())
+	claimed := d.send(claim)
+	d.commit()
+	want(t, "answered", d.reply(claimed) != nil, true)
+	want(t, "run", d.reply(claimed).Results[0].GetClaim().Runs[0].Hold.RunId, "new")
+}
