@@ -129,6 +129,10 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if lost || a.resent {
 		c.doubt = c.wire.Command != nil
 	}
+	// A refusal that does not come from the log knows nothing of earlier copies.
+	if reply.Error != nil && a.index == 0 && c.doubt {
+		reply.Error.OutcomeUnknown = true
+	}
 	if lost {
 		if c.link == d.link.Load() {
 			c.patience = min(2*c.patience, maxPatience)

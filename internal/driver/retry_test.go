@@ -258,3 +258,23 @@ func TestItDoesNotMoveToAnotherCluster(t *testing.T) {
 		t.Errorf("read %q", value)
 	}
 }
+
+// A node that refuses what another has applied may be one of an older version.
+func TestARefusalFromOutsideTheLogCannotSpeakForAnUnansweredCopy(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	applied := false
+	c := connect(t, &tap{
+		onAnswer: func(r *request, a *api.Answer) bool { applied = a.Index != 0; r.hangUp(); return false },
+		onCall: func(*request) *api.Error {
+			if applied {
+				return api.Errorf(api.Code_CODE_INVALID, "an effect is of a kind that this node does not know")
+			}
+			return nil
+		},
+	}, cluster.Addrs...)
+	_, err := c.Do(c.ctx, increment("a"))
+	if refusal := driver.Refusal(err); refusal.GetCode() != api.Code_CODE_INVALID || !refusal.OutcomeUnknown {
+		t.Errorf("the add applied, and its caller heard: %v", err)
+	}
+}
