@@ -16,6 +16,10 @@ const (
 	grantWait = time.Second
 	// followersFirst holds back a leader's offer to take stale reads.
 	followersFirst = 20 * time.Millisecond
+	// A loop is stuck once it has made no turn for stuckLooks looks in a row. They are counted, so
+	// that a pause of the whole process is not blamed on it.
+	lookEvery  = 500 * time.Millisecond
+	stuckLooks = 4
 )
 
 // ErrUnfit refuses a link.
@@ -31,7 +35,7 @@ func (h *Hosted) Link(ctx context.Context, follower bool, accept func() (*transp
 		h.await(early, func(l *loop) bool { return l != nil && !l.leading })
 		cancel()
 	}
-	fits := func(l *loop) bool { return l != nil && (l.leading || follower && l.serving) }
+	fits := func(l *loop) bool { return l != nil && !l.stuck && (l.leading || follower && l.serving) }
 	if !h.await(ctx, fits) {
 		return ErrUnfit
 	}
@@ -45,12 +49,43 @@ func (h *Hosted) Link(ctx context.Context, follower bool, accept func() (*transp
 		go link.Close()
 		return nil
 	}
-	if !follower {
-		h.loop.leaderLinks[link] = struct{}{}
-	}
 	l := h.loop
+	l.links[link] = !follower
 	l.working.Go(func() { l.serveLink(link) })
 	return nil
+}
+
+// closeUnfitLinks sends gateways to look elsewhere. It runs under Hosted.mu.
+func (l *loop) closeUnfitLinks() {
+	for link, needsLeader := range l.links {
+		if l.stuck || needsLeader && !l.leading {
+			go link.Close()
+			delete(l.links, link)
+		}
+	}
+}
+
+// watchTurns notices a loop that hangs in a read of the disk. Its peers soon elect another leader,
+// but it cannot hear of that, and its connections look alive.
+func (l *loop) watchTurns() {
+	for turns, idle := uint64(0), 0; ; {
+		select {
+		case <-time.After(lookEvery):
+		case <-l.ctx.Done():
+			return
+		}
+		if now := l.turns.Load(); now != turns {
+			turns, idle = now, 0
+		} else {
+			idle++
+		}
+		if stuck := idle >= stuckLooks; stuck != l.stuck {
+			l.change(func() {
+				l.stuck = stuck
+				l.closeUnfitLinks()
+			})
+		}
+	}
 }
 
 func (l *loop) serveLink(link *transport.Conn) {
@@ -73,7 +108,7 @@ func (l *loop) serveLink(link *transport.Conn) {
 		})
 	}
 	l.mu.Lock()
-	delete(l.leaderLinks, link)
+	delete(l.links, link)
 	l.mu.Unlock()
 	l.post(func() { l.partition.Forget(caller) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -36,14 +37,17 @@ type loop struct {
 
 	// These are written by the loop under Hosted.mu.
 	leading, serving bool
-	// leaderLinks are closed when leadership ends. They are under Hosted.mu.
-	leaderLinks map[*transport.Conn]struct{}
+	// turns counts the loop's turns, and stuck is set, under Hosted.mu, while it makes none.
+	turns atomic.Uint64
+	stuck bool
+	// links says of each link from a gateway whether it needs a leader. It is under Hosted.mu.
+	links map[*transport.Conn]bool
 }
 
 func newLoop(ctx context.Context, h *Hosted) *loop {
 	l := &loop{
 		Hosted: h, began: time.Now(), inbox: make(chan func(), inboxEvents),
-		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, leaderLinks: map[*transport.Conn]struct{}{},
+		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[*transport.Conn]bool{},
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
@@ -53,6 +57,7 @@ func (l *loop) run() (err error) {
 	layout := l.layout.Load()
 	if l.partition, err = partition.Open(l.cfg.Replica, l, layout); err == nil {
 		l.change(func() { l.loop = l })
+		l.working.Go(l.watchTurns)
 		err = l.turn(layout)
 	}
 	l.cancel()
@@ -97,6 +102,7 @@ func (l *loop) turn(layout *api.Layout) error {
 		if err != nil {
 			return err
 		}
+		l.turns.Add(1)
 		if serving := l.partition.Serving(); serving != l.serving {
 			l.change(func() { l.serving = serving })
 		}
@@ -137,10 +143,7 @@ func (l *loop) Go(work, done func()) {
 func (l *loop) Leading(leading bool) {
 	l.change(func() {
 		l.leading = leading
-		for link := range l.leaderLinks {
-			go link.Close()
-		}
-		clear(l.leaderLinks)
+		l.closeUnfitLinks()
 	})
 }
 
