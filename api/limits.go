@@ -49,6 +49,10 @@ const (
 	// MaxHistorySteps and MaxHistoryBytes bound one run. A longer one must continue as new.
 	MaxHistorySteps = 10_000
 	MaxHistoryBytes = 8 << 20
+	// ReserveHistorySteps and ReserveHistoryBytes come on top of those, for a run to hear that its
+	// history is full, and to do its compensations.
+	ReserveHistorySteps = 2000
+	ReserveHistoryBytes = 1 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
 	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.

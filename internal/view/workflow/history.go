@@ -126,9 +126,21 @@ func (r *run) setNext(branch string, next uint32) {
 	}
 }
 
-// room is how many more bytes the history may take.
-func (r *run) room() int {
-	room := api.MaxHistoryBytes - tapeSize(r.History)
+// limits are higher for the steps that a run needs to wind up: failures, among them the one that
+// says that the history is full, compensations, and the steps whose code cannot take an error.
+func limits(step *api.Step) (steps, bytes int) {
+	switch kind := step.Kind; {
+	case step.Failure != nil, step.Compensating,
+		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_VERSION, kind == api.StepKind_STEP_KIND_JOIN:
+		return api.MaxHistorySteps + api.ReserveHistorySteps, api.MaxHistoryBytes + api.ReserveHistoryBytes
+	}
+	return api.MaxHistorySteps, api.MaxHistoryBytes
+}
+
+// room is how many more bytes a step may add to the history.
+func (r *run) room(step *api.Step) int {
+	_, room := limits(step)
+	room -= tapeSize(r.History)
 	for _, o := range r.Open {
 		room -= int(o.ReservedBytes)
 	}
@@ -141,11 +153,11 @@ func (r *run) admit(step *api.Step, isOpen bool) *api.Error {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would open more than %d parallel branches: "+
 			"run them in batches, or as children", step.Name, r.id, api.MaxBranches)
 	}
-	if !isOpen && int(r.Steps)+len(r.Open) >= api.MaxHistorySteps {
+	if steps, _ := limits(step); !isOpen && int(r.Steps)+len(r.Open) >= steps {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
 			"continue as new before that", step.Name, r.id, api.MaxHistorySteps)
 	}
-	if eventBytes(step) > r.room() {
+	if eventBytes(step) > r.room(step) {
 		return errHistoryFull(step)
 	}
 	return nil

@@ -154,7 +154,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	}
 	request := &pb.Request{
 		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
-		Room: uint32(min(r.room()-eventBytes(step), api.MaxCommandBytes)),
+		Room: uint32(min(r.room(step)-eventBytes(step), api.MaxCommandBytes)),
 	}
 	if site := api.RouteSlot(tx.Namespace, route); route != "" && !tx.Owns(site) {
 		r.sendRequest(site, request)
