@@ -20,7 +20,8 @@ import (
 // numbers and goroutines, and do not let a map's order decide anything.
 //
 // When a run leaves the worker's memory, the step that it is in ends its goroutine. Deferred
-// functions run then, and a step in one does nothing, so undo with [Run.Compensate] instead.
+// functions run then, and a step in one does nothing, nor does it during a panic. So undo with
+// [Run.Compensate] instead.
 type Run struct {
 	branch *worker.Branch
 	client *Client

@@ -103,6 +103,13 @@ func (s *Settings) Check() *Error {
 	return k.err
 }
 
+// CheckStepName says why no step can have this name, if none can.
+func CheckStepName(name string) *Error {
+	var k checker
+	k.name("step's name", name)
+	return k.err
+}
+
 // checker keeps the first fault that it finds.
 type checker struct{ err *Error }
 

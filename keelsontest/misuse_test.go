@@ -245,3 +245,62 @@ func TestExportedHistoriesReplayWithoutANode(t *testing.T) {
 	want(t, "a new last step, in an ended run", fmt.Sprint(longer.Replay(ended)), `run flow/r: history has ended, code asked for commit "d+1"`)
 	want(t, "another step", fmt.Sprint(other.Replay(waiting)), `run flow/r, step 1.1/0: history has wait "nap", code asked for commit "x+1"`)
 }
+
+func TestDeferredStepDoesNothingWhileTheWorkflowPanics(t *testing.T) {
+	t.Parallel()
+	env := keelsontest.New(t, keelsontest.Options{})
+	guarded := func(body code) code {
+		return func(run *keelson.Run) (err error) {
+			defer func() { err = errors.Join(err, add(run, "deferred", 1)) }()
+			return body(run)
+		}
+	}
+	switchTo := deploy(t, env, guarded(nap))
+	switchTo(guarded(steps(nap, func(*keelson.Run) error { panic("boom") })))
+	_, err := flow.Await(t.Context(), env.Client, "r")
+	want(t, "writes during the panic", count(t, env, "deferred"), 0)
+	wantError(t, err, keelson.ErrPanic, `"deferred+1"`, "misuse_test.go")
+
+	switchTo(guarded(steps(nap, write("a"))))
+	check(t, env.Client.ResumeRun(t.Context(), "r"))
+	_, err = flow.Await(t.Context(), env.Client, "r")
+	check(t, err)
+}
+
+func TestRunThatCannotRecordAStepIsStillCompensated(t *testing.T) {
+	t.Parallel()
+	for says, broken := range map[string]code{
+		"over 10000 steps": func(run *keelson.Run) (err error) {
+			for err == nil {
+				_, err = keelson.Call(run, "fill", func(context.Context, string) (int, error) { return 0, nil })
+			}
+			return err
+		},
+		"over 8388608 bytes": func(run *keelson.Run) (err error) {
+			for size := 1 << 19; size > 0; {
+				if _, err = keelson.Call(run, "fill", func(context.Context, string) ([]byte, error) { return make([]byte, size), nil }); err != nil {
+					size /= 2
+				}
+			}
+			return err
+		},
+		"without control characters": func(run *keelson.Run) error {
+			_, err := keelson.Call(run, "charge\n", func(context.Context, string) (int, error) {
+				t.Error("a call that can never be recorded was made")
+				return 0, nil
+			})
+			return err
+		},
+	} {
+		t.Run(says, func(t *testing.T) {
+			t.Parallel()
+			env := keelsontest.New(t, keelsontest.Options{})
+			_, err := execute(t, env, func(run *keelson.Run) (string, error) {
+				run.Compensate(func(run *keelson.Run) error { return add(run, "reserved", -1) })
+				return "", steps(write("reserved"), broken)(run)
+			})
+			wantError(t, err, keelson.ErrRefused, says)
+			want(t, "left reserved", count(t, env, "reserved"), 0)
+		})
+	}
+}

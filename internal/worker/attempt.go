@@ -59,6 +59,7 @@ func (b *Branch) Commit(
 ) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
 	return b.take(s, func() *api.Event {
+		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
 		return s.persist(func(conflict *api.Error) *api.Command {
 			if conflict != nil {
 				if s.conflicts%maxConflicts == 0 {
@@ -82,6 +83,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 				return s.postponed("the worker has too many calls in progress")
 			}
 			defer b.run.endCall(name)
+			defer s.watchHold()()
 			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
 		})
 	})
@@ -133,6 +135,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		}
 	}()
 	attempt := code(ctx)
+	s.turn = attempt.Turn
 	r.leaveIfStopped()
 	return attempt
 }
@@ -140,7 +143,6 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 // judge gives the command that records an attempt: as the step's outcome, or as one more failure.
 func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
-	s.turn = attempt.Turn
 	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
 	case attempt.Failure == nil:
 		cmd.Step.Result, cmd.Conditions, cmd.Effects, cmd.Step.Sent = attempt.Result, attempt.Conditions, attempt.Effects, attempt.Sent
@@ -159,6 +161,21 @@ func (s *step) postponed(why string) *api.Command {
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
 	cmd.Step.Retry = &api.Retry{Error: storable(why), AfterMs: Millis(delay), Postponed: true}
 	return cmd
+}
+
+// watchHold stops the run if a terminate or a pause takes it away during a long call, which
+// otherwise nobody would notice before the call has ended.
+func (s *step) watchHold() (stop func()) {
+	r := s.run
+	ctx, cancel := context.WithCancel(r.ctx)
+	timer := time.AfterFunc(holdCheckEvery, func() {
+		for ; ctx.Err() == nil; sleep(ctx, holdCheckEvery) {
+			if _, err := s.askOutcome(ctx, 0, false); driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
+				r.stop(r.handBack())
+			}
+		}
+	})
+	return func() { timer.Stop(); cancel() }
 }
 
 func (r *run) beginCall(name string) bool {

@@ -15,8 +15,8 @@ import (
 // follow one another, so their numbers are the same at every replay.
 //
 // A step returns the event that records it. If the run stops first, the step never returns: it
-// ends its goroutine. A step that is asked of a busy branch is not recorded, and its event has
-// only a failure.
+// ends its goroutine. A step with a bad name, or that is asked of a busy branch, is not recorded,
+// and its event has only a failure.
 type Branch struct {
 	run   *run
 	path  string
@@ -80,6 +80,9 @@ func (b *Branch) take(s *step, live func() *api.Event) *api.Event {
 
 func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 	b.run.leaveIfStopped()
+	if refusal := api.CheckStepName(s.name); refusal != nil {
+		return &api.Event{Name: s.name, Kind: s.kind, Failure: refused(refusal)}
+	}
 	for !b.busy.CompareAndSwap(nil, s) {
 		if failure := b.Misuse("the step " + strconv.Quote(s.name)); failure != nil {
 			return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}

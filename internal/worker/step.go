@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -52,6 +54,10 @@ func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 }
 
 func (s *step) goLive() {
+	// Recorded, such a step would stand in the way of the code that no longer panics.
+	if panicking() {
+		s.run.leave(s.run.panicked(fmt.Sprintf("the step %q was started in a deferred function, during a panic", s.name)))
+	}
 	s.run.awaitReplay(s)
 	s.ready = time.Now()
 	s.leaveIfStopping()
@@ -187,10 +193,7 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 			r.leaveIfStopped()
 			patience = api.MaxWait
 		}
-		reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{
-			Namespace: r.worker.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(Millis(patience)),
-			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place, PastSite: s.site != "" || s.open.GetRemote()}},
-		})
+		reply, err := s.askOutcome(r.ctx, patience, s.site != "" || s.open.GetRemote())
 		r.wake(s.Branch)
 		r.leaveIfStopped()
 		if err != nil {
@@ -201,6 +204,14 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 		}
 		news = max(news, reply.GetStep().GetNews())
 	}
+}
+
+func (s *step) askOutcome(ctx context.Context, wait time.Duration, pastSite bool) (*api.Reply, error) {
+	w := s.run.worker
+	return w.Driver.Ask(ctx, &api.Query{
+		Namespace: w.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(Millis(wait)),
+		Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.run.Hold, Place: &s.place, PastSite: pastSite}},
+	})
 }
 
 // patienceFor is how long the run should stay in memory if the step is left open.

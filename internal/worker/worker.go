@@ -27,6 +27,8 @@ const (
 	shortWait = 250 * time.Millisecond
 	// remotePatience is how long a run stays in memory for a step in another partition.
 	remotePatience = time.Second
+	// holdCheckEvery is how often a run asks, during an outside call, whether it is still held.
+	holdCheckEvery = time.Second
 	// stopGrace is how long a stopping worker waits for each of: steps in progress, the cluster to
 	// take its lease back, and code that has been told to stop.
 	stopGrace = time.Second
