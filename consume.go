@@ -77,13 +77,14 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 		if err != nil {
 			return err
 		}
+		asked := time.Now()
 		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
 		for range places - len(jobs) {
 			<-k.busy
 		}
 		for _, job := range jobs {
 			k.running.Go(func() {
-				k.work(handling, job)
+				k.work(handling, job, asked)
 				<-k.busy
 			})
 		}
@@ -110,11 +111,11 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	return places, nil
 }
 
-func (k *consumer[T]) work(ctx context.Context, raw *api.Job) {
+func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	var job Job[T]
 	failure := job.fill(raw)
 	if failure == nil {
-		failure = k.handleHeld(ctx, job)
+		failure = k.handleHeld(ctx, job, asked)
 	}
 	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
 	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
@@ -135,14 +136,22 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job) {
 	}
 }
 
-// handleHeld calls handle, and keeps the lease meanwhile.
-func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T]) (err error) {
+// handleHeld calls handle, and keeps the lease meanwhile. That began no earlier than it was asked
+// for, but the answer may have been so long on its way that another consumer has the job by now.
+func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T], asked time.Time) (err error) {
+	third := k.opts.Lease / 3
+	if time.Since(asked) > third {
+		asked = time.Now()
+		if err := k.extend(ctx, job.Lease, asked); err != nil {
+			return err
+		}
+	}
 	handling, lose := context.WithCancelCause(ctx)
 	defer lose(nil)
 	// A handler that winds down slowly after ctx has ended still needs its lease.
 	holding, letGo := context.WithCancel(context.WithoutCancel(ctx))
 	defer letGo()
-	defer time.AfterFunc(k.opts.Lease/3, func() { lose(k.hold(holding, job.Lease)) }).Stop()
+	defer time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.hold(holding, job.Lease, asked)) }).Stop()
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
@@ -152,21 +161,24 @@ func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T]) (err error) {
 }
 
 // hold extends a lease whenever a third of it has passed, and returns when that fails or ctx ends.
-func (k *consumer[T]) hold(ctx context.Context, lease Lease) error {
-	third := k.opts.Lease / 3
-	for expiry := time.Now().Add(2 * third); ; {
+func (k *consumer[T]) hold(ctx context.Context, lease Lease, since time.Time) error {
+	for {
 		sent := time.Now()
-		inTime, cancel := context.WithDeadline(ctx, expiry)
-		err := lease.Extend(k.client.With(inTime), k.opts.Lease)
-		cancel()
-		if err != nil {
+		if err := k.extend(ctx, lease, since); err != nil {
 			return err
 		}
-		expiry = sent.Add(k.opts.Lease)
+		since = sent
 		select {
-		case <-time.After(time.Until(sent.Add(third))):
+		case <-time.After(time.Until(sent.Add(k.opts.Lease / 3))):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// extend gives up once a lease that is counted from since has run out.
+func (k *consumer[T]) extend(ctx context.Context, lease Lease, since time.Time) error {
+	inTime, cancel := context.WithDeadline(ctx, since.Add(k.opts.Lease))
+	defer cancel()
+	return lease.Extend(k.client.With(inTime), k.opts.Lease)
 }

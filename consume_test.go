@@ -1,0 +1,69 @@
+package keelson_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// sluice writes only while it is not locked.
+type sluice struct {
+	sync.Mutex
+	to io.Writer
+}
+
+func (s *sluice) Write(p []byte) (int, error) {
+	s.Lock()
+	defer s.Unlock()
+	return s.to.Write(p)
+}
+
+// slowClient connects through a proxy whose answers can be held back.
+func (f fixture) slowClient() (*keelson.Client, *sluice) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.ok(err)
+	defer listener.Close()
+	node, err := net.Dial("tcp", f.cluster.Addrs[0])
+	f.ok(err)
+	f.Cleanup(func() { node.Close() })
+	answers := new(sluice)
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		answers.to = conn
+		go func() { _, _ = io.Copy(node, conn) }()
+		_, _ = io.Copy(answers, node)
+	}()
+	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: listener.Addr().String()})
+	f.ok(err)
+	f.Cleanup(func() { client.Close() })
+	return client, answers
+}
+
+func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	client, answers := f.slowClient()
+	answers.Lock()
+	handled := make(chan int, 100)
+	f.background(func(ctx context.Context) error {
+		opts := keelson.ConsumeOptions{Concurrency: 1, Lease: 300 * time.Millisecond}
+		return chores.Consume(ctx, client, opts, func(_ context.Context, job keelson.Job[int]) error {
+			handled <- job.Payload
+			return nil
+		})
+	})
+	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	answers.Unlock()
+	f.ok(chores.Push(f.now, 2, keelson.PushOptions{MaxAttempts: 100}).Err())
+	f.gives(2)(received(f, handled), nil)
+}
