@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,15 +19,20 @@ type activation struct {
 }
 
 func (t *task) activate(l *lease, claimed *api.Activation) {
-	c, r := t.c, t.c.runs.byID[claimed.Hold.RunId]
-	c.require(string(claimed.Input) == r.id && (r.incarnation == "" || r.incarnation == string(claimed.Incarnation)), stepsOnce,
-		"the input of %s, or the root of its idempotency keys, has changed", r.id)
-	r.incarnation, r.epoch = string(claimed.Incarnation), max(r.epoch, claimed.Hold.Epoch)
+	r, input := t.c.runs.byID[claimed.Hold.RunId], string(claimed.Input)
+	t.c.require(input == r.id || input == string(r.input()), stepsOnce, "%s has the input %q", r.id, input)
+	incarnation := string(claimed.Incarnation)
+	t.c.require(cmp.Or(r.incarnations[input], incarnation) == incarnation, stepsOnce, "the idempotency keys of %s have changed", r.id)
+	r.incarnations[input], r.epoch = incarnation, max(r.epoch, claimed.Hold.Epoch)
 	for _, event := range claimed.History {
 		t.sawEvent(r, event)
 	}
-	a, finish := &activation{Activation: claimed, run: r, lease: l}, &api.Finish{Hold: claimed.Hold, Outcome: &api.Finish_Result{Result: []byte(r.id)}}
-	for i, s := range r.steps {
+	a := &activation{Activation: claimed, run: r, lease: l}
+	steps, finish := r.steps, &api.Finish{Hold: claimed.Hold, Outcome: &api.Finish_Result{Result: []byte(r.id)}}
+	if input == prologueInput {
+		steps, finish.Outcome = r.prologue, &api.Finish_ContinueAsNew{ContinueAsNew: []byte(r.id)}
+	}
+	for i, s := range steps {
 		event := a.take(t, s, &api.Place{Number: uint32(i)})
 		if event.GetFailure().GetKind() == api.Failure_KIND_CANCELED {
 			finish.Outcome = &api.Finish_Failure{Failure: event.Failure}

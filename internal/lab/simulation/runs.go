@@ -1,7 +1,8 @@
 package simulation
 
 import (
-	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,16 +23,17 @@ type runs struct {
 
 // run is the code of one run, which is a random plan, and all that has been seen of it.
 type run struct {
-	id    string
-	steps []*step
+	id string
+	// A run that has a prologue does that first, and continues as new for its steps.
+	prologue, steps []*step
 	// undo compensates if the run is canceled. It takes the place after the step that failed.
 	undo *step
 	// restless is the chance that a worker lets go of the run before a step.
 	restless float64
 
 	// started is set once the run is sure to exist.
-	started     bool
-	incarnation string
+	started      bool
+	incarnations map[string]string // by input
 	// epoch is the highest that a worker has been given.
 	epoch                uint64
 	canceled, terminated bool
@@ -79,7 +81,7 @@ type execution struct {
 func newRuns() runs { return runs{byID: map[string]*run{}} }
 
 func (c *cluster) newRun(home string, steps ...*step) *run {
-	r := &run{id: within(home, c.token("run")), steps: steps, undo: c.reserveAt(pick(c, c.routes))}
+	r := &run{id: within(home, c.token("run")), steps: steps, incarnations: map[string]string{}, undo: c.reserveAt(pick(c, c.routes))}
 	c.runs.byID[r.id], c.runs.all = r, append(c.runs.all, r)
 	return r
 }
@@ -93,6 +95,9 @@ func (c *cluster) planRun(depth int) *run {
 	r.restless = 0.02
 	// Most steps want one of two keys, so that they conflict.
 	reservation := func() *step { return c.reserveAt(pick(c, []string{c.routes[0], c.routes[2], pick(c, c.routes)})) }
+	if c.Chance(0.2) {
+		r.prologue = []*step{reservation()}
+	}
 	for range 1 + c.Rand.IntN(5) {
 		switch n := c.Rand.IntN(12); {
 		case n == 0:
@@ -113,8 +118,17 @@ func (c *cluster) planRun(depth int) *run {
 	return r
 }
 
+const prologueInput = "prologue"
+
+func (r *run) input() []byte {
+	if len(r.prologue) > 0 {
+		return []byte(prologueInput)
+	}
+	return []byte(r.id)
+}
+
 func (r *run) start() *api.Effect {
-	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: []byte(r.id)}}}
+	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: r.input()}}}
 }
 
 // useWorkflows starts a few runs at once, so that keys get busy.
@@ -131,7 +145,7 @@ func (t *task) useWorkflow() {
 		t.work(func(t *task) { t.signal(r) })
 	}
 	if c.Chance(0.5) {
-		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: []byte(r.id)}}}))
+		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: r.input()}}}))
 	} else {
 		c.require(t.do(command(r.start())).Results[0].GetStart().Created, requestsOnce, "the start of %s met itself", r.id)
 	}
@@ -169,24 +183,25 @@ func (t *task) control(r *run, action api.Control_Action) {
 	t.do(command(control), api.Code_CODE_NOT_FOUND, api.Code_CODE_WRONG_STATUS)
 }
 
-func placeName(p *api.Place) string { return fmt.Sprint(p.Branch, p.Number) }
-
-// stepAt finds the step that an event records.
-func (r *run) stepAt(event *api.Event) *step {
-	var number, arm int
-	switch {
-	case event.Compensating:
-		return r.undo
-	case event.Place.Branch == "":
-		return r.steps[event.Place.Number]
+// everyStep lists the steps in the order that names them.
+func (r *run) everyStep() []*step {
+	all := append([]*step{r.undo}, r.prologue...)
+	for _, s := range r.steps {
+		all = append(append(all, s), s.arms...)
 	}
-	_, _ = fmt.Sscanf(event.Place.Branch, "%d.%d/", &number, &arm) // the worker wrote it so
-	return r.steps[number].arms[arm]
+	return all
+}
+
+func (r *run) nameOf(s *step) string { return strconv.Itoa(slices.Index(r.everyStep(), s)) }
+
+func (r *run) stepNamed(name string) *step {
+	i, _ := strconv.Atoi(name) // nameOf wrote it
+	return r.everyStep()[i]
 }
 
 // sawEvent judges an event that a worker or the audit has been shown.
 func (t *task) sawEvent(r *run, event *api.Event) {
-	c, s := t.c, r.stepAt(event)
+	c, s := t.c, r.stepNamed(event.Name)
 	if s.event != nil {
 		c.require(proto.Equal(s.event, event), stepsOnce, "%s has recorded %v, and also %v", r.id, s.event, event)
 		return

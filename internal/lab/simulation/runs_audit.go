@@ -49,7 +49,8 @@ func (t *task) auditRuns() {
 				reserved[s.site]++
 			}
 		}
-		c.require(recorded == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, recorded, len(history.Events))
+		kept := recorded - int(history.Run.Generation)*len(r.prologue)
+		c.require(kept == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, kept, len(history.Events))
 		c.auditSignal(r)
 		c.auditEnd(r, history.Run, recorded)
 	}
@@ -57,14 +58,6 @@ func (t *task) auditRuns() {
 		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())
 		c.require(count == reserved[route], stepsOnce, "%d steps have counted on %s, and it is at %d", reserved[route], route, count)
 	}
-}
-
-func (r *run) everyStep() []*step {
-	all := []*step{r.undo}
-	for _, s := range r.steps {
-		all = append(append(all, s), s.arms...)
-	}
-	return all
 }
 
 // auditStep settles the fates of the attempts' effects.

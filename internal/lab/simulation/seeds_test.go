@@ -96,6 +96,13 @@ func TestSeeds(t *testing.T) {
 		}
 		return err == nil || !*failFast
 	})
+	if *seeds >= 12 && !t.Failed() {
+		for _, name := range []string{"faults", "digests", "key operations", "records", "job leases", "runs", "fenced steps", "turns", "attempts at the site"} {
+			if total[name] == 0 {
+				t.Errorf("there were no %s to check", name)
+			}
+		}
+	}
 	var done []string
 	for _, name := range sortedKeys(total) {
 		done = append(done, fmt.Sprint(total[name], " ", name))

@@ -34,7 +34,7 @@ func (s *liveStep) persist(open bool) *api.Event {
 
 // attempt runs the step's code.
 func (s *liveStep) attempt() *api.Command {
-	c, step := s.c, &api.Step{Hold: s.Hold, Place: s.place, Name: placeName(s.place), Compensating: s.step == s.run.undo}
+	c, step := s.c, &api.Step{Hold: s.Hold, Place: s.place, Name: s.run.nameOf(s.step), Compensating: s.step == s.run.undo}
 	cmd := &api.Command{Step: step}
 	if s.began == 0 {
 		s.began = c.Now()
