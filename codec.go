@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -18,13 +19,21 @@ type Encoder interface {
 	DecodeKeelson(data []byte) error
 }
 
+// nothing is the JSON of struct{}, the result of most steps.
+const nothing = "{}"
+
 // encode stores []byte and string as they are, an Encoder as it likes, and everything else as JSON.
+// The commonest JSON, a counter or nothing, it writes without reflection.
 func encode[T any](value T) ([]byte, error) {
 	switch raw := any(&value).(type) {
 	case *[]byte:
 		return append([]byte{}, *raw...), nil // a Tx keeps it, and nil would mean "not set"
 	case *string:
 		return []byte(*raw), nil
+	case *struct{}:
+		return []byte(nothing), nil
+	case *int64:
+		return strconv.AppendInt(nil, *raw, 10), nil
 	case Encoder:
 		data, err := raw.EncodeKeelson()
 		if err != nil {
@@ -50,6 +59,15 @@ func decode[T any](data []byte) (value T, err error) {
 		*raw = string(data)
 	case Encoder:
 		err = raw.DecodeKeelson(data)
+	case *struct{}:
+		if string(data) != nothing {
+			err = json.Unmarshal(data, raw)
+		}
+	case *int64:
+		if *raw, err = strconv.ParseInt(string(data), 10, 64); err != nil {
+			*raw = 0
+			err = json.Unmarshal(data, raw)
+		}
 	default:
 		err = json.Unmarshal(data, &value)
 	}

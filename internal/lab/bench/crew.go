@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -187,7 +188,7 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 			c.workerCount++
 		}
 	}
-	assignment := part.Assignment{Workload: w, Namespace: c.run.source.Namespace, Gateway: c.gatewayAddr}
+	assignment := part.Assignment{Workload: w, Namespace: c.run.source.Namespace, Gateway: c.gatewayAddr, Threads: c.threadsFor(hello.Role)}
 	switch hello.Role {
 	case part.Gateway:
 		c.gatewayAddr = net.JoinHostPort(conn.RemoteAddr().(*net.TCPAddr).IP.String(), strconv.Itoa(hello.Port))
@@ -208,6 +209,20 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 		_ = s.orders.Encode(part.Order{Start: start})
 	}
 	return s, nil
+}
+
+// threadsFor gives local workers a quarter of the cores between them, and each other part a
+// sixteenth. With all of them, Go would wake a thread on another core for nearly every answer.
+// Two is the least, so that a part goes on while its collector has one.
+func (c *crew) threadsFor(role part.Role) int {
+	if c.run.Listen != "" {
+		return 0
+	}
+	cores, share := runtime.GOMAXPROCS(0), 16
+	if role == part.Worker {
+		share = 4 * c.run.Workload.Workers
+	}
+	return min(max(cores/share, 2), cores)
 }
 
 // addrsFor spreads the clients evenly over the nodes, with no regard for who leads.

@@ -3,7 +3,6 @@ package part
 import (
 	"context"
 	"net"
-	"runtime"
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell/gateway"
@@ -11,7 +10,6 @@ import (
 
 // RunGateway is the payment gateway for the benchmark at an address.
 func RunGateway(ctx context.Context, bench, listen, ledger string) error {
-	defer runtime.KeepAlive(ballast())
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return err

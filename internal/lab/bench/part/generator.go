@@ -3,7 +3,6 @@ package part
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +34,6 @@ type generator struct {
 
 // RunGenerator sends the load of the benchmark at an address.
 func RunGenerator(ctx context.Context, bench string) error {
-	defer runtime.KeepAlive(ballast())
 	return serve(ctx, bench, Hello{Role: Generator, Name: string(Generator)}, func(ctx context.Context, l *link) error {
 		clients, err := l.connect(ctx)
 		if err != nil {

@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"syscall"
@@ -57,6 +59,8 @@ type Assignment struct {
 	// Addrs has a list of nodes for each client that the part opens.
 	Addrs   []string
 	Gateway string
+	// Threads is how many cores the part may use at once, or 0 for all. Its own GOMAXPROCS comes first.
+	Threads int
 }
 
 // Order has one field set.
@@ -116,6 +120,10 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 	out, in := gob.NewEncoder(conn), gob.NewDecoder(conn)
 	if err := errors.Join(out.Encode(hello), in.Decode(&l.Assignment)); err != nil {
 		return fmt.Errorf("the benchmark at %s gave this %s no place: %w", bench, hello.Role, err)
+	}
+	defer runtime.KeepAlive(ballast())
+	if l.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(l.Threads)
 	}
 	go l.obey(in)
 
@@ -178,8 +186,8 @@ func (l *link) report(out *gob.Encoder) error {
 	}
 }
 
-// ballast makes collections rare in a part that is not being measured. It is never touched, so only
-// the garbage takes memory.
+// ballast makes collections rare, however small the live heap. It is never touched, so only the
+// garbage takes memory.
 func ballast() []byte { return make([]byte, 256<<20) }
 
 // OwnCPU is what this process has used.
