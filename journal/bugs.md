@@ -30,3 +30,57 @@ changes of members. With the default sizes that takes a backlog of more than the
 **Fix.** Truncation stops at the index that Raft knows to be applied.
 
 **Test.** `TestCampaignWhileALongBacklogIsFlushedAndTruncated`, which panics in the same way without the fix.
+
+## A deposed leader made a worker run a recorded step again
+
+**Found by** reading what the simulator's worker had to copy from the real one, and then a story written for it, which failed for 8
+of its 12 seeds. About 1,100 random seeds had passed with the bug in.
+
+**Cause.** A worker awaits a step's outcome with a hint, which a leader answers without confirming that it still leads. Home's
+leader tells of a conflict at the step's site, and freezes. The worker goes on with a new leader, and sends another attempt. It asks for
+that one's outcome, and reaches the old leader, which has just woken and tells of the old conflict. So the worker runs the step's code
+again, while the attempt is being recorded. No effect applied twice.
+
+**Fix.** A hint carries the highest index that its client has seen, as a stale read does. A leader that is behind that must confirm
+that it leads, which a deposed one cannot.
+
+**Test.** `TestADeposedLeaderDoesNotRepeatAnOldRefusal`.
+
+## A pause and a quick resume let a recorded step run again
+
+**Found by** the simulator, in 14 of its first 40 seeds. (Two of the 14 were traced. None failed after the fix.) It had been found and fixed
+minutes earlier, apart from the simulator.
+
+**Cause.** A pause took the run from its worker, whose lease on the partition lived on. The lease is all that a worker checks before a
+step's code. So after the resume a successor recorded a step, and the first worker, which had heard nothing yet, began it.
+
+**Fix.** A pause fences the holder, but nobody else gets the run until it has handed it back or lost its lease.
+
+**Tests.** The planted bug `pause-frees-the-run` puts the old behavior back, and the simulator catches it.
+
+## A timer still ended early when a clock was only a little slow
+
+**Found by** the simulator, in 1 of 60 seeds, after `Lag` had been added: a timer of 1.92 s fired after 1.18 s.
+
+**Cause.** After an outage of several seconds, two replicas of three came back, one with its clock a second slow. Two clocks that
+disagree cannot show which is wrong, and `Lag` believes the earlier. When the third came back, log time jumped by that second.
+
+**Fix.** A stamp shows the views its ceiling too. A workflow's timer that is set while the ceiling lies beyond `Lag` keeps two more numbers,
+and fires when either proves that its length has passed: the steady clock has counted it, or log time has passed the ceiling by as much.
+Other timers cost nothing more. **Not fixed:** a delayed job or start, a retry's back-off and a key's TTL that begin in that state can still end
+early by the slow clock's error. That takes an outage longer than the error, and a replica that is still away. The simulator does not time those.
+
+**Test.** `TestATimerSetWhileTheTimeIsInDoubt`.
+
+## A slow and a fast clock together held up delays for an hour
+
+**Found by** the simulator, in 1 of about 1,150 seeds: in a group of five, a job that was delayed by 300 ms was still waiting two
+minutes after the last fault.
+
+**Cause.** Of a bare majority's three clocks, one was an hour slow and one an hour fast. `Lag` saw through the slow one, and then
+fell back on the ceiling, which was the fast one.
+
+**Fix.** `Lag` believes the earliest clock that is not surely slow. A majority always holds a right one, so a delay is never counted
+from much more than 250 ms past the true time.
+
+**Test.** `TestASlowAndAFastClockTogetherHoldUpNoDelay`.

@@ -24,7 +24,7 @@ var bugs = []bug{
 		{"internal/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
 	}},
 	{"read-without-read-index", []edit{
-		{"internal/partition/reads.go", "consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied()", "true"},
+		{"internal/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
 	}},
 	{"no-fencing", []edit{
 		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
