@@ -34,7 +34,7 @@ changes of members. With the default sizes that takes a backlog of more than the
 ## A deposed leader made a worker run a recorded step again
 
 **Found by** reading what the simulator's worker had to copy from the real one, and then a story written for it, which failed for 8
-of its 12 seeds. About 1,100 random seeds had passed with the bug in.
+of its 12 seeds. Over 1,100 random seeds had not shown it.
 
 **Cause.** A worker awaits a step's outcome with a hint, which a leader answers without confirming that it still leads. Home's
 leader tells of a conflict at the step's site, and freezes. The worker goes on with a new leader, and sends another attempt. It asks for

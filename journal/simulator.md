@@ -1,0 +1,90 @@
+# The simulator
+
+A fault test on real processes meets a few dozen faults a minute, and cannot repeat what it saw. `internal/lab/simulation` runs the real
+partition, replica, view, store and log code for a whole cluster in virtual time, and one seed decides everything.
+
+    make sim SIM_SEED=1 SIM_SEEDS=1000     # add SIM_TIGHT=1 for tiny limits
+    make sim-replay SIM_SEED=654           # every fault, election, request and reply
+    make mutants                           # plant bugs, and see each caught
+
+A seed replays a run only on the same code. So a bug that a seed has found gets a test of its own.
+
+## One run
+
+The seed draws 2 or 3 partitions of 1, 3 or 5 replicas on up to 6 nodes, how soon state is flushed and the log cut, how busy each kind of
+client is, and which faults this run has at all. Then come 25 strikes, whose effects overlap:
+
+- **Any node, or all:** kills, power cuts, pauses and hand-overs. Some are aimed: just after an acknowledgment, at a log sync, or amid the
+  files of a flush or a snapshot. Stalled, slow, full and failing disks. Cut links, one way or both; lost, repeated and late messages; dropped answers.
+- **A minority only:** wiped, rewound and damaged disks, and clocks that are a second or an hour off. One fault rewinds a disk just
+  when the other holders of the newest writes are down. The part passes to other nodes once the group is whole.
+- **Workers:** killed, frozen and cut off.
+
+Users put, swap, delete, read and watch keys; append to and follow streams; push, pop, extend, release and ack jobs; and start, signal,
+cancel, pause and terminate runs. Each run is a random plan of swaps at home and in other partitions (with turns, and attempts at the site), sent effects, calls with
+retries, timers, signals, children, parallel steps, compensation and continue-as-new.
+
+When the faults are over, all work must end within two minutes, and the relay fall silent. Then the power of all nodes is cut, and the audit reads what is left.
+
+| check | how |
+|---|---|
+| 1, durability | A new leader has applied every index that was ever answered from. Every acknowledged write is found by the audit. |
+| 2, keys | Porcupine on each key's operations. A client's reads never go back. Every watch got a prefix of the key's versions. |
+| 3, streams | All answers agree on each offset, pages have no gaps, and an append lands after all that were acknowledged before it. |
+| 4, steps | Each execution of a step's code appends a token of its own: the recorded one is found once, and the others never. The recorded execution was the last. A result's effects can be read as soon as it is seen. A former holder is refused. |
+| 5, jobs | In true time, no two holders could both count on a lease. No lease follows an ack, and every job is acknowledged. |
+| 6, old disks | A replica answers only with a log at least as long as it ever answered from. Votes are judged by what they lead to: check 1, and one leader a term. |
+| agreement | All digests of one index are equal. At the end each replica is read by itself, and they match. |
+| the rest | No timer fires early, a kept signal wins, no request applies twice, no unexpected refusal comes, and new leaders find their outboxes empty. |
+
+Two stories use the same cluster and audit. One cuts the power of home's leader, or the site's, after each message and each log write of a
+step between partitions, with and without a conflict: 153 stages when it was written. The other is in [bugs.md](bugs.md), with what the seeds found.
+
+## Choices
+
+**Clients are coroutines.** They read like the blocking code that they stand for, and `iter.Pull` runs them in the world's place, so nothing races.
+
+**Each seed is a process.** Raft takes its jitter from `crypto/rand`, which a test can seed only for the whole process. That also
+keeps a crash to one seed.
+
+**Each run has only some of the faults,** two in five on average, so that a rare pair meets often in the runs that have it. This was not compared with having all.
+
+**Tiny limits are an overlay.** A simulated load never fills an entry, a relay channel or a queue of requests. Rather than make options of
+17 constants, `SIM_TIGHT=1` edits them in a copy, as the planted bugs are. It has found nothing so far.
+
+**Flushes are not as small as they could be.** To be repeatable, Pebble does not compact here, so every flush makes reads slower. With a flush
+every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent them opening tables. With 32 KiB and a lighter load, a seed takes about 2 s of CPU.
+
+## The checks can fail
+
+`make mutants` plants each of these, and demands a seed that fails with it and passes without. This is one run; the seeds move as the code does.
+
+| planted bug | seed | caught by |
+|---|---|---|
+| acknowledge before the sync | 6 | streams: two records at one offset |
+| no duplicate detection | 3 | a start met itself |
+| replies left out of a snapshot | 2 | the workflow view's own assertion; in an earlier run, the digests |
+| a get without ReadIndex | 48 | Porcupine |
+| no fencing by epoch | 18 | a former holder's step was accepted |
+| a step's effects in a later entry | 1 | a result was seen before its effects |
+| a relay message applied twice | 3 | a sent effect was found twice |
+| an old disk votes | 3 | two leaders in one term |
+| an old disk answers | 16 | its log was shorter than it once was |
+| the log is never synced | 3 | progress: the replicas see that their disks are old, and wait |
+| a stale read ignores its index | 1 | a read went back |
+| the relay skips a batch | 7 | progress: a run never ends |
+| the outbox is never emptied | 3 | a new leader sent messages |
+| a job's lease, or a timer, is a tenth short | 1, 1 | two holders; an early timer |
+| a pause frees the run; a run is claimed while its step is out | 4, 12 | a recorded step ran again |
+
+## What it cannot see
+
+- The gateway, hosting, transport, driver, worker and SDK, which are goroutines. The simulated ones keep the same rules by hand, so it tests the
+  protocol and not that code. Nor is there a directory. `make chaos` covers them.
+- Data races, and Pebble's compactions. Work beside the loop happens in one instant.
+- Torn writes: a power cut keeps none of what was unsynced, and a kill all of it. The log's and the store's own tests tear them.
+- Scale and long times. A run has a few thousand commands in under a minute, so no session expires, and no retention ends. It did not find the
+  crash that needs a long backlog ([bugs.md](bugs.md)).
+- Forks, schedules, consumer groups, TTLs and dead letters. Of all delays it times only workflows' timers.
+- Monotonic clocks that drift or stop, wrong clocks on clients or in a group of one, and lost data on a majority.
+- Rare chains of faults. Random seeds missed the deposed leader's hint, which needs three things to line up.
