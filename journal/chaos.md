@@ -31,6 +31,22 @@ Any number of nodes may be down or cut off at once. Only one clock is wrong at a
 minority, and only once the last have been rebuilt. A flipped bit can lie unnoticed for ever, so after one, no other node loses its disk until that
 node's is wiped. A fault that harmed nothing, as when another had left its target idle, is aimed again, and fails the run after eight misses.
 
+## That it can fail
+
+`TestEachLieBreaksItsPromise` doctors a good record in 53 ways. Six of the simulator's planted bugs were also run on real
+processes, once each, by hand:
+
+| planted | `make chaos`, 45 s | `internal/lab/trials` |
+|---|---|---|
+| no fsync of the log | the cluster did not heal | not run |
+| no duplicate detection | some runs never ended | caught by the lost replies, but not by the 40,000 steps |
+| a stale read ignores its session | stale reads went back 1,588 times | caught |
+| a relay message applied twice | promise 4 broken | not run |
+| a read without ReadIndex | not run | caught: a minority answered |
+| an old disk votes | not run | caught |
+
+A step that is sent again meets its own record in the history, which is presumably why the 40,000 did without duplicate detection.
+
 ## What it cannot see
 
 - A lease is counted from before its pop was sent, and durations get 2 ms of slack. A smaller overlap passes.

@@ -81,7 +81,7 @@ func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	g.start(3)
 	before := g.acked
 	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
-	if written := int(g.acked-before) * g.padding; written < 2*extra {
+	if written := (g.acked - before) * g.padding; written < 2*extra {
 		t.Fatalf("only %d bytes were written meanwhile", written)
 	}
 	target := g.acked
