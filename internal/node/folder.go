@@ -15,11 +15,12 @@ import (
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 
-// A data folder holds these two files, and a folder for each replica.
+// A data folder holds these two files, a folder for each replica, and an empty one that is named for the cluster.
 const (
 	lockFile      = "lock"
 	identityFile  = "identity"
 	replicaPrefix = "partition-"
+	clusterPrefix = "cluster-"
 )
 
 var errDamagedIdentity = errors.New("the identity file is damaged")
@@ -47,6 +48,31 @@ func hasReplicas(disk vfs.FS, dir string) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+// claimFolder keeps the replicas of one cluster out of another, also once the identity file is
+// gone: Raft could not tell their logs apart. saveIdentity makes the claim durable.
+func claimFolder(disk vfs.FS, dir, cluster string) error {
+	if strings.ContainsAny(cluster, `/\`) {
+		return fmt.Errorf("%.40q is not a cluster id", cluster)
+	}
+	names, err := disk.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		other, ok := strings.CutPrefix(name, clusterPrefix)
+		if !ok || other == cluster {
+			continue
+		}
+		if used, err := hasReplicas(disk, dir); used || err != nil {
+			return errors.Join(fmt.Errorf("%s holds replicas of cluster %s, not %s: start the node on another folder", dir, other, cluster), err)
+		}
+		if err := disk.Remove(disk.PathJoin(dir, name)); err != nil {
+			return err
+		}
+	}
+	return disk.MkdirAll(disk.PathJoin(dir, clusterPrefix+cluster), 0o700)
 }
 
 // loadIdentity returns nil for an empty folder.

@@ -38,6 +38,8 @@ type emptiness struct {
 	reservedUntil time.Time
 	// caller is the last node that took this one for a peer.
 	caller string
+	// complained is set once it has logged why it cannot rejoin.
+	complained bool
 }
 
 // Init founds a cluster on the nodes that init names, of which this need not be one.
@@ -130,6 +132,9 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 		return nil, errors.New("the node is not reserved for this cluster")
 	}
 	f.empty = emptiness{}
+	if err := claimFolder(f.cfg.FS, f.cfg.Dir, identity.Layout.ClusterId); err != nil {
+		return nil, err
+	}
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) {
 			if err := replica.Found(f.cfg.FS, replicaDir(f.cfg.FS, f.cfg.Dir, p.Id), identity.Node, p.Nodes); err != nil {
@@ -177,6 +182,13 @@ func (n *Node) askToRejoin(addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if own < 0 || n.Layout() != nil || n.ctx.Err() != nil || time.Now().Before(n.empty.reservedUntil) {
+		return
+	}
+	if err := claimFolder(n.cfg.FS, n.cfg.Dir, layout.ClusterId); err != nil {
+		if !n.empty.complained {
+			n.logger.Error("cannot rejoin", "error", err)
+		}
+		n.empty.complained = true
 		return
 	}
 	n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -98,6 +99,40 @@ func TestADamagedIdentityIsLearnedAgain(t *testing.T) {
 	}
 	cluster.Restart(1)
 	connect(t, cluster.Addrs[1]).expect(linearizable, "key", "kept")
+}
+
+// logLines drops what nobody is waiting for.
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+// Their logs have the same member ids, terms and indexes, so Raft would take one for the other.
+func TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity(t *testing.T) {
+	t.Parallel()
+	lines := make(logLines, 1000)
+	theirs := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	ours := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) {
+		cfg.Logger = slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	}})
+	theirs.Stop(0)
+	ours.Stop(0)
+	if err := errors.Join(
+		os.RemoveAll(ours.Dir(0)), os.Rename(theirs.Dir(0), ours.Dir(0)), os.Remove(filepath.Join(ours.Dir(0), "identity")),
+	); err != nil {
+		t.Fatal(err)
+	}
+	ours.Restart(0)
+	for line := ""; !strings.Contains(line, "holds replicas of cluster "+theirs.Layout.ClusterId); line = <-lines {
+		if strings.Contains(line, "takes up its place") {
+			t.Fatal(line)
+		}
+	}
 }
 
 // rawClient speaks the batched protocol without a driver's good manners.
