@@ -84,3 +84,56 @@ fell back on the ceiling, which was the fast one.
 from much more than 250 ms past the true time.
 
 **Test.** `TestASlowAndAFastClockTogetherHoldUpNoDelay`.
+
+## Ten that were found by reading
+
+One of us, who had written none of it, read the protocols with a single question for each wait, early return and retry: what if the
+other side is late, gone or repeated just here? Each suspicion became a test before anything was changed, and each test below failed
+first. None was in Raft, the rule for old disks or the relay. They lie where a request is interrupted, or where nothing happens: a
+busy random test keeps waking what a quiet system leaves parked, and has no reason to call a late answer wrong.
+
+**`Consume` started jobs whose lease was over.** It counted a lease from the answer's arrival. After a failover that answer is the
+stored one, and the job may be with another consumer, or acked. The log fenced the late one's ack, but its handler had run. Now the lease
+counts from when the job was asked for, and if a third has passed, it is extended before the handler starts. A consumer that was idle pays
+one commit for that. `TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay`.
+
+**A leader whose loop hung kept its clients.** The loop reads the store itself, so a hung read stops it. Its peers elect another, but only
+the loop closes links, and the transport's own goroutines keep them alive. Even a new gateway was granted one. The watchdog for stalled
+writes did not help, since it runs on the loop. Now a goroutine beside the loop closes all links after 2 s without a turn.
+`TestClientsLeaveALeaderWhoseLoopHangs`, which hangs the loop in its clock, and never ended before.
+
+**An interrupted step kept its turn on a busy key, for good.** If the run stopped between a commit's code and its command, nobody passed the
+turn. From then on every reader of that key in the client waited 2 s in a line that never moved. Losing a lease under load is enough.
+`TestStepThatIsInterruptedPassesOnItsTurnOnABusyKey`.
+
+**A run that could not record a step ended without its compensations.** A refused step is recorded as a failure, so that a replay takes the
+same path. In a full history that failure was refused too, and so it was if the step's name was bad, after a call had already been made. Now
+failures and compensations have a reserve beyond the limit, and a name is checked before the step begins.
+`TestRunThatCannotRecordAStepIsStillCompensated`.
+
+**A deferred step was recorded during a panic.** Its effects applied, and the corrected code then met it in the history, and was paused as
+a mismatch. Go cannot ask about a panic without recovering it, so a new step looks for the runtime's frame among its callers. That took
+0.6 us, ten calls deep on a busy machine. The panic's value is lost in this case, but not its stack.
+`TestDeferredStepDoesNothingWhileTheWorkflowPanics`.
+
+**A call went on after its run was terminated or paused**, until its time-out, and a resume waited for it. A call now asks once a second
+whether its run is still held. One that ends sooner costs only a timer. `TestCallInProgressEndsWhenItsRunIsTakenAway`.
+
+**A claim stayed parked in front of ready jobs.** A job whose run exists is dropped. A claim that spent its limit on such jobs had found
+nothing, and was parked until the next push, or for 30 s. `TestAClaimGoesOnPastJobsWhoseRunsExist`.
+
+**The copy of a poll stayed parked after the original had taken work**, although the original's connection was the dead one. Its runs were
+held by a live worker that did not know of them, for up to 30 s. `TestACopyOfAPollIsAnsweredAsSoonAsTheOriginalIs`.
+
+**"Not applied" could be said of a command that had applied.** The driver trusted every final refusal, but only one from the log knows of
+earlier copies. It takes nodes that disagree on what is valid, as in an upgrade.
+`TestARefusalFromOutsideTheLogCannotSpeakForAnUnansweredCopy`.
+
+**Another cluster's replicas could join, once their identity file was gone.** The node took up its place by address, and member ids, terms
+and indexes are alike in all clusters. Deleting that file is just what an operator might try. A folder now also has its cluster's id as a
+name. `TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity`.
+
+A wrong suspicion: an entry from a newer program stops the replica by the same panic as a failed read, but it is not taken for damage
+(`TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage`). Two things were left as limits, in [guarantees](../docs/guarantees.md): a
+folder that was left behind on a machine is still vouched for by that machine's witness, and two runs that share steps through a fork can
+both compensate them.

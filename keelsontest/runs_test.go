@@ -159,3 +159,24 @@ func TestObserverHearsEachStepOnceAsNews(t *testing.T) {
 		"replay take  1", "replay commit 0 1", "replay wait 1 1", "start call 2 2", "ack call 2 2",
 	})
 }
+
+func TestForkKeepsTheTimeAndRandomnessOfItsPrefixAndGetsNewKeys(t *testing.T) {
+	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
+		var keys seen
+		source, err := execute(t, env, func(run *keelson.Run) (string, error) {
+			drawn := fmt.Sprint(run.Now().UnixMilli(), run.Rand().Uint64())
+			_, err := keelson.Call(run, "charge", func(_ context.Context, key string) (int, error) { keys.add(key); return 0, nil })
+			return drawn, err
+		})
+		check(t, err)
+		env.Sleep(time.Hour)
+		for from, distinct := range map[uint32]int{2: 1, 3: 0} {
+			before, id := len(keys.distinct()), fmt.Sprint("{r}from ", from)
+			check(t, env.Client.ForkRun(t.Context(), "r", id, from))
+			fork, err := flow.Await(t.Context(), env.Client, id)
+			check(t, err)
+			want(t, "what the fork drew", fork, source)
+			want(t, "new keys", len(keys.distinct())-before, distinct)
+		}
+	})
+}

@@ -188,3 +188,20 @@ func TestAJobWhoseRouteNoIDCanCarryStillStartsARun(t *testing.T) {
 	}
 	want(t, "runs", finished, 2*n)
 }
+
+// A leader that wakes from a stall has no list of expired leases to act on: it has only the agenda.
+func TestARenewedLeaseIsNotEndedAtItsOldTime(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, 3*second)
+	h := w.begin("b")
+	for range 3 {
+		c.advance(2 * second)
+		c.ok(w.renew())
+	}
+	c.advance(minute)
+	c.ok(w.renew())
+	c.pass(2 * second)
+	h.step("0", call("c", ""))
+	c.pass(2 * second)
+	c.refused(h.try("1", call("c", "")), api.Code_CODE_LEASE_LOST)
+}

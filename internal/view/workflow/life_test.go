@@ -149,7 +149,6 @@ func TestFork(t *testing.T) {
 	h.step("1.0/0", call("b", "2"))
 	c.refused(fork("f", 1), api.Code_CODE_WRONG_STATUS)
 	c.control(h.id(), pause)
-	c.ok(h.handBack())
 	c.refused(fork("f", 2), api.Code_CODE_INVALID)
 	c.refused(fork("b1", 1), api.Code_CODE_CONFLICT)
 	c.ok(fork("f", 1))
@@ -160,6 +159,7 @@ func TestFork(t *testing.T) {
 	f.step("1.0/0", call("b", "3"))
 
 	c.control(h.id(), resume)
+	c.ok(h.handBack())
 	h = w.take()
 	h.step("1", join())
 	h.step("2", compensating(call("undo", "")))

@@ -255,7 +255,9 @@ func (s *simulation) move(h *hold) bool {
 func (s *simulation) accepted(h *hold, reply *api.Reply) bool {
 	switch reply.Error.GetCode() {
 	case api.Code_CODE_LEASE_LOST:
-		h.handBack()
+		if h.handBack().Error == nil {
+			want(s.t, "epoch of an accepted yield", h.Hold.Epoch, s.epochs[h.id()])
+		}
 		return false
 	case api.Code_CODE_CONFLICT:
 		return false

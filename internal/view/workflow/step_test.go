@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // story gives a cluster, a worker at home, and a run that it holds.
@@ -185,4 +186,12 @@ func TestVersionMarkersNeedNoJoin(t *testing.T) {
 	h.step("0"+api.MarkerSuffix+"0", marker())
 	h.step("0", call("c", ""))
 	c.refused(h.try("0"+api.MarkerSuffix+"1", marker()), api.Code_CODE_INVALID)
+}
+
+func TestARequestAndItsCopyInOneEntryApplyOnce(t *testing.T) {
+	c, key := newCluster(t), in(home, "n")
+	_, data := c.prepare(&api.Command{Effects: effects(add(key))})
+	replies := c.apply(home, &viewpb.Entry{Commands: [][]byte{data, data}}).Commands
+	want(t, "the copy's reply", string(replies[1]), string(replies[0]))
+	want(t, "key", c.value(key), "1")
 }
