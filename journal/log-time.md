@@ -58,4 +58,6 @@ after the election, so the election's own length was lost. We guessed that this 
   logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
   Workflows' timers are guarded against that too. Other delays, and keys' expiry, can then end early by that clock's error.
 - If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
-- Monotonic clocks are taken to run at the true rate. One that runs fast carries `Time` ahead by its drift, for good.
+- Monotonic clocks are taken to run at nearly the true rate. One that runs fast would carry `Time` ahead by its
+  drift, for good, and did so on real machines ([bugs.md](bugs.md)). So each reading that proves `Time` ahead holds it back by up to
+  100 µs. `Steady` is not corrected.

@@ -34,12 +34,12 @@ func renews(cmd *api.Command) bool {
 	return len(cmd.GetEffects()) == 1 && cmd.Effects[0].GetRenew().GetLeaseMs() > 0 && !cmd.Effects[0].GetRenew().GiveUp
 }
 
-// continuesWork tells whether a command is about a run, job or group that somebody holds or waits for.
+// continuesWork tells whether a command is about a run, job or group that is already there.
 func continuesWork(cmd *api.Command) bool {
 	return cmd.Step != nil || slices.ContainsFunc(cmd.Effects, func(effect *api.Effect) bool {
 		switch effect.Kind.(type) {
-		case *api.Effect_Ack, *api.Effect_Extend, *api.Effect_Release, *api.Effect_SyncGroup,
-			*api.Effect_Renew, *api.Effect_Yield, *api.Effect_Finish, *api.Effect_Signal, *api.Effect_Control:
+		case *api.Effect_Pop, *api.Effect_Ack, *api.Effect_Extend, *api.Effect_Release, *api.Effect_SyncGroup,
+			*api.Effect_Claim, *api.Effect_Renew, *api.Effect_Yield, *api.Effect_Finish, *api.Effect_Signal, *api.Effect_Control:
 			return true
 		}
 		return false

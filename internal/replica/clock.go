@@ -11,6 +11,9 @@ const (
 	clockTicks = second / 2 // between two rounds of reading the group's clocks
 	// maxSkew is how far apart two clocks may be and both count as right.
 	maxSkew = int64(250 * time.Millisecond / time.Microsecond)
+	// maxSlew is how many microseconds one reading may hold log time back, if that is provably ahead.
+	// It makes up for a leader whose monotonic clock runs fast by up to 200 parts in a million.
+	maxSlew = 100
 )
 
 // Stamp is the time of an entry. Neither of its clocks ever goes back.
@@ -49,6 +52,9 @@ type clock struct {
 	nearby  []int64 // for each reading from reached up: the most that a right clock shows, if that one is right
 	heard   bool    // reached and offset.ceiling were measured in this term
 
+	// told is the latest time that this replica has stamped or told in its present term as leader.
+	told int64
+
 	round clockRound
 }
 
@@ -78,6 +84,7 @@ func (c *clock) takeOver(mono time.Duration) {
 	if c.last.ceiling != 0 {
 		passed = max(passed, now+c.reached-c.last.ceiling-maxSkew)
 	}
+	c.told = 0
 	c.offset.steady = c.last.steady + passed - now
 	c.offset.time = max(c.last.time+passed-now, c.reached)
 }
@@ -86,7 +93,8 @@ func (c *clock) stamp(host Host) stamp {
 	now := host.Mono().Microseconds()
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
 	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
-	return stamp{now + c.offset.time, now + c.offset.steady, c.lag(), ceiling}
+	c.told = max(c.told, c.last.time, now+c.offset.time)
+	return stamp{c.told, now + c.offset.steady, c.lag(), ceiling}
 }
 
 // lag is how far log time may trail the true time. If a bare majority's clocks
@@ -159,6 +167,6 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	for _, earliest := range round.earliest[len(round.nodes)-majority:] {
 		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
 	}
-	c.offset.time = max(c.offset.time, c.reached)
+	c.offset.time = max(min(c.offset.time, c.offset.ceiling), c.offset.time-maxSlew, c.reached)
 	c.heard = true
 }

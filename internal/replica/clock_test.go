@@ -137,3 +137,20 @@ func TestASlowAndAFastClockTogetherHoldUpNoDelay(t *testing.T) {
 		t.Errorf("a delay counts from %v after the true time", over)
 	}
 }
+
+// To a replica, a monotonic clock that runs fast looks like everyone's wall clock running slow.
+func TestAFastMonotonicClockDoesNotCarryLogTimeAhead(t *testing.T) {
+	const drift = 50 * time.Microsecond // each second
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	for range 300 {
+		for _, id := range g.ids {
+			g.Node(id).Skew -= drift
+		}
+		g.Run(time.Second)
+	}
+	at, made := g.stamp()
+	if ahead := time.UnixMicro(at.Time).Sub(sim.Epoch.Add(made + g.Node(1).Skew)); ahead > 2*time.Millisecond {
+		t.Fatalf("log time is %v ahead of every clock", ahead)
+	}
+}
