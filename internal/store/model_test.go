@@ -176,7 +176,11 @@ func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
 		return key < string(from) || key >= string(to)
 	})
 	var got []string
-	for key, value := range m.store.Scan(from, to) {
+	scan := m.store.Scan
+	if rapid.Bool().Draw(t, "no further") {
+		scan = m.store.ScanNoFurther
+	}
+	for key, value := range scan(from, to) {
 		m.get(t, key)
 		if string(value) != m.rows[string(key)] {
 			t.Fatalf("Scan gave %q = %q, want %q", key, value, m.rows[string(key)])

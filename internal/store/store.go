@@ -147,10 +147,16 @@ func (s *Store) write(key []byte, c change) {
 // Scan yields the rows in [from, to), in order. The key and value are valid only during the step.
 // The body may Get, but must not write or Scan.
 func (s *Store) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) { s.scan(from, to, yield) }
+	return func(yield func(key, value []byte) bool) { s.scan(from, to, tableStart(ownTable), yield) }
 }
 
-func (s *Store) scan(from, to []byte, yield visitor) {
+// ScanNoFurther is Scan for a range that may have a great many deleted rows behind it. Scan itself
+// looks on to the next row, which spares a later scan a read.
+func (s *Store) ScanNoFurther(from, to []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) { s.scan(from, to, to, yield) }
+}
+
+func (s *Store) scan(from, to, horizon []byte, yield visitor) {
 	if s.scanning {
 		panic("store: Scan during a Scan: collect the keys first")
 	}
@@ -164,7 +170,7 @@ func (s *Store) scan(from, to []byte, yield visitor) {
 		first = int(from[0])
 	}
 	for id := first; id < ownTable && bytes.Compare(tableStart(id), to) < 0; id++ {
-		if !s.table(tableStart(id)).scan(later(from, tableStart(id)), earlier(to, tableStart(id+1)), yield) {
+		if !s.table(tableStart(id)).scan(later(from, tableStart(id)), earlier(to, tableStart(id+1)), horizon, yield) {
 			return
 		}
 	}

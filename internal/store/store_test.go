@@ -114,6 +114,20 @@ func TestQueueHeadIsFoundWithoutWalking(t *testing.T) {
 	}
 }
 
+func TestScanNoFurtherLeavesLaterDeletedRowsAlone(t *testing.T) {
+	s := memory(t)
+	for n := 100; n < 1000; n++ {
+		s.Delete(numbered(n))
+	}
+	mustFlush(t, s)
+	for key := range s.ScanNoFurther(numbered(0), numbered(100)) {
+		t.Fatalf("found %q in an empty range", key)
+	}
+	if steps := s.tables[1].walked(); steps > longWalk {
+		t.Errorf("the scan stepped over %d rows", steps)
+	}
+}
+
 func TestGrowingTableDoesNotPileUpFiles(t *testing.T) {
 	s := memory(t)
 	anchor := []byte{1, 0xFF, 0xFF, 0xFF, 0xFF}

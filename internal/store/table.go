@@ -57,16 +57,16 @@ func (t *table) freeze() {
 	t.active, t.frozen = newLayer(t.active.table), t.active
 }
 
-func (t *table) scan(from, to []byte, visit visitor) bool {
+func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
 	m := t.active.from(from)
-	return t.scanBase(from, to, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
+	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(to, visit)
 }
 
 // scanBase visits the rows of the base, which is the frozen layer over the files, except those that
 // the active layer deletes. It jumps over known gaps and notes new ones. It looks past to, as far as
-// the next row, because the next scan is likely to end a little later.
-func (t *table) scanBase(from, to []byte, visit visitor) bool {
+// the next row or the horizon, because the next scan is likely to end a little later.
+func (t *table) scanBase(from, to, horizon []byte, visit visitor) bool {
 	t.emptySince = append(t.emptySince[:0], from...)
 	found, stopped, walked := false, false, t.walked()
 	for {
@@ -75,6 +75,7 @@ func (t *table) scanBase(from, to []byte, visit visitor) bool {
 			t.noteGap(start, !found, walked)
 			return true
 		}
+		end = earlier(end, horizon)
 		whole := t.scanStretch(start, end, func(key, value []byte) bool {
 			past := bytes.Compare(key, to) >= 0
 			walked = t.noteGap(key, past && !found, walked)

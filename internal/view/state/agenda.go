@@ -71,13 +71,19 @@ func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	}
 }
 
-// lookAheadMs bounds the search for the next due row, which would otherwise walk over all the
-// deleted rows of the future, such as the timers that lost to a signal.
-const lookAheadMs = 10_000
+// The search for the next due row has a horizon, or it would walk over all the deleted rows of the
+// future, such as the timers that lost to a signal. A busy partition has many of those, and looks
+// only a little way ahead. An idle one looks far, since each look costs it an entry.
+const (
+	minLookAheadMs = 250
+	maxLookAheadMs = 10_000
+	// lookAheadGaps is the horizon in between, in times the gap since the last entry.
+	lookAheadGaps = maxLookAheadMs / minLookAheadMs
+)
 
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
-	horizon := tx.Now + lookAheadMs
-	for key := range tx.Scan(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
+	horizon := tx.Now + max(min(tx.gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs)
+	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
 		if at := dueTime(key); at > tx.Now || len(due) == limit {
 			return due, at
 		}

@@ -50,6 +50,7 @@ type Tx struct {
 	head     viewpb.Head
 	woken    []Topic
 	inserted int
+	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
 }
@@ -71,6 +72,7 @@ func Open(s *store.Store) *Tx {
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted = at, tx.woken[:0], 0
+	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs = at.Now, at.Steady
 	if tx.head.Term != term {
 		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
