@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
@@ -116,20 +114,11 @@ func administer[Request, Response any](
 		if err == nil {
 			return response, nil
 		}
-		if refusal := refusalIn(err); refusal != nil && !refusal.Code.Retryable() {
+		if refusal := driver.WireRefusal(err); refusal != nil && !refusal.Code.Retryable() {
 			return response, publicError(refusal)
 		}
 		if stop := errors.Join(pause.Wait(ctx), c.driver.Err()); stop != nil {
 			return response, publicError(errors.Join(&api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: err.Error(), OutcomeUnknown: true}, stop))
 		}
 	}
-}
-
-func refusalIn(err error) *api.Error {
-	if wire, ok := errors.AsType[*connect.Error](err); ok && len(wire.Details()) > 0 {
-		detail, _ := wire.Details()[0].Value()
-		refusal, _ := detail.(*api.Error)
-		return refusal
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"regexp"
 	"sync"
@@ -23,12 +24,18 @@ func TestMain(m *testing.M) {
 // The scripts share a cluster. Each has a namespace of its own, with a worker in it.
 func TestScripts(t *testing.T) {
 	addr := nodetest.Start(t, nodetest.Options{Partitions: 3}).Addrs[0]
+	frozen, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { frozen.Close() })
 	testscript.Run(t, testscript.Params{
 		Dir:  "testdata",
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture},
 		Setup: func(env *testscript.Env) error {
 			namespace := regexp.MustCompile(`\w+$`).FindString(env.WorkDir)
 			env.Setenv("KEELSON_ADDR", addr)
+			env.Setenv("FROZEN_ADDR", frozen.Addr().String())
 			env.Setenv("KEELSON_NAMESPACE", namespace)
 			client, err := keelson.Connect(t.Context(), keelson.Options{Addr: addr, Namespace: namespace})
 			if err != nil {
@@ -36,6 +43,7 @@ func TestScripts(t *testing.T) {
 			}
 			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 			keelson.NewWorkflow[string, string]("greet").Handle(worker, greet)
+			keelson.NewWorkflow[string, string]("panic").Handle(worker, func(_ *keelson.Run, why string) (string, error) { panic(why) })
 			ctx, stop := context.WithCancel(t.Context())
 			var running sync.WaitGroup
 			running.Go(func() {

@@ -26,7 +26,7 @@ func (g *globals) kvGet() *cobra.Command {
 			case err != nil:
 				return err
 			case kv.Version == 0:
-				return fmt.Errorf("there is no key %q", args[0])
+				return api.Errorf(api.Code_CODE_NOT_FOUND, "there is no key %q", args[0])
 			case info:
 				return s.printFields(kv, field{"key", kv.Key}, field{"version", kv.Version},
 					field{"expires", stamp(kv.ExpiresAtMs)}, field{"value", brief(kv.Value)})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -67,11 +68,21 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	flags.StringVarP(&g.namespace, "namespace", "n", cmp.Or(os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace), "the namespace of all names ($KEELSON_NAMESPACE)")
 	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line")
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
+	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(
-		devCommand(), nodeCommand(), clusterCommand(g),
+		devCommand(), nodeCommand(), g.clusterCommand(),
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.benchCommand(),
 	)
 	return root
+}
+
+var negativeNumber = regexp.MustCompile(`shorthand flag: .* in (-\d+)$`)
+
+func explainFlag(_ *cobra.Command, err error) error {
+	if match := negativeNumber.FindStringSubmatch(err.Error()); match != nil {
+		return fmt.Errorf("%s looks like a flag: put it last, after --, as in -- %[1]s", match[1])
+	}
+	return err
 }
 
 // noun groups verbs. A verb that it does not have is an error, and not a request for help.

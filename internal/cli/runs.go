@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,15 +25,30 @@ func (g *globals) workflowDescribe() *cobra.Command {
 			for _, step := range run.OpenSteps {
 				fields = append(fields, field{fmt.Sprintf("step %s %s", placeName(step.Place), step.Name), awaited(step)})
 			}
-			return s.printFields(run, append(fields,
+			err = s.printFields(run, append(fields,
 				field{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
 				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
 				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
 				field{"steps done", run.Steps}, field{"generation", unlessZero(run.Generation)}, field{"parent", run.ParentRunId},
 				field{"created", stamp(run.CreatedAtMs)}, field{"ended", stamp(run.EndedAtMs)}, field{"result", brief(run.Result)})...)
+			if err != nil || s.json || run.Failure.GetKind() != api.Failure_KIND_PANIC {
+				return err
+			}
+			return s.printStack(run.Failure)
 		})
 	cmd.Aliases = []string{"info"}
 	return cmd
+}
+
+// printStack writes the lines that failureText leaves out.
+func (s *session) printStack(f *api.Failure) error {
+	_, stack, _ := strings.Cut(f.GetMessage(), "\n")
+	var text strings.Builder
+	for line := range strings.Lines(stack) {
+		fmt.Fprintf(&text, "  %s\n", printable([]byte(strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "    "))))
+	}
+	_, err := io.WriteString(s.out, choose(stack == "", "", "\n")+text.String())
+	return err
 }
 
 func unserved(run *api.RunInfo) bool { return !run.Served && !run.Status.Ended() }
@@ -143,10 +159,14 @@ func note(run *api.RunInfo) string {
 	return ""
 }
 
+// failureText is one line. It leaves out the stack of a panic.
 func failureText(f *api.Failure) string {
 	switch {
 	case f == nil:
 		return ""
+	case f.Kind == api.Failure_KIND_PANIC:
+		first, _, _ := strings.Cut(f.Message, "\n")
+		return printable([]byte(first))
 	case f.Message == "":
 		return enumName(f.Kind, "KIND_")
 	}

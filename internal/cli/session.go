@@ -31,6 +31,17 @@ type session struct {
 
 // verb makes a command that connects, then runs. Its use line gives the arguments' names.
 func (g *globals) verb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string) error) *cobra.Command {
+	return g.bareVerb(use, args, short, example, func(s *session, args []string) (err error) {
+		if s.Driver, err = g.connect(s.ctx); err != nil {
+			return err
+		}
+		defer s.Close()
+		return run(s, args)
+	})
+}
+
+// bareVerb is a verb whose session has no Driver.
+func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string) error) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Example: example,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -41,12 +52,7 @@ func (g *globals) verb(use string, args cobra.PositionalArgs, short, example str
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, given []string) error {
-			d, err := g.connect(cmd.Context())
-			if err != nil {
-				return err
-			}
-			defer d.Close()
-			return run(&session{globals: g, Driver: d, cmd: cmd, ctx: cmd.Context(), out: cmd.OutOrStdout()}, given)
+			return run(&session{globals: g, cmd: cmd, ctx: cmd.Context(), out: cmd.OutOrStdout()}, given)
 		},
 	}
 }
@@ -60,9 +66,13 @@ func (g *globals) connect(ctx context.Context) (*driver.Driver, error) {
 	defer cancel()
 	d, err := driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(g.addr)})
 	if err != nil {
-		return nil, fmt.Errorf("%w\nStart a node with `keelson dev`, or name one with --addr or KEELSON_ADDR", err)
+		return nil, unreached(err)
 	}
 	return d, nil
+}
+
+func unreached(err error) error {
+	return fmt.Errorf("%w\nStart a node with `keelson dev`, or name one with --addr or KEELSON_ADDR", err)
 }
 
 // bounded is the context for a request that itself waits for up to wait.
@@ -184,18 +194,18 @@ func parseTime(text string) (ms int64, err error) {
 
 // listVerb is a verb that lists, up to --limit.
 func (g *globals) listVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string, limit int) error) *cobra.Command {
-	var limit uint16
+	var limit uint32
 	cmd := g.verb(use, args, short, example, func(s *session, args []string) error {
 		defer s.paced()()
 		return run(s, args, int(limit))
 	})
-	cmd.Flags().Uint16Var(&limit, "limit", api.DefaultPage, "list at most this many; 0 for all")
+	cmd.Flags().Uint32Var(&limit, "limit", api.DefaultPage, "list at most this many; 0 for all")
 	return cmd
 }
 
 // pageFor is the page size that shows whether there are more items than limit.
 func pageFor(limit int) uint32 {
-	return uint32(choose(limit == 0, api.MaxPage, limit+1))
+	return uint32(choose(limit == 0, api.MaxPage, min(limit+1, api.MaxPage)))
 }
 
 // optional is args[i], or "" if there are fewer.

@@ -1,15 +1,20 @@
 package cli
 
 import (
+	"context"
+	"encoding/json"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 )
 
 func (g *globals) streamCommand() *cobra.Command {
-	return noun("stream", "Append to streams, and read them", g.streamAppend(), g.streamRead(), g.streamInfo(), g.streamRetain(), g.streamGroup())
+	return noun("stream", "Append to streams, and read them", g.streamAppend(), g.streamRead(), g.streamConsume(),
+		g.streamInfo(), g.streamRetain(), g.streamGroup())
 }
 
 func (g *globals) streamAppend() *cobra.Command {
@@ -81,6 +86,63 @@ func (s *session) printRecords(read *api.Read, stale, follow bool, limit int) er
 		}
 	}
 	return nil
+}
+
+func (g *globals) streamConsume() *cobra.Command {
+	var opts keelson.GroupOptions
+	var limit int
+	cmd := g.verb("consume GROUP [STREAM...]", cobra.MinimumNArgs(1), "Join a consumer group, and print its share of the records until Ctrl-C",
+		"  keelson stream consume billing events/north events/south\n  keelson stream consume billing --limit 10",
+		func(s *session, args []string) error {
+			opts.Streams = args[1:]
+			return s.consume(args[0], opts, limit)
+		})
+	cmd.Long = cmd.Short + `.
+
+Each line has a stream, an offset, a time and the data. The streams are added to the group if it
+lacks them. The group remembers what was printed, so the next member goes on after it.`
+	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
+	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
+	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
+	return cmd
+}
+
+// consume leaves it to the SDK to be a member.
+func (s *session) consume(group string, opts keelson.GroupOptions, limit int) error {
+	client, err := keelson.Connect(s.ctx, keelson.Options{Addr: s.Addr(), Namespace: s.namespace})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var printing sync.Mutex
+	return keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
+		printing.Lock()
+		defer printing.Unlock()
+		if err := ctx.Err(); err != nil {
+			return err // the record stays unread
+		}
+		if err := s.printConsumed(r); err != nil {
+			return err
+		}
+		if limit--; limit == 0 {
+			stop()
+		}
+		return nil
+	})
+}
+
+func (s *session) printConsumed(r keelson.Record[[]byte]) error {
+	record := &api.Record{Offset: r.Offset, TimeMs: r.Time.UnixMilli(), Data: r.Value}
+	if !s.json {
+		return s.print(record, "%s\t%d\t%s\t%s", r.Stream, r.Offset, stamp(record.TimeMs), printable(r.Value))
+	}
+	encoded, err := api.EncodeJSON(record)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(s.out).Encode(map[string]any{"stream": r.Stream, "record": json.RawMessage(encoded)})
 }
 
 func (g *globals) streamInfo() *cobra.Command {

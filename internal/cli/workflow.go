@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -70,6 +71,9 @@ func (g *globals) workflowAwait() *cobra.Command {
 			ctx, cancel := s.bounded(choose(s.cmd.Flags().Changed("timeout"), 0, api.MaxDuration))
 			defer cancel()
 			run, err := s.AwaitRun(ctx, s.namespace, args[0])
+			if errors.Is(err, context.DeadlineExceeded) {
+				return fmt.Errorf("run %q was not seen to end within %v: `keelson workflow describe` shows what it waits for", args[0], s.timeout)
+			}
 			if err != nil {
 				return err
 			}

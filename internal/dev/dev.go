@@ -184,15 +184,20 @@ func announce(out io.Writer, opts Options, nodes *nodes) {
 	if more := len(nodes.all) - listed; more > 0 {
 		fmt.Fprintf(&list, "  and %d more\n", more)
 	}
+	// Three addresses, so that new clients still connect when one of the nodes is killed.
+	var addrs []string
+	for _, n := range nodes.all[:min(3, len(nodes.all))] {
+		addrs = append(addrs, n.addr)
+	}
 	fmt.Fprintf(out, `Keelson is ready at %s, with its data and logs in %s.
 
 %s
 To connect:
 
-  export KEELSON_ADDR=%[1]s
+  export KEELSON_ADDR=%s
   keelson kv put greeting hello
   keelson cluster status
 
 Ctrl-C stops it.
-`, nodes.all[0].addr, opts.Dir, &list)
+`, nodes.all[0].addr, opts.Dir, &list, strings.Join(addrs, ","))
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,9 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "there is no address to connect to")
 	}
 	if opts.Dial == nil {
+		if err := CheckAddrs(opts.Addrs); err != nil {
+			return nil, err
+		}
 		opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
 			return transport.Dial(ctx, addr, api.CallsPath, nil)
 		}
@@ -167,6 +171,16 @@ func Refusal(err error) *api.Error {
 // ParseAddrs splits a list of addresses at commas and spaces.
 func ParseAddrs(list string) []string {
 	return strings.Fields(strings.ReplaceAll(list, ",", " "))
+}
+
+// CheckAddrs refuses addresses that no amount of trying could reach.
+func CheckAddrs(addrs []string) error {
+	for _, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
+			return api.Errorf(api.Code_CODE_INVALID, "the address %q must be a HOST:PORT, such as %s", addr, api.DefaultAddr)
+		}
+	}
+	return nil
 }
 
 // Err is ErrClosed after Close, and nil before.

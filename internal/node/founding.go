@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +99,7 @@ func (n *Node) tellAll(
 		all.Go(func() error {
 			client := nodepbconnect.NewFoundingClient(n.client, "http://"+node.Addr)
 			if _, err := tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
-				return fmt.Errorf("%s: %w", node.Addr, err)
+				return fmt.Errorf("%s: %w", node.Addr, cmp.Or(errors.Unwrap(err), err)) // without the gRPC code
 			}
 			return nil
 		})
