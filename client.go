@@ -7,10 +7,29 @@
 //
 //	client, err := keelson.Connect(ctx, keelson.Options{})
 //	...
-//	_, err = Capacity.Put(client.With(ctx), "truck-7", 24)
+//	err = Capacity.Put(client.With(ctx), "truck-7", 24)
 //
 // Every call is retried, through any node, until its context ends, and applies at most once. See
 // [Error] for what a failure tells you.
+//
+// # Data
+//
+// The handles are [Keys], [Streams] and [Queue]. [Client.Transact] changes several of them at once,
+// if their names share a route: the part in braces, as in "{truck-7}/capacity".
+//
+// # Workflows
+//
+// A [Workflow] is a function that takes named steps with its [Run], and a [Worker] executes it. Each
+// step is recorded, so after a crash the function goes on where it was. The steps are:
+//
+//   - [Commit], which reads and writes keys, streams and queues exactly once,
+//   - [Call], which acts outside of Keelson, with an idempotency key and retries,
+//   - [Sleep] and [Signal.Wait],
+//   - [Parallel], and [Workflow.StartChild].
+//
+// [Run.Compensate] undoes steps after a failure or a cancel, and [Run.Version] lets code change
+// under live runs. To find runs that are stuck, and why, use [Client.Runs] with [RunFilter.Failing],
+// and [Client.DescribeRun]. Package [keelson.dev/keelson/keelsontest] tests workflows.
 package keelson
 
 import (
@@ -28,8 +47,9 @@ type Options struct {
 	// Addr is the host:port of a node, or of several with commas between them. One is enough: the
 	// Client learns of the others. The default is $KEELSON_ADDR, or else localhost:7420.
 	Addr string
-	// Namespace keeps this Client's names apart from those of others. The default is "default". In
-	// one whose name has braces, such as "{billing}", all names share one route.
+	// Namespace keeps this Client's names apart from those of others. The default is
+	// $KEELSON_NAMESPACE, or else "default". In one whose name has braces, such as "{billing}", all
+	// names share one route.
 	Namespace string
 }
 
@@ -48,7 +68,8 @@ func Connect(ctx context.Context, opts Options) (*Client, error) {
 	if err != nil {
 		return nil, publicError(err)
 	}
-	return &Client{driver: d, namespace: cmp.Or(opts.Namespace, api.DefaultNamespace), harness: worker.HarnessOf(ctx)}, nil
+	namespace := cmp.Or(opts.Namespace, os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace)
+	return &Client{driver: d, namespace: namespace, harness: worker.HarnessOf(ctx)}, nil
 }
 
 // Close ends the connection. Calls that are under way fail.

@@ -66,7 +66,7 @@ func New(t testing.TB, opts Options) *Env {
 		t.Fatalf("keelsontest: start a node: %v", err)
 	}
 	harness := &worker.Harness{Handling: env.handling, BeforeAwait: env.skipToEnd, CrashAtEveryStep: opts.CrashAtEveryStep}
-	if env.Client, err = keelson.Connect(worker.WithHarness(t.Context(), harness), keelson.Options{Addr: addr}); err != nil {
+	if env.Client, err = keelson.Connect(worker.WithHarness(t.Context(), harness), keelson.Options{Addr: addr, Namespace: api.DefaultNamespace}); err != nil {
 		t.Fatalf("keelsontest: connect: %v", err)
 	}
 	t.Cleanup(func() {
