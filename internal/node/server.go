@@ -53,7 +53,7 @@ func (n *Node) newServer() *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: mux, Protocols: &protocols,
+		Handler: rpc.Explain(mux), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),

@@ -129,7 +129,7 @@ func TestErrorsCarryTheirCodeAndDetails(t *testing.T) {
 	if code, e := refusal(keys.Put(g.ctx, &api.Put{Key: "a", Value: make([]byte, api.MaxValueBytes+1)})); e.GetCode() != api.Code_CODE_TOO_LARGE {
 		t.Errorf("a large value: %v, %v", code, e)
 	}
-	if code, e := refusal(keys.Put(g.ctx, &api.Put{Key: "a", Value: make([]byte, 3*api.MaxCommandBytes)})); code != connect.CodeResourceExhausted || e != nil {
+	if code, e := refusal(keys.Put(g.ctx, &api.Put{Key: "a", Value: make([]byte, 3*api.MaxCommandBytes)})); e.GetCode() != api.Code_CODE_TOO_LARGE {
 		t.Errorf("a request too large to read: %v, %v", code, e)
 	}
 	for _, test := range []struct {
@@ -224,6 +224,31 @@ func TestAWaitThatFindsNothingIsAnEmptyAnswer(t *testing.T) {
 		pop := must(service(g, apiconnect.NewQueuesClient).Pop(g.ctx, &api.PopRequest{Queue: "q", WaitMs: 20}))(g)
 		if len(read.Records)+len(poll.Changes)+len(pop.Jobs) > 0 || poll.Cursor == "" {
 			t.Errorf("got %v, %v and %v", read, poll, pop)
+		}
+	}
+}
+
+func TestFirstMistakesWithCurlAreExplained(t *testing.T) {
+	t.Parallel()
+	g := dial(t, nodetest.Start(t, nodetest.Options{}).Addrs[0])
+	huge := strings.Repeat(" ", 3*api.MaxCommandBytes)
+	for _, test := range []struct {
+		path, kind string
+		body       io.Reader
+		want       string
+		status     int
+	}{
+		{"/", "", nil, "/keelson.v1.SERVICE/METHOD", http.StatusNotFound},
+		{"/keelson.v1.Keys/Get", "application/x-www-form-urlencoded", strings.NewReader("{}"), "application/json", http.StatusBadRequest},
+		{"/keelson.v1.Keys/Put", "application/json", strings.NewReader(huge), "too_large", http.StatusBadRequest},
+		{"/keelson.v1.Keys/Put", "application/json", io.MultiReader(strings.NewReader(huge)), "larger than", http.StatusTooManyRequests}, // of unknown length
+	} {
+		request := must(http.NewRequestWithContext(g.ctx, http.MethodPost, g.url+test.path, test.body))(g)
+		request.Header.Set("Content-Type", test.kind)
+		response := must(g.http.Do(request))(g)
+		body := must(io.ReadAll(response.Body))(g)
+		if response.Body.Close(); response.StatusCode != test.status || !strings.Contains(string(body), test.want) {
+			t.Errorf("%s as %q: %s, %s", test.path, test.kind, response.Status, body)
 		}
 	}
 }
