@@ -32,6 +32,7 @@ func (c *Client) With(ctx context.Context) Direct { return Direct{client: c, ctx
 // Once is for one write that must apply once even if another process, or this one after a restart,
 // makes it again. A repeat with the same key gets the first answer, for a day unless the cluster is
 // set otherwise. Keys are kept by route. Retries within one call are safe without this.
+// For a transaction, see [Client.TransactOnce].
 func (d Direct) Once(idempotencyKey string) Direct {
 	d.idempotencyKey = idempotencyKey
 	return d

@@ -48,8 +48,6 @@ type Tx struct {
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
 // again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
-//
-// To apply a transaction once across restarts, have it create a key that names the request.
 func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	tx := newTx(ctx, c, false)
 	for {
@@ -67,6 +65,27 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 			return publicError(err)
 		}
 	}
+}
+
+// onceKeys remember which idempotency keys of transactions have been used.
+var onceKeys = NewKeys[string]("keelson.once/")
+
+// TransactOnce is Transact for a request that must apply once even if another process, or this one
+// after a restart, makes it again. If a transaction with this idempotency key has committed, it does
+// not run fn, and reports false. One that failed leaves the key unused.
+//
+// The key needs the transaction's route in braces, as in "{truck-7}/order-17". It is kept as a key
+// under "keelson.once/", for as long as those of [Direct.Once].
+func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn func(tx *Tx) error) (applied bool, err error) {
+	// Direct.Once would not do: it answers only the very same command, and keeps a conflict as its answer.
+	keep := settingsOf(c.driver.Layout().GetSettings()).IdempotencyRetention
+	err = c.Transact(ctx, func(tx *Tx) error {
+		if applied = onceKeys.WithTTL(keep).Create(tx, idempotencyKey, "") == nil; !applied {
+			return nil // any error but a conflict has already failed tx
+		}
+		return fn(tx)
+	})
+	return applied && err == nil, err
 }
 
 // newTx makes the Tx for all attempts at one transaction or step.
@@ -116,8 +135,15 @@ func (tx *Tx) lost(refusal *api.Error) bool {
 func (tx *Tx) Context() context.Context { return tx.hints.ctx }
 
 // Outbox is the Scope for a workflow step's writes to other routes. They are decided with the step,
-// and arrive exactly once, but later. So they can have no condition, bound or result.
+// and arrive exactly once, but later. So they can have no condition, bound or result. One that
+// fails all the same goes to [Undelivered].
 func (tx *Tx) Outbox() Scope { return outbox{tx} }
+
+// Undelivered has a dead letter for each write from an outbox that failed when it arrived, such as
+// an add to a key that holds no number. List them with [Queue.Dead]: LastError says what went
+// wrong, and the payload is the write as an encoded [api.Effect]. Nothing applies it later. Once it
+// is dealt with, redrive, pop and ack it.
+var Undelivered = NewQueue[[]byte](api.UndeliveredQueue)
 
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {

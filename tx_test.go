@@ -2,6 +2,7 @@ package keelson_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -116,4 +117,40 @@ func TestAnyNamesCombineInANamespaceWithOneRoute(t *testing.T) {
 	f.gives([]int{1, 2})(gathered(keys.Scan(f.ctx, f.client, keelson.ScanOptions{}), func(e keelson.Entry[int]) int { return e.Value }))
 	job, err := jobs.Pop(f.ctx, f.client, keelson.PopOptions{})
 	f.gives(3)(job.Payload, err)
+}
+
+func TestTransactOnceAppliesOnceAmongRivalsAndAFailureUsesNoKey(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	errEmpty := errors.New("the account is empty")
+	withdraw := func(tx *keelson.Tx) error {
+		balance, err := accounts.Lookup(tx, "a")
+		if balance.Value == 0 {
+			return errEmpty
+		}
+		return errors.Join(err, accounts.Put(tx, "a", balance.Value-1))
+	}
+	if applied, err := f.client.TransactOnce(f.ctx, "{bank}/w1", withdraw); applied || !errors.Is(err, errEmpty) {
+		t.Fatalf("from an empty account: %v, %v", applied, err)
+	}
+	f.ok(accounts.Put(f.now, "a", 2))
+	var winners atomic.Int32
+	var all errgroup.Group
+	for range 8 {
+		all.Go(func() error {
+			applied, err := f.client.TransactOnce(f.ctx, "{bank}/w1", withdraw)
+			if applied {
+				winners.Add(1)
+			}
+			return err
+		})
+	}
+	f.ok(all.Wait())
+	f.gives(int32(1))(winners.Load(), nil)
+	f.gives(1)(accounts.Get(f.now, "a"))
+	if applied, err := f.client.TransactOnce(f.ctx, "w2", withdraw); applied || !errors.Is(err, keelson.ErrCrossRoute) {
+		t.Errorf("with a key of another route: %v, %v", applied, err)
+	}
+	if applied, err := f.client.TransactOnce(f.ctx, "{bank}\n", withdraw); applied || !errors.Is(err, keelson.ErrInvalid) {
+		t.Errorf("with a malformed key: %v, %v", applied, err)
+	}
 }

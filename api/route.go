@@ -22,8 +22,8 @@ const (
 
 	// DefaultAddr is where a node listens, and a client connects, unless told otherwise.
 	DefaultAddr = "localhost:7420"
-	// UndeliveredQueue gets a job for each sent effect that failed when it arrived, such as an add
-	// to a key that holds no number. The payload is the encoded Effect.
+	// UndeliveredQueue gets a dead letter for each sent effect that failed when it arrived, such as
+	// an add to a key that holds no number. The payload is the encoded Effect.
 	UndeliveredQueue = "keelson.undelivered"
 
 	// MarkerSuffix ends the branch that holds the version markers before a step. See Place.

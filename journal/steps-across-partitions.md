@@ -41,7 +41,8 @@ built. These figures give no reason to yet; the latency of announce on a real cl
 The sender's step is already recorded when a sent effect arrives, so there is nobody to say no to.
 
 - A signal is kept even if its run has not started, and even beyond the limit on unread signals.
-- An effect that fails, such as an add to a key that holds no number, becomes a job in the queue `keelson.undelivered`.
+- An effect that fails, such as an add to a key that holds no number, becomes a dead letter in the queue
+  `keelson.undelivered`. At first it was a ready job, which could be seen only by leasing it, and did not say what had failed.
 - A message that meets a bug is logged and dropped, since otherwise its channel would be stuck for good. A bug in a remote
   step's effects becomes a refusal, so its run goes on.
 

@@ -59,6 +59,7 @@ func TestScripts(t *testing.T) {
 
 func greet(run *keelson.Run, name string) (string, error) {
 	_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (bool, error) {
+		keelson.NewKeys[int]("greeted/").Add(tx.Outbox(), name, 1)
 		return true, keelson.NewKeys[int]("visits/").Add(tx, name, 1).Err()
 	})
 	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)

@@ -111,7 +111,7 @@ func (g *globals) queueInfo() *cobra.Command {
 }
 
 func (g *globals) queueDead() *cobra.Command {
-	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts", "  keelson queue dead emails",
+	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts", "  keelson queue dead emails\n  keelson queue dead "+api.UndeliveredQueue+"   # writes that a step sent to another route, and that failed there",
 		func(s *session, args []string, limit int) error {
 			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit)})
 			return printList(s, jobs, limit, []any{"JOB", "PUSHED", "ATTEMPTS", "LAST ERROR", "PAYLOAD"}, func(job *api.Job) []any {

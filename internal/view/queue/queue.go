@@ -31,6 +31,21 @@ func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, nam
 
 // Push adds a job.
 func Push(tx *state.Tx, push *api.Push) *api.PushResult {
+	j := newJob(tx, push)
+	j.admit(tx)
+	tx.Create(j.key(tx, Jobs), &j.JobRow)
+	return &api.PushResult{JobId: api.JobID(j.number, j.Route)}
+}
+
+// PushDead adds a job that is a dead letter from the start. It must have no order key.
+func PushDead(tx *state.Tx, push *api.Push, why string) {
+	j := newJob(tx, push)
+	j.LastError = why
+	j.enter(tx, dead)
+	tx.Create(j.key(tx, Jobs), &j.JobRow)
+}
+
+func newJob(tx *state.Tx, push *api.Push) *job {
 	route := push.JobRoute()
 	j := state.Borrow[job](tx)
 	*j = job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
@@ -44,9 +59,7 @@ func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 		// A copy, so that the row does not keep its whole entry in memory.
 		tx.Insert(j.key(tx, payloads), append([]byte(nil), push.Payload...))
 	}
-	j.admit(tx)
-	tx.Create(j.key(tx, Jobs), &j.JobRow)
-	return &api.PushResult{JobId: api.JobID(j.number, route)}
+	return j
 }
 
 // Pop leases ready jobs.

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -97,7 +98,6 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		return
 	}
 	if _, err := execute(tx, nil, []*api.Effect{effect}); err != nil {
-		push := &api.Push{Queue: api.UndeliveredQueue, Route: effect.Route(), Payload: api.Encode(effect)}
-		_, _ = execute(tx, nil, []*api.Effect{{Kind: &api.Effect_Push{Push: push}}})
+		queue.PushDead(tx, &api.Push{Queue: api.UndeliveredQueue, Route: effect.Route(), Payload: api.Encode(effect)}, err.Message)
 	}
 }

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -231,7 +232,10 @@ func TestASentEffectThatFailsIsKeptAndHoldsUpNoOther(t *testing.T) {
 	h.step("0", sending(commit("send"), add(word), add(in(site, "n"))))
 	c.settle()
 	want(t, "the next effect", c.value(in(site, "n")), "1")
-	undelivered := c.do(&api.Pop{Queue: api.UndeliveredQueue, Route: routes[site]}).GetPop().Jobs
+	config := c.partitions[site].config
+	reply, _ := c.partitions[site].machine.Query(wrap(&api.Query{Namespace: namespace, Slot: config.Slot, SlotEnd: config.SlotEnd}, &api.ListDead{Queue: api.UndeliveredQueue}))
+	undelivered := reply.GetListDead().GetJobs()
+	want(t, "the error names the key", strings.Contains(undelivered[0].LastError, word), true)
 	want(t, "payload", string(undelivered[0].Payload), string(api.Encode(effects(add(word))[0])))
 	want(t, "outbox", c.rows(state.Outbox, state.Outbox+1), 0)
 }
