@@ -38,7 +38,10 @@ When the faults are over, all work must end within two minutes, and the relay fa
 | the rest | No timer fires early, a kept signal wins, no request applies twice, no unexpected refusal comes, and new leaders find their outboxes empty. |
 
 Two stories use the same cluster and audit. One cuts the power of home's leader, or the site's, after each message and each log write of a
-step between partitions, with and without a conflict: 153 stages when it was written. The other is in [bugs.md](bugs.md), with what the seeds found.
+step between partitions, with and without a conflict: 134 stages when this was written. The other is in [bugs.md](bugs.md), with what the seeds found.
+
+After the fixes in bugs.md, 1,024 seeds passed, with 22,443 faults, 2.9 million commands and 627,215 recorded steps. They took 36 minutes
+of CPU, in 7 minutes on 7 cores of a very busy machine. Another 800 passed with tiny limits. The planted bugs take 7 to 11 minutes of CPU.
 
 ## Choices
 
