@@ -117,10 +117,20 @@ func (r Result[T]) Get() (value T, err error) {
 }
 
 // MarshalJSON lets a workflow step return the Result. It records which of the step's effects is meant.
-func (r Result[T]) MarshalJSON() ([]byte, error) { return json.Marshal(r.effect) }
+func (r Result[T]) MarshalJSON() ([]byte, error) { return json.Marshal(recordedReceipt{r.effect}) }
 
 // UnmarshalJSON undoes MarshalJSON.
-func (r *Result[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, &r.effect) }
+func (r *Result[T]) UnmarshalJSON(data []byte) error {
+	var recorded recordedReceipt
+	err := json.Unmarshal(data, &recorded)
+	r.effect = recorded.Effect
+	return err
+}
+
+// recordedReceipt is not a bare number, which a reader of the history would take for the answer.
+type recordedReceipt struct {
+	Effect int `json:"resultOfEffect"`
+}
 
 // bindResult makes a step's decoded result ready, if it is a Result. to points to it.
 func bindResult(to any, effects []*api.EffectRecord) {
