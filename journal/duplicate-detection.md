@@ -56,7 +56,8 @@ and reaches the disk only if a flush falls in between. A number above the sessio
 idempotency key costs about six times as much: it must be looked for on disk, and it and its row on the agenda stay.
 
 I expected the scan that finds the replies to delete to dominate when each command frees just one. It does not:
-the first two rows differ by 5 to 25%. So it was left simple. No other design was built.
+the first two rows differ by 5 to 25%. So it was left simple. Since these numbers were taken, the session's row is
+written once for each run of its commands in an entry ([apply-cost.md](apply-cost.md)).
 
 ## How it is checked
 

@@ -5,6 +5,9 @@ Every command reads and writes rows on three replicas, so the store is a node's 
 costs 89 to 131 µs, and 1 in 1,000 to 1 in 4,000 takes over 1 ms. Writing straight into Pebble costs ten
 times as much.
 
+The numbers here are those of the first version. [apply-cost.md](apply-cost.md) has what changed since: the layers' trees,
+the size of flushed files, a build without cgo, and the cause of the pauses.
+
 ## How it was measured
 
 `go test ./internal/store -run '^$' -bench Peak -benchtime 800000x` imitates one replica: about 37 writes a booking in
@@ -76,7 +79,7 @@ Depth 16 saves writes but cost the loop 5 µs more. Two surprises:
 
 A profile at 800,000 gave, for a booking: 26 µs in the layers and row cache, mostly comparing keys in the trees;
 20 µs reading from Pebble; 13 µs in compactions; 11 µs in flushes. About half of the slow bookings fall during or just
-after a flush; I did not find out why. Not tried: hash maps for tables that nobody scans, and keeping waiting runs
+after a flush; that turned out to be mostly the collector. Not tried: hash maps for tables that nobody scans, and keeping waiting runs
 in memory (200 MB or more).
 
 **Memory depends on the C allocator.** Those peaks include a 128 MiB block cache and were taken with

@@ -29,7 +29,7 @@ numbers costs about as much as rewriting one growing row. The row wins where the
 is with only 50,000 runs. Neither flushes nor a store much larger than its caches were measured.
 
 Those figures are for all views together: the queue, the key, the stream and the request records too. In a
-profile no part stands out. Loading runs is a fifth of the time, and saving them with their indexes another fifth.
+profile no part stands out ([apply-cost.md](apply-cost.md) has the whole cost, and later gains). Loading runs is a fifth of the time, and saving them with their indexes another fifth.
 
 ## Each place once, without looking
 
