@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -219,5 +220,26 @@ func TestMisusePanics(t *testing.T) {
 			}()
 			misuse(s)
 		})
+	}
+}
+
+// Each flush has a few large values that stay, among many that soon go.
+func TestValuesThatStayDoNotPinThoseThatGo(t *testing.T) {
+	const rounds, perRound = 120, 64
+	s, random := memory(t), rand.NewChaCha8([32]byte{})
+	for round := range rounds {
+		for i := range perRound {
+			value := make([]byte, separateValues)
+			random.Read(value)
+			s.Put(numbered(round*perRound+i), value)
+			if round > 0 && i > 0 {
+				s.Delete(numbered((round-1)*perRound + i))
+			}
+		}
+		mustFlush(t, s)
+		awaitCompactions(s)
+		if size := s.disk.db.Metrics().BlobFiles.LiveSize; size > 3*compactionDepth*perRound*separateValues {
+			t.Fatalf("after %d flushes, blob files have %d bytes for %d values", round+1, size, round+perRound)
+		}
 	}
 }

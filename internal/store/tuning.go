@@ -18,7 +18,7 @@ const (
 	fileBytes = 8 << 20
 	// flushFileBytes makes one file of a table's share of a flush, so that its iterator stays open.
 	flushFileBytes = 8 * fileBytes
-	// separateValues is the size from which a value goes to a blob file, which compactions leave alone.
+	// separateValues is the size from which a value goes to a blob file, which most compactions leave alone.
 	separateValues = 2 << 10
 
 	never = 1 << 20
@@ -69,9 +69,11 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	x.SpanPolicyFunc = splitAtTables
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           separateValues,
-			MaxBlobReferenceDepth: 100,
+			Enabled:     true,
+			MinimumSize: separateValues,
+			// One value that stays pins its whole blob file. So the first compaction of a run of flushes
+			// copies what is still alive, which also sorts it by key, among values that will go with it.
+			MaxBlobReferenceDepth: compactionDepth,
 			// Never rewrite a blob file on its own: Pebble panics if that meets a damaged block.
 			TargetGarbageRatio: 1,
 		}
