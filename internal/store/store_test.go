@@ -230,7 +230,7 @@ func TestValuesThatStayDoNotPinThoseThatGo(t *testing.T) {
 	for round := range rounds {
 		for i := range perRound {
 			value := make([]byte, separateValues)
-			random.Read(value)
+			_, _ = random.Read(value) // never fails
 			s.Put(numbered(round*perRound+i), value)
 			if round > 0 && i > 0 {
 				s.Delete(numbered((round-1)*perRound + i))

@@ -40,6 +40,16 @@ func TestARunWithAWrongAnswerHasNoReport(t *testing.T) {
 	}
 }
 
+func TestAppendWithRetentionStopsAtItsCount(t *testing.T) {
+	addrs := nodetest.Start(t, nodetest.Options{}).Addrs
+	report, err := Measure(t.Context(), Append, Options{
+		Addrs: addrs, Connections: 1, Callers: 4, Keys: 1, ValueBytes: 100, KeepBytes: 1200, Requests: 150, Duration: time.Minute,
+	})
+	if err != nil || report.Requests != 150 {
+		t.Fatalf("got %+v, %v", report, err)
+	}
+}
+
 func TestPercentiles(t *testing.T) {
 	var h histogram
 	for ms := range 1000 {
