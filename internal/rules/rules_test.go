@@ -33,7 +33,7 @@ var floors = [][]string{
 	{"internal/worker"},
 	{"internal/driver"},
 	{"internal/transport"},
-	{"api", "workloads"},
+	{"api", "workloads", "internal/nap"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"keelson.dev/keelson/internal/nap"
 )
 
 const (
@@ -131,8 +133,8 @@ func (c *Conn) ensureWriter() {
 
 // gather writes batches until there are none, or someone else is writing.
 func (c *Conn) gather() {
-	var timer napper
-	defer timer.close()
+	var timer nap.Timer
+	defer timer.Close()
 	for {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
@@ -144,7 +146,7 @@ func (c *Conn) gather() {
 			return
 		}
 		if c.write(batch, 0); busy {
-			timer.nap(gatherTime)
+			timer.Sleep(gatherTime)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"keelson.dev/keelson/internal/nap"
 )
 
 const (
@@ -26,9 +26,11 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 	defer senders.Wait()
 	next, places := make(chan int), make(chan struct{}, maxUnanswered)
 	defer close(next)
+	var timer nap.Timer
+	defer timer.Close()
 	kept := 0
 	for i := range n {
-		if !sleepUntil(ctx, start.Add(due(i))) {
+		if !sleepUntil(ctx, &timer, start.Add(due(i))) {
 			return
 		}
 		select {
@@ -53,12 +55,10 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 	}
 }
 
-// sleepUntil sleeps in the kernel, because Go's own timers fire up to a millisecond late. It tells
-// whether ctx is still live.
-func sleepUntil(ctx context.Context, t time.Time) bool {
+// sleepUntil tells whether ctx is still live.
+func sleepUntil(ctx context.Context, timer *nap.Timer, t time.Time) bool {
 	for left := time.Until(t); left > 0 && ctx.Err() == nil; left = time.Until(t) {
-		nap := unix.NsecToTimeval(int64(min(max(left, minSleep), maxSleep)))
-		_, _ = unix.Select(0, nil, nil, nil, &nap) // a signal only cuts the nap short
+		timer.Sleep(min(max(left, minSleep), maxSleep))
 	}
 	return ctx.Err() == nil
 }

@@ -1,0 +1,2 @@
+// Package nap is for sleeps that are too short for the timers of Go.
+package nap
