@@ -31,6 +31,12 @@ Any number of nodes may be down or cut off at once. Only one clock is wrong at a
 minority, and only once the last have been rebuilt. A flipped bit can lie unnoticed for ever, so after one, no other node loses its disk until that
 node's is wiped. A fault that harmed nothing, as when another had left its target idle, is aimed again, and fails the run after eight misses.
 
+## What it found
+
+Two bugs in Keelson, which bugs.md tells of, and one in the lab: a node that was paused in the middle of an order could not be
+resumed until the order had timed out. After the two fixes, 72 runs of 80 to 120 s passed, with 28 million recorded operations, on
+32 cores that were very busy with other work. Three of them had the race detector on. The only other run that ended in that time failed by the lab's bug.
+
 ## That it can fail
 
 `TestEachLieBreaksItsPromise` doctors a good record in 53 ways. Six of the simulator's planted bugs were also run on real
