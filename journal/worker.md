@@ -63,7 +63,7 @@ cores), and the figures fell as latency rose, since slower commits make larger b
 
 We had guessed that stack growth would matter. It was 5% of the profile, and 3% with the trick, which was dropped. The
 profile is flat: scheduler 9 to 18%, garbage collection 13% (6% with `GOGC=400`), system calls 8 to 11%, JSON 8 to 13%.
-It needs measuring again on a quiet machine.
+[client-cost.md](client-cost.md) measures it again, with the real booking.
 
 ## keelsontest
 

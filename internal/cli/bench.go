@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -42,6 +43,8 @@ func (g *globals) benchVerb(name, short string, opts *load.Options, workload fun
 		}
 		// With a small heap and thousands of stacks, the default spends a quarter of the CPU collecting.
 		debug.SetGCPercent(800)
+		// More threads than this send no faster, and take cores from nodes on the same machine.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(2*opts.Connections, runtime.GOMAXPROCS(0))))
 		report, err := load.Measure(s.ctx, workload(), *opts)
 		if err != nil {
 			return err

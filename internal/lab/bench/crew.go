@@ -211,18 +211,19 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 	return s, nil
 }
 
-// threadsFor gives local workers a quarter of the cores between them, and each other part a
+// threadsFor gives local workers three eighths of the cores between them, and each other part a
 // sixteenth. With all of them, Go would wake a thread on another core for nearly every answer.
 // Two is the least, so that a part goes on while its collector has one.
 func (c *crew) threadsFor(role part.Role) int {
 	if c.run.Listen != "" {
 		return 0
 	}
-	cores, share := runtime.GOMAXPROCS(0), 16
+	cores := runtime.GOMAXPROCS(0)
+	share := cores / 16
 	if role == part.Worker {
-		share = 4 * c.run.Workload.Workers
+		share = cores * 3 / 8 / max(c.run.Workload.Workers, 1)
 	}
-	return min(max(cores/share, 2), cores)
+	return min(max(share, 2), cores)
 }
 
 // addrsFor spreads the clients evenly over the nodes, with no regard for who leads.
