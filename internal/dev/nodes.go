@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,6 +41,16 @@ func newNodes(opts Options) *nodes {
 	return ns
 }
 
+// NodeEnvironment gives each of the nodes on one machine its share of the cores, unless $GOMAXPROCS
+// is set. Otherwise each would wake threads, and collect its garbage, as if it had them all.
+func NodeEnvironment(nodes int) []string {
+	// One for the loop, one for its connections, and one for flushes and the collector.
+	const least = 3
+	cores := runtime.GOMAXPROCS(0)
+	share := min(max(cores/nodes, least), cores)
+	return append([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ()...)
+}
+
 func (ns *nodes) start() error {
 	self, err := os.Executable()
 	if err != nil {
@@ -62,6 +73,7 @@ func (ns *nodes) start() error {
 		}
 		cmd := exec.Command(self, "node", "--dir", n.dir, "--listen", n.addr, "--join", strings.Join(join[:min(seeds, len(join))], ","))
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+		cmd.Env = NodeEnvironment(len(ns.all))
 		err = cmd.Start()
 		log.Close()
 		if err != nil {

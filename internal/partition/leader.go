@@ -15,9 +15,9 @@ import (
 // leader is the commit path, for one term.
 //
 // Cost is paid for each entry and hardly for each command, so requests queue while an entry is in
-// flight and all go into the next. An idle partition proposes at once; a busy one makes batches
-// as large as its commits are slow. Answers are made only from what Apply gave, so none is sent
-// before a majority has the entry on disk.
+// flight and all go into the next. An idle partition proposes at once; a busy one also waits a
+// little for company. Answers are made only from what Apply gave, so none is sent before a majority
+// has the entry on disk.
 type leader struct {
 	*Partition
 
@@ -26,8 +26,8 @@ type leader struct {
 	inFlight    []*batch
 	// opened is set by the term's first entry, which tells the views that there is a new leader.
 	opened bool
-	// proposedAt is when the last entry was made.
-	proposedAt time.Duration
+	// proposedAt is when the last entry was made. Unless it is full, the next waits for gatherUntil.
+	proposedAt, gatherUntil time.Duration
 
 	polls *lot
 	// stirred are the topics on which a parked poll may find work.
@@ -71,6 +71,9 @@ func (l *leader) enqueue(r *Request) {
 func (l *leader) propose() time.Duration {
 	l.admitPolls()
 	for len(l.inFlight) == 0 || l.hasFullEntry() && len(l.inFlight) < fullEntriesInFlight {
+		if wait := l.gatherUntil - l.host.Mono(); wait > 0 && !l.hasFullEntry() {
+			return wait
+		}
 		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig()}
 		b := new(batch)
 		fed := l.takeQueued(b, entry)
@@ -89,6 +92,7 @@ func (l *leader) propose() time.Duration {
 		}
 		l.inFlight = append(l.inFlight, b)
 		l.opened, l.proposedAt = true, l.host.Mono()
+		l.gatherUntil = l.proposedAt + min(time.Duration(len(b.relayed)+len(b.commands))*gatherPerRequest, gatherTime)
 	}
 	return replica.TickInterval
 }

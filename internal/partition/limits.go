@@ -10,6 +10,10 @@ const (
 	// fullEntriesInFlight bounds the entries that are proposed and not applied. Only full ones
 	// follow another: a smaller batch does better to wait and grow.
 	fullEntriesInFlight = 4
+	// Entries are gatherPerRequest apart for each request in the last one, up to gatherTime. That is
+	// less than a commit takes for a lone client, and it spares a busy partition many small entries.
+	gatherPerRequest = 200 * time.Microsecond
+	gatherTime       = 2 * time.Millisecond
 
 	// Past these, a command is refused as OVERLOADED before it is logged.
 	queuedRequests = 64 << 10

@@ -16,6 +16,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/dev"
 	"keelson.dev/keelson/internal/lab/process"
 )
 
@@ -71,8 +72,9 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return err
 	}
-	for i := range cmp.Or(opts.Nodes, 3) {
-		if err := c.addNode(opts.Dir, "node"+strconv.Itoa(i+1)); err != nil {
+	nodes := cmp.Or(opts.Nodes, 3)
+	for i := range nodes {
+		if err := c.addNode(opts.Dir, "node"+strconv.Itoa(i+1), dev.NodeEnvironment(nodes)); err != nil {
 			return err
 		}
 	}
@@ -86,13 +88,13 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 	return c.AwaitHealthy(ctx)
 }
 
-func (c *Cluster) addNode(dir, name string) error {
+func (c *Cluster) addNode(dir, name string, env []string) error {
 	port, err := process.ReservePort()
 	if err != nil {
 		return err
 	}
 	n := &Node{
-		Process: &process.Process{Name: name, Log: filepath.Join(dir, name+".log")},
+		Process: &process.Process{Name: name, Env: env, Log: filepath.Join(dir, name+".log")},
 		Addr:    port.Addr,
 		Dir:     filepath.Join(dir, name),
 		Admin:   apiconnect.NewClusterClient(c.http, "http://"+port.Addr),

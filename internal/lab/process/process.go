@@ -34,7 +34,8 @@ func (u Usage) Plus(v Usage) Usage {
 // a fault must not miss its target quietly.
 type Process struct {
 	Name string
-	Log  string // the file that all lives append their output to
+	Env  []string // nil for that of this process
+	Log  string   // the file that all lives append their output to
 
 	mu     sync.Mutex
 	life   *life // nil while it is down
@@ -61,6 +62,7 @@ func (p *Process) Start(program string, args ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(program, args...)
+	cmd.Env = p.Env
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 
 	l, started := &life{exited: make(chan struct{})}, make(chan error)
