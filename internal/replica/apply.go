@@ -52,6 +52,14 @@ func newerFormat(got uint32) error {
 	return fmt.Errorf("it has format %d, and this program knows only up to %d: upgrade this node", got, format)
 }
 
+// backlogged keeps a follower that logs faster than it applies from filling its disk, and from looking
+// up to date when it would need minutes to serve. Uncommitted entries don't count: only a later one
+// may be able to commit them.
+func (r *Replica) backlogged() bool {
+	waiting := r.log.BytesAfter(r.applied.index)
+	return waiting > r.cfg.BacklogBytes && waiting-r.log.BytesAfter(r.raft.BasicStatus().GetCommit()) > r.cfg.BacklogBytes
+}
+
 // queueApply takes a batch of committed entries. Raft hands out no more than
 // maxApplyBytes until it is told that they are applied.
 func (r *Replica) queueApply(m *raftpb.Message) {

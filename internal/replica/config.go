@@ -69,6 +69,8 @@ type Config struct {
 	KeepLogBytes int64
 	// ExtraLogBytes is kept on top of that for a follower that is catching up.
 	ExtraLogBytes int64
+	// BacklogBytes is how much committed log may wait to be applied before a follower takes no more.
+	BacklogBytes int64
 }
 
 // Propose and Barrier fail with these. A refused proposal was not logged.
@@ -103,6 +105,7 @@ const (
 const (
 	defaultFlushBytes    = 32 << 20
 	defaultKeepLogBytes  = 640 << 20 // a minute at 10 MB/s
+	defaultBacklogBytes  = 256 << 20
 	defaultExtraLogBytes = 4 << 30
 	// A follower's extra log also grows by this many times the size of its snapshot. With a fixed
 	// bound, a large state would arrive too late to be of use, again and again.

@@ -175,6 +175,19 @@ func TestSlowFlushHoldsBackApplyingAndCostsTheLead(t *testing.T) {
 	g.settle()
 }
 
+func TestAFollowerThatCannotApplyStopsLogging(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog, func(cfg *replica.Config) { cfg.BacklogBytes = 64 << 10 })
+	g.padding = 2 << 10
+	g.write(1)
+	g.procs[3].holdFlushes = true
+	g.write(200) // sooner than a stalled disk is noticed
+	if s := g.status(3); s.LastIndex > s.Applied+64 {
+		t.Fatalf("it has logged up to %d, and applied up to %d", s.LastIndex, s.Applied)
+	}
+	g.procs[3].holdFlushes = false
+	g.settle()
+}
+
 func TestCommitIndexRidesOnTheNextAppend(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(1)

@@ -78,6 +78,7 @@ type Replica struct {
 func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 	cfg.FlushBytes = cmp.Or(cfg.FlushBytes, defaultFlushBytes)
 	cfg.KeepLogBytes = cmp.Or(cfg.KeepLogBytes, defaultKeepLogBytes)
+	cfg.BacklogBytes = cmp.Or(cfg.BacklogBytes, defaultBacklogBytes)
 	cfg.ExtraLogBytes = cmp.Or(cfg.ExtraLogBytes, defaultExtraLogBytes)
 	if cfg.Witness == nil {
 		cfg.Witness = noWitness{}

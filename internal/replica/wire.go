@@ -72,6 +72,10 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		if !r.mayCampaign() {
 			return
 		}
+	case raftpb.MsgApp:
+		if len(w.Entries) > 0 && r.backlogged() {
+			return // as if it were lost: the leader sends it again
+		}
 	case raftpb.MsgHeartbeat:
 		if w.Term >= r.term && !r.holds(position{w.LogTerm, w.Commit}) {
 			r.startDoubt("the leader remembers more than this disk holds")
