@@ -1,0 +1,43 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Each says what it was measured on. Most of those machines were busy, so trust the ratios.
+
+**The log**
+[consensus](consensus.md) ·
+[the log's files](log-files.md) ·
+[snapshots](snapshots.md) ·
+[log time](log-time.md) ·
+[old and empty disks](old-disks.md), with the proof
+
+**The views**
+[their storage](view-storage.md) ·
+[duplicate detection](duplicate-detection.md) ·
+[ready work](ready-work.md)
+
+**Clients**
+[the wire protocol](wire-protocol.md) ·
+[finding the leader](gateway.md) ·
+[calls and errors](client-api.md) ·
+[one queue over many partitions](pops-across-partitions.md)
+
+**Workflows**
+[how a run is stored](workflow-journaling.md) ·
+[steps across partitions](steps-across-partitions.md) ·
+[fencing](fencing.md) ·
+[timers](timers.md) ·
+[the worker](worker.md)
+
+**Checking**
+[every bug, and how it was found](bugs.md) ·
+[chaos](chaos.md) ·
+[the simulator](simulator.md) ·
+[tests on separate machines](field-tests.md)
+
+**Speed**
+[the benchmark](benchmark.md) ·
+[the baseline](baseline.md) ·
+[batching](batching.md) ·
+[busy keys](busy-keys.md) ·
+[the cost of applying](apply-cost.md) ·
+[the cost of clients](client-cost.md)
