@@ -137,3 +137,62 @@ A wrong suspicion: an entry from a newer program stops the replica by the same p
 (`TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage`). Two things were left as limits, in [guarantees](../docs/guarantees.md): a
 folder that was left behind on a machine is still vouched for by that machine's witness, and two runs that share steps through a fork can
 both compensate them.
+
+## A slow stream beside a fast one filled the disk
+
+**Found by** the [field tests](field-tests.md). 150 GB through streams that all had the same retention left the disk level. But it rose
+in the last minute, when some streams had ended, so we added 50 records a second that are kept for good. After 7 minutes one node had
+21 GB on disk for 1.3 GB of records, and rising.
+
+**Cause.** Values of 2 KiB or more go to a blob file for each flush, and one that stays pins the whole file. A compaction copied values
+only once a table pointed into 100 files. The slow stream's tables each settled below that, with gigabytes of dead values behind them.
+
+**Fix.** The limit is 8, so the first compaction copies what is alive. That writes 1.7 times as much as rewriting blob files would, which
+stays off because Pebble panics if that meets damage. `TestValuesThatStayDoNotPinThoseThatGo`.
+
+## A follower logged faster than it applied, without limit
+
+**Found by** the second 150 GB run. One follower's compactions were a little too slow. It went on acknowledging entries, so to the leader it
+was up to date, while 9,700 entries waited and its folder grew to 14 GB. As leader it would have served only after applying them all.
+
+**Fix.** A follower with 256 MiB of committed entries waiting drops appends. It is then behind in the way that the leader knows how to
+handle, and if both followers are, commits slow down. `TestAFollowerThatCannotApplyStopsLogging`.
+
+## A large state could never catch up
+
+**Found by** a near miss: a snapshot of 1.6 GB took 28 s, and the leader's log came to about its bound of 4.6 GiB meanwhile. Past it the
+snapshot is withdrawn and the next meets the same end. At that speed, a state of 30 GB would have looped under 10 MB/s of writes.
+
+**Fix.** The bound grows by four times the snapshot's size. Also, the throttle's allowance was not refilled on a tick that found a chunk
+being written. `TestLargeSnapshotUnderLoadIsSentOnce`. Our first fix put that term in place of the fixed 4 GiB, and
+`TestSlowSnapshotUnderLoadIsSentOnce` showed that a small state on a slow disk needs both.
+
+## One fast clock carried log time ahead, and timers fired early
+
+**Found by** Tidewell's audit on machines without NTP: 82 timers fired early, the three that it printed by 0.04 ms. Only the leader's clock
+was ahead of the auditor's, by 2.6 ms.
+
+**Cause.** Log time ran at the rate of the leader's monotonic clock, and was only ever corrected forward. We measured rates that differ by
+30 parts in a million, which is 2.6 s a day, and it never came back.
+
+**Fix.** A reading that proves log time ahead holds it back by up to 100 µs. Stamps still never go back.
+`TestAFastMonotonicClockDoesNotCarryLogTimeAhead`.
+
+## Clients could make a node use any amount of memory
+
+**Found by** reading, and shown with `internal/lab/flood`: 2,000 connections that each sent most of a request took a node to 7 GB in 4 s, and
+as many over HTTP to 11 GB. Each connection had a bound, and their sum had none. Nor had the replies of one entry, and parked reads shared
+their bound with all other reads.
+
+**Fix.** Package `lobby`, a bound on an entry's replies, and a separate one on parked reads: see [limits](../docs/limits.md). Our first bound
+on replies refused everything behind the large ones, and a bystander's p99 was 5 s. Pops now get only half, and it is 60 ms.
+`TestBadClientsAreClosedAndAGoodOneIsServed`, `TestOneEntrysRepliesAreBounded`, `TestParkedReadsKeepOutNoOthers`.
+
+## Expired leases starved live work
+
+**Found by** `storm.json`: for 6 s after the outage only 1,000 to 3,000 steps a second got through, while 85% of the loop went to deadlines.
+
+**Cause.** An entry handled two deadlines for each row that its commands added, so every live command paid for many leases.
+
+**Fix.** One for every two rows, which still keeps pace. Three to six times as many steps commit in the first 10 s. The backlog as a whole
+does not drain sooner, and no test holds the ratio.

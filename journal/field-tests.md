@@ -1,0 +1,148 @@
+# Field tests: separate machines, real faults
+
+Everything here ran on virtual machines (AMD EPYC, 4 GiB a core) on 2027-01-04, while the code was changing, so compare only within a
+table. Their network is a tunnel that costs CPU, with a round trip of 0.7 ms. Their speeds differ by up to a factor of two, and an fsync
+takes under a millisecond. Power loss drops unsynced writes. What we fixed is in [bugs.md](bugs.md).
+
+## 150 GB through one partition
+
+Three nodes of 8 cores, and the load on another machine. Records are random bytes, and callers read their streams back as they go.
+
+    keelson bench stream --size 16384 --callers 256 --keep-bytes 1000000000 --requests 9200000 --duration 40m
+    keelson bench stream --size 16384 --callers 4 --rate 50 --duration 19m     # "the slow stream", which keeps everything
+
+| run | pushed | rate | p99 | a node's disk | peak memory | audit |
+|---|---|---|---|---|---|---|
+| 1: alone | 150 GB | 164 MB/s | 58 ms | 2.3 to 2.8 GB; 4.2 in the last minute | 1.0 GB | ok |
+| 2: with the slow stream, 80 s | 15 GB | 183 MB/s | 44 ms | 2.5 to 4.4 GB | 0.8 GB | ok |
+| 3: the same | stopped after 7 min | | | **12 to 21 GB, rising** | 1.0 GB | none |
+| 4: the same, blob files fixed | 150 GB | 162 MB/s | 58 ms | 3.7 GB, then 4.5 and 5.5 at the end; **14 on the third** | 1.1 GB | ok; the slow stream's was not reached |
+RUN5
+
+The slow stream accounts for 0.75 GB of run 4's rise. We did not run long enough to show that the rest ends. Two minutes after run 1 had
+removed its records, two nodes still had 3.3 and 3.6 GB of blob files: space comes back by compactions, and an idle store has none.
+
+For the blob files we tried four settings, on one machine each, for 200 s: 8,000 records a second, and 150 that stay.
+
+| a table may point into | disk at the end | written | CPU |
+|---|---|---|---|
+| no blob files | 3.1 GB | 135 GB | 543 s |
+| **8 files** | 3.2 GB | 99 GB | 457 s |
+| 24 files | 8.3 GB, rising | 88 GB | 454 s |
+| 100, and Pebble rewrites them | 3.2 GB | 58 GB | 373 s |
+
+Nodes were killed under that load, which is as much as the cluster takes, and 90 times 150 GB a day. A node answers clients through its
+gateway before its own replica has caught up. Each absence took one snapshot.
+
+| run | fault | answers after | snapshot took | caught up after | leader's disk |
+|---|---|---|---|---|---|
+| 1 | follower, 1 s | not measured: our probe was wrong | | within 21 s | |
+| 1 | follower, 20 s | not measured | 28 s | 78 s | 8.1 GB |
+| 1 | the same, killed again mid-transfer | 28 ms | 24 s | 71 s | 8.1 GB |
+| 4 | follower, 1 s | 69 ms | | 14 s | |
+| 4 | follower, 20 s | 92 ms | 33 s | not within 103 s | 11 GB |
+| 4 | the same, killed again mid-transfer | 53 ms | 47 s | its log did; its state never | 14.5 GB |
+| 4 | leader, 1 s | 46 ms | | 1.2 s | |
+
+A transfer starts again from its first byte. It ran at 56 MB/s in run 1, well under its throttle, since chunks are fetched and synced one at
+a time. The follower of run 4 was then restarted before its port was free, by our mistake, and missed the last minute.
+
+## Power, network, disks and clocks
+
+Three nodes of 4 cores with three partitions, and `tidewell bench --addr` on a fourth machine: 2,000 bookings a second for 200 s, with signals
+after 2 to 10 s and timers of 10 to 15 s. Each node led a partition at the start.
+
+- **Power:** each node in turn and then all three, with the witness folder removed; the same with it kept; all three again.
+- **Network:** each of: a node cut from its peers; from them and the clients; one way outward; one way inward; one link of the three; every
+  link; 16 s of cuts that moved every 1 or 2 s; the clients cut off one way.
+- **Clocks and disks:** each node's clock an hour ahead for 10 s, then an hour behind. Then the disk filled to the last byte on one node, on
+  another, and on all three, for 20 to 25 s each.
+
+| run | audit | longest gap |
+|---|---|---|
+| power 1 | **failed:** 106,599 timers early | |
+| network 1 | **failed:** 96,330 timers early | |
+| power 2 | **failed:** one timer early by 0.11 ms | |
+| power 3 | ok | 4.5 s, of which 3 without power |
+| network 2 | ok | 8.4 s, of which 8 without any network |
+| clocks and disks | ok | 19.3 s, while all disks were full |
+POWER4
+
+The three failures were the machines' clocks: two nodes of three were 16 to 18 ms ahead of the auditor, and timers follow the majority. We set
+them before power 2, but they gained 30 parts in a million, and were 2 ms ahead again when that timer fired. Then we corrected their rates
+too. The faults, the workload and the audit stayed the same, and every other check passed in those runs.
+
+Losing a leader's power made bookings wait up to 0.8 s, and cutting one off 1.5 to 2.3 s. With a node that can send but not hear, it was 4.6 s.
+Healing a cut often cost another 0.7 to 1.4 s, without an election; we did not find out why. A wrong clock cost nothing that we could see, nor
+did one full disk. A leader stopped within 4 s of its disk filling, and all resumed within 2 s of being given room.
+
+## A destination that is down
+
+Six nodes, two partitions, and all three nodes of one killed for 50 s. The other went on at 3,400 steps a second of the usual 10,000, its leader
+grew from 244 to 340 MB, the backlog took 9 s, and the audit passed. We left the outbox without back-pressure. A run has one message out for
+each open branch, so the outbox grows like the runs and jobs themselves, which also have only the disk for a bound. Refusing steps would
+spread one partition's outage to work that never needs it. Effects that are *sent* have no such limit for each run.
+
+## The storm and the failover
+
+One machine of 8 cores, with `--rate 2000 --partitions 2`: three nodes for `storm.json`, with all 500,000 leases, and six for `failover.json`.
+
+| run | audit | the last lease came back after | peak memory | longest gap |
+|---|---|---|---|---|
+| storm 1, 2 | ok, ok | 46, 46 s | 840, 901 MB | 21 s, of which 20 down |
+| storm 3, 4: fewer deadlines in an entry | ok, ok | 53, 37 s | 810, 923 MB | |
+| failover 1 | ok | | 603 MB | 1.4 s |
+FINAL
+
+Those times include 10 s of the outage. A shorter storm (an outage from 35 to 45 s, everything due at 40 s) compared two changes, on up to
+four machines. One more run ended early, because its machine could not lease all the jobs in 35 s.
+
+| deadlines for each new row | new work refused after | steps in the first 10 s, thousands | the last lease, s |
+|---|---|---|---|
+| 2 | never | | 42 |
+| 2 | 100 ms | 28, 14, 27 | 43, 47, 57, 45 |
+| ½ | never | 146, 90 | 32, 34, 40 |
+| ½ | 100 ms | 87, 80, 105 | 48, 51, 54, 52, 51 |
+| ½, on later code | 1 s | 149, 180 | 33, 29 |
+| **½, on later code** | **100 ms** | 124, 148 | 34, 34 |
+
+So refusing by delay slowed the drain, by much at first and by little later, and we do not know why. We kept it for the next table's sake.
+
+## Overload
+
+One partition on three nodes of 4 cores. Time to reserve stayed near 50 ms at p99 up to 5,000 bookings a second, which is 25,000 steps. Each run
+offered more for 20 s, and then half of that rate. No run had an election that we saw.
+
+| offered | new work refused after | steps a second meanwhile, thousands | back to normal after | audit |
+|---|---|---|---|---|
+| twice | 100 ms | 28 to 51 | 8 s | ok |
+| four times | 100 ms | 25 to 35 | 39 s | **failed:** the leader's fast clock, see bugs.md |
+| four times, later code | **100 ms** | 19 to 31, and 23 to 30 | 52 s, 55 s | ok, ok |
+| four times, later code | 1 s | 11 to 29, and 15 to 31 | 55 s, 55 s | ok, ok |
+
+The rates are samples of every second or third second. The SDK retries what is refused, so no booking is shed, and a backlog takes as long as
+its work does.
+
+## Bad clients
+
+`go run ./internal/lab/flood -kind K -clients N -duration 10s` against the leader of that partition, one kind after another, beside
+`keelson bench kv --swap --rate 500`, whose p99 is usually 5 ms. No flood cost the leader its seat, and every audit passed. Two rounds:
+
+| kind | clients | the node's peak, MB | the good client's p99, ms | 4 s later |
+|---|---|---|---|---|
+| `idle` | 15,000 | 391, 370 | 60, 228 | 5, 5 |
+| `idle-http` | 15,000 | 345, 356 | 34, 51 | 5, 5 |
+| `trickle` | 2,000 | 874, 941 | 10, 6 | 5, 5 |
+| `trickle-http` | 2,000 | 2,162, 2,098 | 13, 11 | 11, 8 |
+| `deaf` | 200 | 3,239, 2,926 | 364, 388 | 6, 7 |
+| `deaf-http` | 2,000 | 871, 1,892 | 98, 70 | 131, 51 |
+| `reads` | 50 | 1,190, 1,586 | 75, 73 | 5, 5 |
+| `reads-http` | 2,000 | 606, 1,818 | 139, 94 | 5, 5 |
+| `pops` | 32 | 1,224, 1,338 | 4,998, then 60 once fixed | 5, 5 |
+| `watches` | 400 × 1,000 calls | 1,596, 2,072 | **6,074, 6,482** | 348, 5 |
+| `puts` | 200 × 1,000 calls | 1,309, 2,072 | **10,553, 10,901** | 5, 5 |
+
+A peak includes garbage from the flood before: run by itself, `deaf` had a heap of under 300 MB when we looked. `trickle-http` holds about 0.9 GB
+against a budget of 384 MiB, probably in the RPC library's pooled buffers. The last two floods send again at once whatever is refused, a
+million times a second, and refusals fall on all clients alike. The partition still committed about 100,000 puts a second, but there is no
+fairness between clients.
