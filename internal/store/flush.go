@@ -10,7 +10,7 @@ import (
 // Checkpoint if one is wanted, then Finish. Only then may the next one start.
 type Flush struct {
 	disk    *disk
-	layers  []*layer // in table order; only the loop may search them, and nobody changes their rows
+	layers  []*layer // in table order; nobody changes them
 	sought  [][]byte // a key from each of the layers whose table is read by key
 	size    int      // bytes, rounded up
 	digest  uint64

@@ -4,29 +4,29 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sort"
 )
 
 const (
 	leafRows = 64
 	// A mark is seven bytes of a key, and in its last byte the slot of the key's row.
 	slotMask = 0xFF
+	// keyChunkBytes is how much memory is taken for keys at a time.
+	keyChunkBytes = 1 << 10
 )
 
 // sorted is a map from keys to changes, in order: a list of leaves, found by binary search. Two
 // levels are enough, because a layer's size is bounded.
 //
 // It stands in for a general B-tree, which spent most of its time waiting for keys that it had to
-// fetch from memory only to compare them. Here a search reads a leaf's marks, and then only keys
+// fetch from memory only to compare them. Here a search reads marks, and then only keys
 // that the marks cannot tell apart. A removed row leaves its key's memory to the next one.
 //
-// Every leaf holds the keys from its own bound to the next leaf's, and the first bound is empty.
 // Any two neighbours were over half a leaf together when one of them last shrank.
 type sorted struct {
-	bounds [][]byte
+	bounds bounds
 	leaves []*leaf
 	count  int
-	recent int // the leaf of the last search, which is often that of the next
+	spare  []byte // for new keys
 }
 
 type leaf struct {
@@ -51,8 +51,8 @@ type cursor struct {
 
 func (l *leaf) row(i int) *row { return &l.slots[l.marks[i]&slotMask%leafRows] }
 
-func (l *leaf) mark(key []byte) uint64 {
-	rest := key[l.shared:]
+// markOf abbreviates a key, from which the bytes that it shares with all the others have been cut.
+func markOf(rest []byte) uint64 {
 	if len(rest) >= 8 {
 		return binary.BigEndian.Uint64(rest) &^ slotMask
 	}
@@ -61,50 +61,77 @@ func (l *leaf) mark(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
+func (l *leaf) mark(key []byte) uint64 { return markOf(key[l.shared:]) }
+
 // find returns the key's row, or else nil and the place where it would go.
 func (s *sorted) find(key []byte) (cursor, *row) {
 	if len(s.leaves) == 0 {
 		return cursor{in: s}, nil
 	}
-	if at := s.recent; at > 0 && bytes.Compare(key, s.bounds[at]) < 0 || at+1 < len(s.bounds) && bytes.Compare(key, s.bounds[at+1]) >= 0 {
-		s.recent = sort.Search(len(s.bounds)-1, func(i int) bool { return bytes.Compare(key, s.bounds[i+1]) < 0 })
+	at := s.bounds.leafOf(key)
+	l := s.leaves[at]
+	// A walk beats a binary search here, since the processor fetches all of the marks at once.
+	mark, end := l.mark(key), l.count
+	for end > 0 && l.marks[end-1] > mark|slotMask {
+		end--
 	}
-	l := s.leaves[s.recent]
-	mark, low, high := l.mark(key), 0, l.count
-	for low < high {
-		middle := (low + high) / 2
-		other := l.marks[middle] &^ slotMask
-		before := mark < other
-		if mark == other {
-			r := l.row(middle)
-			order := bytes.Compare(key, r.key)
-			if order == 0 {
-				return cursor{s, s.recent, middle}, r
-			}
-			before = order < 0
+	i, found := breakTie(l.marks[:end], mark, key, func(i int) []byte { return l.row(i).key })
+	if !found {
+		return cursor{s, at, i}, nil
+	}
+	return cursor{s, at, i}, l.row(i)
+}
+
+// breakTie finds a key's place among marks, of which none is above its own. It tries the last one
+// first, since keys that are much alike tend to arrive in order.
+func breakTie(marks []uint64, mark uint64, key []byte, keyAt func(int) []byte) (at int, found bool) {
+	low, high := 0, len(marks)
+	if high == 0 || marks[high-1] < mark {
+		return high, false
+	}
+	for i := high - 1; low < high; i = (low + high) / 2 {
+		order := 1
+		if marks[i] >= mark {
+			order = bytes.Compare(key, keyAt(i))
 		}
-		if before {
-			high = middle
-		} else {
-			low = middle + 1
+		switch {
+		case order == 0:
+			return i, true
+		case order < 0:
+			high = i
+		default:
+			low = i + 1
 		}
 	}
-	return cursor{s, s.recent, low}, nil
+	return low, false
 }
 
 // insert adds a row, with a copy of its key, where find said that it would go.
 func (at cursor) insert(key []byte, c change) {
 	s := at.in
 	if len(s.leaves) == 0 {
-		s.bounds, s.leaves = [][]byte{nil}, []*leaf{newLeaf()}
+		s.leaves = []*leaf{newLeaf()}
 	}
 	if s.leaves[at.leaf].count == leafRows {
 		s.split(at)
 		at, _ = s.find(key)
 	}
 	r := s.leaves[at.leaf].open(at.index, key)
+	if cap(r.key) < len(key) {
+		r.key = s.room(len(key))
+	}
 	r.key, r.change = append(r.key[:0], key...), c
 	s.count++
+}
+
+// room is memory for a key, rounded up so that it will also fit the next ones in its slot.
+func (s *sorted) room(size int) []byte {
+	if size = (size + 15) &^ 15; size > len(s.spare) {
+		s.spare = make([]byte, max(size, keyChunkBytes))
+	}
+	room := s.spare[:0:size]
+	s.spare = s.spare[size:]
+	return room
 }
 
 // remove takes out the row that find found.
@@ -146,7 +173,7 @@ func (s *sorted) split(at cursor) {
 	if at.index == leafRows && at.leaf == len(s.leaves)-1 {
 		kept = leafRows - 1
 	}
-	s.bounds = slices.Insert(s.bounds, at.leaf+1, bytes.Clone(left.row(kept).key))
+	s.bounds.insert(at.leaf, left.row(kept).key)
 	s.leaves = slices.Insert(s.leaves, at.leaf+1, right)
 	left.moveTo(right, kept)
 	s.remark(at.leaf)
@@ -156,9 +183,9 @@ func (s *sorted) split(at cursor) {
 // join moves the next leaf's rows into this one.
 func (s *sorted) join(left int) {
 	s.leaves[left+1].moveTo(s.leaves[left], 0)
-	s.bounds, s.leaves = slices.Delete(s.bounds, left+1, left+2), slices.Delete(s.leaves, left+1, left+2)
+	s.bounds.remove(left)
+	s.leaves = slices.Delete(s.leaves, left+1, left+2)
 	s.remark(left)
-	s.recent = left
 }
 
 // moveTo appends the rows from an index on to another leaf, whose marks must then be made anew.
@@ -174,10 +201,8 @@ func (l *leaf) moveTo(other *leaf, from int) {
 // remark makes a leaf's marks for its present bounds.
 func (s *sorted) remark(at int) {
 	l := s.leaves[at]
-	if l.shared = 0; at+1 < len(s.bounds) {
-		for low, high := s.bounds[at], s.bounds[at+1]; l.shared < len(low) && low[l.shared] == high[l.shared]; {
-			l.shared++
-		}
+	if l.shared = 0; at > 0 && at < len(s.bounds.keys) {
+		l.shared = sharedBytes(s.bounds.keys[at-1], s.bounds.keys[at])
 	}
 	for i := range l.count {
 		l.marks[i] = l.mark(l.row(i).key) | l.marks[i]&slotMask
@@ -203,7 +228,7 @@ func (at cursor) previous() *row {
 	return at.in.leaves[at.leaf].row(at.index - 1)
 }
 
-// reaches tells whether any key is at or beyond this one. Unlike find, it changes nothing.
+// reaches tells whether any key is at or beyond this one.
 func (s *sorted) reaches(key []byte) bool {
 	return s.count > 0 && bytes.Compare(cursor{s, len(s.leaves), 0}.previous().key, key) >= 0
 }

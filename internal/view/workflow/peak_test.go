@@ -30,6 +30,7 @@ import (
 var (
 	peakBookings = flag.Int("bookings", 800_000, "how many bookings BenchmarkPeak starts")
 	peakLog      = flag.String("log", "", "a file that keeps BenchmarkPeak's entries for later runs")
+	peakCold     = flag.Int("cold", 0, "how many MiB BenchmarkPeak writes to between entries, to empty the processor's caches")
 )
 
 // One partition at peak starts 3,200 bookings a second.
@@ -73,6 +74,14 @@ func timeOfEntry(n int) state.Time {
 	return state.Time{Now: dawn + ms, Steady: 1 + ms}
 }
 
+// evict stands for whatever else runs on a core while a real loop sleeps. The process's CPU includes it.
+func evict(memory []byte) {
+	const cacheLine = 64
+	for i := 0; i < len(memory); i += cacheLine {
+		memory[i]++
+	}
+}
+
 func replayPeak(b *testing.B, path string) {
 	file, err := os.Open(path)
 	check(b, err)
@@ -91,7 +100,9 @@ func replayPeak(b *testing.B, path string) {
 	var flush *store.Flush
 	var frozenAt int
 	var halfway time.Duration
+	others := make([]byte, *peakCold<<20)
 	for n := range entries {
+		evict(others)
 		size, err := binary.ReadUvarint(log)
 		check(b, err)
 		began, data := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID), make([]byte, size)
