@@ -34,6 +34,8 @@ func newRowCache(budget int) rowCache {
 	return rowCache{chunks: make([][]byte, max(budget/chunkBytes, 2))}
 }
 
+func cacheable(key, value []byte) bool { return len(key)+len(value) <= maxCachedRow }
+
 func (c *rowCache) capacity() uint64 { return uint64(len(c.chunks)) * chunkBytes }
 
 func (c *rowCache) set(hash uint64) []uint64 {
@@ -81,7 +83,7 @@ func (c *rowCache) get(hash uint64, key []byte) (value []byte, ok, known bool) {
 
 // add caches a row, in place of the oldest of its set.
 func (c *rowCache) add(hash uint64, key, value []byte, ok bool) {
-	if len(key)+len(value) > maxCachedRow {
+	if !cacheable(key, value) {
 		return
 	}
 	if c.slots == nil {
@@ -115,7 +117,7 @@ func (c *rowCache) drop(hash uint64) {
 }
 
 func (c *rowCache) fill(slot *uint64, hash uint64, key, value []byte, ok bool) {
-	if len(key)+len(value) > maxCachedRow {
+	if !cacheable(key, value) {
 		*slot = 0
 		return
 	}

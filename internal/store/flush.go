@@ -24,6 +24,7 @@ func (s *Store) Freeze() *Flush {
 		panic("store: Freeze before the last flush has finished")
 	}
 	s.Forget()
+	clear(s.handy[:])
 	s.flush, s.dirty = &Flush{disk: s.disk, size: s.dirty, digest: s.digest}, 0
 	for _, t := range s.tables {
 		if t != nil && !t.active.empty() {

@@ -10,7 +10,7 @@ import (
 // maxGaps bounds a table's gaps, and so the work of Freeze. The least recently used are forgotten.
 const maxGaps = 128
 
-// gaps are ranges of a table in which a scan needs only the active layer: whatever row the base has
+// gaps are ranges of a table in which a read needs only the active layer: whatever row the base has
 // there, the active layer deletes or replaces.
 //
 // They exist because queues and timers are read at the head, which is where their deleted rows pile
@@ -29,6 +29,11 @@ type gap struct {
 // after returns the index of the first gap that ends after key.
 func (g *gaps) after(key []byte) int {
 	return sort.Search(len(g.list), func(i int) bool { return bytes.Compare(g.list[i].end, key) > 0 })
+}
+
+func (g *gaps) cover(key []byte) bool {
+	i := g.after(key)
+	return i < len(g.list) && bytes.Compare(g.list[i].start, key) <= 0
 }
 
 // next returns the first stretch between gaps in [from, limit).

@@ -58,17 +58,18 @@ func (l *layer) get(key []byte) change {
 	return change{}
 }
 
-// apply makes a write, and returns what the layer said about the key before it and after it.
-// Only the first write of a key can tell whether something below has it.
-func (l *layer) apply(key []byte, c change) (before, after change) {
+// apply makes a write, and returns what the layer said about the key before it and after it, and
+// its row if it exists now. Only the first write of a key can tell whether something below has it.
+func (l *layer) apply(key []byte, c change) (before, after change, written *row) {
 	at, r := l.rows.find(key)
 	if r != nil {
-		if before = r.change; c.exists() {
-			r.value = c.value
-			return before, r.change
+		if c.exists() {
+			before, after = r.replace(c.value)
+			return before, after, r
 		}
+		before = r.change
 		if at.remove(); before.kind == inserted {
-			return before, change{}
+			return before, change{}, nil
 		}
 	}
 	grave, dead := l.dead.find(key)
@@ -76,15 +77,20 @@ func (l *layer) apply(key []byte, c change) (before, after change) {
 	case dead != nil && c.exists():
 		grave.remove()
 		before.kind, c.kind = deleted, replaced
-		at.insert(key, c)
+		written = at.insert(key, c)
 	case dead != nil:
 		before = c
 	case c.exists():
-		at.insert(key, c)
+		written = at.insert(key, c)
 	default:
 		grave.insert(key, c)
 	}
-	return before, c
+	return before, c, written
+}
+
+func (r *row) replace(value []byte) (before, after change) {
+	before, r.value = r.change, value
+	return before, r.change
 }
 
 // set makes c what the layer says about key, whatever it said before.

@@ -107,7 +107,7 @@ func breakTie(marks []uint64, mark uint64, key []byte, keyAt func(int) []byte) (
 }
 
 // insert adds a row, with a copy of its key, where find said that it would go.
-func (at cursor) insert(key []byte, c change) {
+func (at cursor) insert(key []byte, c change) *row {
 	s := at.in
 	if len(s.leaves) == 0 {
 		s.leaves = []*leaf{newLeaf()}
@@ -122,6 +122,7 @@ func (at cursor) insert(key []byte, c change) {
 	}
 	r.key, r.change = append(r.key[:0], key...), c
 	s.count++
+	return r
 }
 
 // room is memory for a key, rounded up so that it will also fit the next ones in its slot.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,13 +45,15 @@ type Options struct {
 // Store is used from one goroutine, the replica's loop. Only a Flush leaves it.
 //
 // A row is looked for in the active layer, which takes all writes; then in the frozen layer, which
-// a Flush is writing; then on disk. Two shortcuts never change an answer: the row cache, which
-// always agrees with the topmost layer, and each table's gaps, which let scans skip deleted rows.
+// a Flush is writing; then on disk. Three shortcuts never change an answer: the handy rows of the
+// active layer; the row cache, which always agrees with the topmost layer; and each table's gaps,
+// in which nothing below the active layer needs reading.
 //
 // A read that fails panics with a Failure. After that, or a failed Flush, only Close may be called.
 type Store struct {
 	disk   *disk
 	tables [ownTable]*table
+	handy  *handy
 	cache  rowCache
 	flush  *Flush // between Freeze and Finish
 
@@ -76,6 +79,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 	return &Store{
 		disk:         d,
 		digest:       digest,
+		handy:        new(handy),
 		cache:        newRowCache(cmp.Or(opts.RowCacheBytes, defaultRowCacheBytes)),
 		checkInserts: opts.CheckInserts,
 	}, nil
@@ -98,11 +102,22 @@ func (s *Store) Close() error {
 // Get returns the key's value, which must not be changed and stays valid for ever.
 func (s *Store) Get(key []byte) (value []byte, ok bool) {
 	t, hash := s.table(key), xxhash.Sum64(key)
+	t.sought = true
+	if r := s.handy.find(hash, key); r != nil {
+		return slices.Clip(r.value), true
+	}
 	if value, ok, known := s.cache.get(hash, key); known {
 		return value, ok
 	}
-	if value, ok, known := t.inMemory(key); known {
-		return value, ok
+	if _, r := t.active.rows.find(key); r != nil {
+		s.handy.keep(hash, r)
+		return slices.Clip(r.value), true
+	}
+	if t.gaps.cover(key) || t.active.deletes(key) {
+		return nil, false
+	}
+	if c := t.frozen.get(key); c.kind != untouched {
+		return slices.Clip(c.value), c.exists()
 	}
 	value, ok = t.files.get(key)
 	s.cache.add(hash, key, value, ok)
@@ -131,9 +146,9 @@ func (s *Store) write(key []byte, c change) {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
 	t, hash := s.table(key), xxhash.Sum64(key)
-	before, after := t.active.apply(key, c)
+	before, after := s.apply(t, hash, key, c)
 	s.dirty += after.size(key) - before.size(key)
-	if t.cached {
+	if t.cached && cacheable(key, before.value) {
 		s.cache.update(hash, key, c.value, c.exists())
 	}
 	if key[0] != localTable {
@@ -142,6 +157,20 @@ func (s *Store) write(key []byte, c change) {
 	if s.saving {
 		s.undos, s.undoKeys = append(s.undos, undo{len(s.undoKeys), before}), append(s.undoKeys, key...)
 	}
+}
+
+// apply is layer.apply by way of the handy rows. Those of a table that is only scanned are not worth keeping.
+func (s *Store) apply(t *table, hash uint64, key []byte, c change) (before, after change) {
+	if c.kind == replaced {
+		if r := s.handy.find(hash, key); r != nil {
+			return r.replace(c.value)
+		}
+	}
+	before, after, r := t.active.apply(key, c)
+	if r != nil && t.sought {
+		s.handy.keep(hash, r)
+	}
+	return before, after
 }
 
 // Scan yields the rows in [from, to), in order. The key and value are valid only during the step.

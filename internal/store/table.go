@@ -24,6 +24,7 @@ type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
+	sought         bool // it is read by key, not only scanned
 	cached         bool // the row cache may hold some of its rows
 
 	// The state of the one scan in progress, kept here to spare it allocations.
@@ -33,14 +34,6 @@ type table struct {
 
 func newTable(db *pebble.DB, id int) *table {
 	return &table{active: newLayer(byte(id)), frozen: newLayer(byte(id)), files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
-}
-
-func (t *table) inMemory(key []byte) (value []byte, ok, known bool) {
-	c := t.active.get(key)
-	if c.kind == untouched {
-		c = t.frozen.get(key)
-	}
-	return c.value[:len(c.value):len(c.value)], c.exists(), c.kind != untouched
 }
 
 // restore undoes a write, which may uncover a row of the base.
