@@ -36,7 +36,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	var failed *api.Effect
 	err := tx.Atomically(func() *api.Error {
 		for i, effect := range effects {
-			results[i] = new(api.Result)
+			results[i] = state.Borrow[api.Result](tx)
 			if err := apply(tx, effect, results[i]); err != nil {
 				failed = effect
 				return err

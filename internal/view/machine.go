@@ -40,6 +40,8 @@ type Machine struct {
 	tx       *state.Tx
 	sessions session.Ledger
 	applied  Applied
+	// commands spares most entries the allocation of their list.
+	commands [256][]byte
 	// replyBytes counts the replies of the present entry.
 	replyBytes int
 }
@@ -67,7 +69,8 @@ func (m *Machine) NextDue() (deadline, chore int64) {
 
 // Apply applies one entry. An error means that this code cannot, and that nothing has changed.
 func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
-	var entry viewpb.Entry
+	entry := viewpb.Entry{Commands: m.commands[:0]}
+	defer func() { clear(m.commands[:min(len(entry.Commands), len(m.commands))]) }()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
@@ -107,9 +110,8 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 func (m *Machine) command(data []byte, poll bool) []byte {
 	tx := m.tx
 	tx.Enter("")
-	cmd := state.Borrow[api.Command](tx)
-	cmd.Id = state.Borrow[api.RequestId](tx)
-	if err := cmd.UnmarshalVTUnsafe(data); err != nil {
+	cmd, err := decodeCommand(tx, data)
+	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
 	}
 	if m.replyBytes >= replyBytesPerEntry || m.replyBytes >= replyBytesPerEntry/2 && slices.ContainsFunc(cmd.Effects, takesWork) {
@@ -135,6 +137,27 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	// A claim's reply is short until Complete has added what the claim took room for.
 	m.replyBytes += max(len(reply), tx.Room.Bytes())
 	return reply
+}
+
+// decodeCommand decodes into borrowed memory, as far as the generated code allows.
+func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
+	parts := state.Borrow[struct {
+		api.Command
+		id         api.RequestId
+		step       api.Step
+		hold       api.Hold
+		place      api.Place
+		conditions [2]*api.Condition
+		effects    [2]*api.Effect
+	}](tx)
+	cmd := &parts.Command
+	cmd.Id, cmd.Step, cmd.Conditions, cmd.Effects = &parts.id, &parts.step, parts.conditions[:0], parts.effects[:0]
+	cmd.Step.Hold, cmd.Step.Place = &parts.hold, &parts.place
+	err := cmd.UnmarshalVTUnsafe(data)
+	if parts.hold.RunId == "" { // Every step names its run.
+		cmd.Step = nil
+	}
+	return cmd, err
 }
 
 func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }

@@ -19,7 +19,7 @@ import (
 // Sent is woken when the outbox has grown.
 var Sent = state.TopicOf(state.Outbox, "", "")
 
-// Send puts a message for a slot of the present namespace in the outbox.
+// Send puts a copy of a message for a slot of the present namespace in the outbox.
 func Send(tx *state.Tx, slot uint32, body []byte) {
 	number := tx.Next()
 	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{Number: number, Namespace: tx.Namespace, Slot: slot, Body: body})

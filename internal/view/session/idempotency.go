@@ -14,7 +14,9 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return run()
 	}
 	key := idempotencyKey(tx, cmd)
-	fingerprint := xxhash.Sum64(api.Encode(&api.Command{Conditions: cmd.Conditions, Effects: cmd.Effects}))
+	request := state.Borrow[api.Command](tx)
+	request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	fingerprint := xxhash.Sum64(tx.Encode(request))
 	var record viewpb.IdempotencyRecord
 	if tx.Load(key, &record) {
 		if record.Fingerprint != fingerprint {

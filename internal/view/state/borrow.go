@@ -1,19 +1,58 @@
 package state
 
-// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
-const maxLent = 64
+const (
+	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
+	maxLent    = 64
+	arenaBytes = 16 << 10
+)
 
-// Borrow gives a zero value that is valid until the next Enter. It is for the large structs that
+// Scratch gives an empty slice with room for size bytes, which is valid until the next Enter.
+func (tx *Tx) Scratch(size int) []byte {
+	if size > arenaBytes/4 {
+		return make([]byte, 0, size)
+	}
+	n := len(tx.arena)
+	if n+size > cap(tx.arena) {
+		tx.arena, n = make([]byte, 0, arenaBytes), 0
+	}
+	tx.arena = tx.arena[:n+size]
+	return tx.arena[n : n : n+size]
+}
+
+// Message is a generated message.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+// Encode encodes into Scratch, for bytes that are only hashed, or copied into a row.
+func (tx *Tx) Encode(m Message) []byte {
+	size := m.SizeVT()
+	data := tx.Scratch(size)[:size]
+	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// Borrow gives a zero value that is valid until the next Enter. It is for the structs that
 // every command needs for a moment: fresh memory is never in the processor's cache, and this is.
 func Borrow[T any](tx *Tx) *T {
 	for _, lender := range tx.lenders {
 		if l, ok := lender.(*lenderOf[T]); ok {
-			return l.lend()
+			return l.lend(tx)
 		}
 	}
 	l := new(lenderOf[T])
 	tx.lenders = append(tx.lenders, l)
-	return l.lend()
+	return l.lend(tx)
+}
+
+func (tx *Tx) reclaim() {
+	for _, l := range tx.owed {
+		l.reclaim()
+	}
+	tx.owed, tx.arena = tx.owed[:0], tx.arena[:0]
 }
 
 type lender interface{ reclaim() }
@@ -23,7 +62,10 @@ type lenderOf[T any] struct {
 	lent   int
 }
 
-func (l *lenderOf[T]) lend() *T {
+func (l *lenderOf[T]) lend(tx *Tx) *T {
+	if l.lent == 0 {
+		tx.owed = append(tx.owed, l)
+	}
 	if l.lent == maxLent {
 		return new(T)
 	}

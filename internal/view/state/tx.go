@@ -53,6 +53,7 @@ type Tx struct {
 	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
+	owed     []lender // those that have lent since the last Enter
 }
 
 var (
@@ -88,11 +89,9 @@ func (tx *Tx) End() []Topic {
 
 // Enter turns to the next command, query or due item. Earlier keys and borrowed values are no longer valid.
 func (tx *Tx) Enter(namespace string) {
-	tx.Namespace, tx.Origin, tx.arena = namespace, nil, tx.arena[:0]
+	tx.Namespace, tx.Origin = namespace, nil
 	tx.Room = NewPage(api.MaxPage)
-	for _, l := range tx.lenders {
-		l.reclaim()
-	}
+	tx.reclaim()
 	tx.store.Forget()
 }
 
@@ -136,11 +135,8 @@ func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	return err
 }
 
-const (
-	arenaBytes = 16 << 10
-	// keyRoom fits most keys. A longer one moves to the heap by itself.
-	keyRoom = 128
-)
+// keyRoom fits most keys. A longer one moves to the heap by itself.
+const keyRoom = 128
 
 // Key begins a key in the present namespace. It is valid until the next Enter.
 func (tx *Tx) Key(table Table) Key {
@@ -148,14 +144,7 @@ func (tx *Tx) Key(table Table) Key {
 }
 
 // BareKey begins a key of no namespace, which can be neither scheduled nor taken apart.
-func (tx *Tx) BareKey(table Table) Key {
-	n := len(tx.arena)
-	if n+keyRoom > cap(tx.arena) {
-		tx.arena, n = make([]byte, 0, arenaBytes), 0
-	}
-	tx.arena = tx.arena[:n+keyRoom]
-	return append(Key(tx.arena[n:n:n+keyRoom]), byte(table))
-}
+func (tx *Tx) BareKey(table Table) Key { return append(tx.Scratch(keyRoom), byte(table)) }
 
 // Copy keeps a key from Scan until the next Enter.
 func (tx *Tx) Copy(key Key) Key { return tx.BareKey(key.Table()).Bytes(key[1:]...) }

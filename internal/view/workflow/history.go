@@ -35,7 +35,7 @@ func (r *run) record(event *api.Event) {
 
 func (r *run) extendHistory(event *api.Event) {
 	size, old := event.SizeVT(), r.History.Tail
-	tail := append(make([]byte, 0, len(old)+1+protowire.SizeBytes(size)), old...)
+	tail := append(r.tx.Scratch(len(old)+1+protowire.SizeBytes(size)), old...)
 	tail = protowire.AppendVarint(protowire.AppendTag(tail, historyField, protowire.BytesType), uint64(size))
 	tail = tail[:len(tail)+size]
 	if _, err := event.MarshalToSizedBufferVT(tail); err != nil {
@@ -71,7 +71,7 @@ func (r *run) events() (events []*api.Event) {
 
 // eventAt finds what was recorded at a place, or nil. An encoded event begins with its place.
 func (r *run) eventAt(place *api.Place) *api.Event {
-	prefix := api.Encode(&api.Event{Place: plain(place)})
+	prefix := api.Encode(&api.Event{Place: plain(r.tx, place)})
 	for piece := range r.backward(r.History) {
 		for data := range encodedEvents(piece) {
 			if bytes.HasPrefix(data, prefix) {
@@ -83,7 +83,11 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 }
 
 // plain copies a place without any fields that a newer client may have added.
-func plain(p *api.Place) *api.Place { return &api.Place{Branch: p.Branch, Number: p.Number} }
+func plain(tx *state.Tx, p *api.Place) *api.Place {
+	place := state.Borrow[api.Place](tx)
+	place.Branch, place.Number = p.Branch, p.Number
+	return place
+}
 
 func samePlace(a, b *api.Place) bool { return a.Number == b.Number && a.Branch == b.Branch }
 
@@ -185,8 +189,8 @@ func recordBytes(effects []*api.Effect) (size int) {
 	return size
 }
 
-func effectRecord(effect *api.Effect, result *api.Result) *api.EffectRecord {
-	record := new(api.EffectRecord)
+func effectRecord(tx *state.Tx, effect *api.Effect, result *api.Result) *api.EffectRecord {
+	record := state.Borrow[api.EffectRecord](tx)
 	record.Kind, record.Name = effect.Describe()
 	switch kind := result.GetKind().(type) {
 	case *api.Result_Put:

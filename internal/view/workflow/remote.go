@@ -17,7 +17,7 @@ import (
 
 // Deliver handles a message from another partition.
 func Deliver(tx *state.Tx, body []byte, execute Executor) {
-	message := new(pb.Message)
+	message := state.Borrow[pb.Message](tx)
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		panic(err)
 	}
@@ -37,12 +37,14 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 func (r *run) sendRequest(site uint32, request *pb.Request) {
 	o := r.open(request.Step)
 	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(request.Step)+recordBytes(request.Effects))
-	message := &pb.Message{Origin: r.origin(request.Step.Place), Kind: &pb.Message_Request{Request: request}}
-	relay.Send(r.tx, site, api.Encode(message))
+	message := state.Borrow[pb.Message](r.tx)
+	message.Origin, message.Kind = r.origin(request.Step.Place), &pb.Message_Request{Request: request}
+	relay.Send(r.tx, site, r.tx.Encode(message))
 }
 
 func serve(tx *state.Tx, request *pb.Request, execute Executor) {
-	outcome := &pb.Outcome{Step: request.Step}
+	outcome := state.Borrow[pb.Outcome](tx)
+	outcome.Step = request.Step
 	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
 		outcome.Records, err = applyAtSite(tx, request, execute)
 		return err
@@ -58,7 +60,9 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	if home := api.NameSlot(tx.Namespace, outcome.Step.Hold.RunId); tx.Owns(home) {
 		settle(tx, outcome, execute)
 	} else {
-		relay.Send(tx, home, api.Encode(&pb.Message{Kind: &pb.Message_Outcome{Outcome: outcome}}))
+		message := state.Borrow[pb.Message](tx)
+		message.Kind = &pb.Message_Outcome{Outcome: outcome}
+		relay.Send(tx, home, tx.Encode(message))
 	}
 }
 

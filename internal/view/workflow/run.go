@@ -27,8 +27,9 @@ type run struct {
 	key    state.Key
 	was    standing
 	outbox []*pb.Message
-	// The row's tapes lie here, so that loading it takes no allocation for them.
+	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
 	tapes [3]pb.Tape
+	opens [1]*pb.Open
 }
 
 // standing is what other rows say about a run.
@@ -42,7 +43,7 @@ type standing struct {
 func load(tx *state.Tx, id string) *run {
 	r := state.Borrow[run](tx)
 	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
-	r.Input, r.History, r.SignalKeys = &r.tapes[0], &r.tapes[1], &r.tapes[2]
+	r.Input, r.History, r.SignalKeys, r.Open = &r.tapes[0], &r.tapes[1], &r.tapes[2], r.opens[:0]
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
 	if tx.Load(r.key, &r.Run) {
 		r.was = r.standing()

@@ -28,7 +28,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
 			step.Name, r.id, placeName(step.Place))
 	}
-	step.Place, r.Panics, r.Trouble = plain(step.Place), 0, nil
+	step.Place, r.Panics, r.Trouble = plain(tx, step.Place), 0, nil
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
@@ -42,7 +42,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	var event *api.Event
 	switch {
 	case r.Cancel != nil && cancelStops(step):
-		event = newEvent(step)
+		event = r.newEvent(step)
 		event.Result, event.Failure = nil, r.Cancel
 		r.passCancel(step.Wait.GetChildRunId())
 		r.record(event)
@@ -109,12 +109,13 @@ func (r *run) openAt(place *api.Place) *pb.Open {
 func (r *run) open(step *api.Step) *pb.Open {
 	o := r.openAt(step.Place)
 	if o == nil {
-		o = new(pb.Open)
+		o = state.Borrow[pb.Open](r.tx)
 		r.Open = append(r.Open, o)
 		r.setNext(step.Place.Branch, step.Place.Number)
 	}
-	o.Step = &api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
-	o.Compensating, o.Refusal = step.Compensating, nil
+	opened := state.Borrow[api.OpenStep](r.tx)
+	*opened = api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
+	o.Step, o.Compensating, o.Refusal = opened, step.Compensating, nil
 	return o
 }
 
@@ -136,13 +137,20 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 }
 
 func (r *run) outcome(event *api.Event) *api.StepOutcome {
-	return &api.StepOutcome{Event: event, CancelRequested: r.Cancel != nil, News: r.News}
+	return r.fill(state.Borrow[api.StepOutcome](r.tx), event)
 }
 
-func newEvent(step *api.Step) *api.Event {
-	return &api.Event{
+func (r *run) fill(outcome *api.StepOutcome, event *api.Event) *api.StepOutcome {
+	outcome.Event, outcome.CancelRequested, outcome.News = event, r.Cancel != nil, r.News
+	return outcome
+}
+
+func (r *run) newEvent(step *api.Step) *api.Event {
+	event := state.Borrow[api.Event](r.tx)
+	*event = api.Event{
 		Place: step.Place, Name: step.Name, Kind: step.Kind, Result: step.Result, Failure: step.Failure, Compensating: step.Compensating,
 	}
+	return event
 }
 
 // commit takes a step that has its result to its site.
@@ -152,7 +160,8 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if err != nil {
 		return nil, err
 	}
-	request := &pb.Request{
+	request := state.Borrow[pb.Request](tx)
+	*request = pb.Request{
 		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
 		Room: uint32(min(r.room(step)-eventBytes(step), api.MaxCommandBytes)),
 	}
@@ -187,7 +196,7 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) ([]*api.Ef
 	const framing = 5
 	records, size := make([]*api.EffectRecord, len(results)), 0
 	for i, result := range results {
-		records[i] = effectRecord(request.Effects[i], result)
+		records[i] = effectRecord(tx, request.Effects[i], result)
 		size += framing + records[i].SizeVT()
 	}
 	if size > int(request.Room) {
@@ -198,10 +207,10 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) ([]*api.Ef
 
 // succeed records a step that its site has accepted, saves the run, and sends what the step sends.
 func (r *run) succeed(step *api.Step, records []*api.EffectRecord, execute Executor) *api.Event {
-	event := newEvent(step)
+	event := r.newEvent(step)
 	event.Effects = records
 	for _, effect := range step.Sent {
-		record := effectRecord(effect, nil)
+		record := effectRecord(r.tx, effect, nil)
 		record.Sent = true
 		event.Effects = append(event.Effects, record)
 	}
@@ -227,7 +236,7 @@ func (r *run) succeed(step *api.Step, records []*api.EffectRecord, execute Execu
 // origin names a step. Unlike the id of the worker's request, it is the same when the step is
 // repeated in a cluster restored from a backup.
 func (r *run) origin(place *api.Place) []byte {
-	origin := append(make([]byte, 0, len(r.Incarnation)+4+len(place.Branch)), r.Incarnation...)
+	origin := append(r.tx.Scratch(len(r.Incarnation)+4+len(place.Branch)), r.Incarnation...)
 	return append(binary.BigEndian.AppendUint32(origin, place.Number), place.Branch...)
 }
 
@@ -237,7 +246,7 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 	if err != nil {
 		return nil, 0, err
 	}
-	outcome := r.outcome(nil)
+	outcome := r.fill(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
 	switch o := r.openAt(q.Place); {
 	case o == nil:
 		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil {

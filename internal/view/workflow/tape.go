@@ -20,10 +20,10 @@ func (r *run) chunkKey(t *pb.Tape, index uint32) state.Key {
 }
 
 func (r *run) extend(t *pb.Tape, data []byte) {
-	r.setTail(t, slices.Concat(t.Tail, data))
+	r.setTail(t, append(append(r.tx.Scratch(len(t.Tail)+len(data)), t.Tail...), data...))
 }
 
-// setTail takes a copy of the tail with more at its end.
+// setTail takes a copy of the tail with more at its end, which may be scratch.
 func (r *run) setTail(t *pb.Tape, tail []byte) {
 	if len(tail) <= tailBytes {
 		t.Tail = tail
@@ -32,7 +32,7 @@ func (r *run) setTail(t *pb.Tape, tail []byte) {
 	if t.Number == 0 {
 		t.Number = r.tx.Next()
 	}
-	r.tx.Insert(r.chunkKey(t, t.End), tail)
+	r.tx.Insert(r.chunkKey(t, t.End), slices.Clone(tail))
 	t.Tail, t.End, t.ChunkBytes = nil, t.End+1, t.ChunkBytes+uint64(len(tail))
 }
 

@@ -47,7 +47,7 @@ func revisit(tx *state.Tx, cmd *api.Command, execute Executor) *api.Error {
 	if room < 0 {
 		return errHistoryFull(step)
 	}
-	step.Place, step.AtSite, tx.Origin = plain(step.Place), false, visit.Origin
+	step.Place, step.AtSite, tx.Origin = plain(tx, step.Place), false, visit.Origin
 	records, err := applyAtSite(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -49,7 +50,8 @@ func (r *run) deadline(wait *api.Wait) (at int64) {
 
 // resolve records an open step's outcome.
 func (r *run) resolve(o *pb.Open, result []byte, failure *api.Failure) *api.Event {
-	event := &api.Event{
+	event := state.Borrow[api.Event](r.tx)
+	*event = api.Event{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Result: result, Failure: failure, Compensating: o.Compensating,
 	}
 	r.record(event)
