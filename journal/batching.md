@@ -46,8 +46,12 @@ commands an entry. A booking waits for two cycles, a read, and eight hops betwee
 were busy, and 32 to 40 threads were runnable with a quarter of the cores idle: this kernel packs threads onto few
 virtual cores. Shorter cycles would need CPU that is not there, so the way on is a cheaper apply and fewer wake-ups.
 
-## Tried at peak, and left out
+## Tried at peak
 
+- **System calls that the Go scheduler does not see** (`transport/bare_linux.go`). Kept. A write that wakes a peer
+  takes long enough for the scheduler to hand the caller's processor to another thread. In two alternating pairs of
+  runs, p99 fell from 28.2 to 25.3 ms and from 24.4 to 21.9, and the worst from 66 to 52 and from 62 to 44. CPU was the
+  same within the noise.
 - **Fewer threads for each process.** Kept, for nodes that share a machine (`dev.NodeEnvironment`). When all
   processes had 2 threads and not 32, node CPU fell from 0.163 to 0.141 s for 1,000 steps. At 5,000 bookings a second
   it fell from 0.57 to 0.51, and p99 was no better (13.1 against 12.0 ms).

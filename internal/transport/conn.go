@@ -47,9 +47,8 @@ var (
 // and will look at it again before it stops. So batches grow with load, a
 // message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
-	socket   net.Conn
-	tryWrite func([]byte) int // writes what the socket takes without waiting
-	in       reader           // belongs to the goroutine that calls Receive
+	socket eagerSocket
+	in     reader // belongs to the goroutine that calls Receive
 
 	mu        sync.Mutex
 	out       []byte        // encoded, and not yet claimed
@@ -66,6 +65,17 @@ type Conn struct {
 	err       error         // why nothing more can be sent
 }
 
+type eagerSocket interface {
+	net.Conn
+	// tryWrite writes what the socket takes without waiting. A Write of the rest meets any error.
+	tryWrite([]byte) int
+}
+
+// lazySocket is one that may always wait, as a pipe or a TLS connection does.
+type lazySocket struct{ net.Conn }
+
+func (lazySocket) tryWrite([]byte) int { return 0 }
+
 // Pipe returns the two ends of a connection within this process. They need no pings.
 func Pipe() (*Conn, *Conn) {
 	a, b := net.Pipe()
@@ -74,7 +84,7 @@ func Pipe() (*Conn, *Conn) {
 
 // newConn wraps a socket from which the bytes in early were already read.
 func newConn(socket net.Conn, early []byte) *Conn {
-	return &Conn{socket: socket, tryWrite: eagerWriter(socket), in: newReader(early), meter: func(int) {}}
+	return &Conn{socket: bare(socket), in: newReader(early), meter: func(int) {}}
 }
 
 // watch starts the pings, and the count of the peer's silence.

@@ -63,7 +63,7 @@ func (c *Conn) SendNow(msgs ...Message) error {
 	if batch == nil {
 		return nil
 	}
-	written := c.tryWrite(batch)
+	written := c.socket.tryWrite(batch)
 	if written == len(batch) {
 		batch, written = c.release(batch, nil), 0
 	}

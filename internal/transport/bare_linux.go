@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// bareSocket makes its system calls without telling the Go scheduler. None of them blocks, but one
+// that wakes a peer takes long enough for the scheduler to think so, and to move the caller's other
+// work to a thread that it must wake first. It is for one reader and one writer at a time.
+type bareSocket struct {
+	net.Conn
+	raw         syscall.RawConn
+	read, write rawCall
+}
+
+// rawCall holds a call's arguments and results, so that making it allocates nothing.
+type rawCall struct {
+	buf   []byte
+	n     int
+	errno syscall.Errno
+	// try reports false if the call should be made again when the socket is ready.
+	try func(fd uintptr) bool
+}
+
+func bare(socket net.Conn) eagerSocket {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return lazySocket{socket}
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return lazySocket{socket}
+	}
+	s := &bareSocket{Conn: socket, raw: raw}
+	s.read.try = func(fd uintptr) bool { return s.read.make(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	s.write.try = func(fd uintptr) bool { s.write.make(syscall.SYS_WRITE, fd); return true }
+	return s
+}
+
+func (c *rawCall) make(trap, fd uintptr) syscall.Errno {
+	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
+		var n uintptr
+		n, _, c.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
+		c.n = max(int(n), 0)
+	}
+	return c.errno
+}
+
+func (s *bareSocket) Read(buf []byte) (int, error) {
+	s.read.buf = buf
+	err := s.raw.Read(s.read.try)
+	switch s.read.buf = nil; {
+	case err != nil:
+		return 0, err
+	case s.read.errno != 0:
+		return 0, os.NewSyscallError("read", s.read.errno)
+	case s.read.n == 0:
+		return 0, io.EOF
+	}
+	return s.read.n, nil
+}
+
+func (s *bareSocket) Write(buf []byte) (int, error) {
+	n := s.tryWrite(buf)
+	if n == len(buf) {
+		return n, nil
+	}
+	rest, err := s.Conn.Write(buf[n:]) // It waits for room, or meets the error again.
+	return n + rest, err
+}
+
+func (s *bareSocket) tryWrite(buf []byte) int {
+	s.write.buf, s.write.n = buf, 0
+	_ = s.raw.Write(s.write.try)
+	s.write.buf = nil
+	return s.write.n
+}

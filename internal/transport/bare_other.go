@@ -1,0 +1,7 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+func bare(socket net.Conn) eagerSocket { return lazySocket{socket} }
