@@ -148,6 +148,11 @@ func TestOldDiskDoesNotVoteTwiceInATerm(t *testing.T) {
 	if g.Run(time.Second); granted {
 		t.Fatal("node 3 voted again in term 3")
 	}
+	vote.Term++
+	g.procs[3].Do(func() { g.procs[3].r.Receive(1, &replicapb.Message{Raft: vote}) })
+	if g.Run(time.Second); !granted {
+		t.Fatal("node 3 refuses the same request in term 4, so its refusal in term 3 shows nothing")
+	}
 }
 
 // With five, hearing from three peers is not enough, since one of them may be old too.
@@ -175,6 +180,9 @@ func TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead(t *testing.T) {
 	g.Run(time.Minute)
 	g.write(5)
 	g.requireWaiting(4, "nodes [5]")
+	if g.status(4).Serving {
+		t.Fatal("node 4 serves from a disk that is not proven")
+	}
 	g.procs[4].Do(g.procs[4].r.Vouch)
 	g.await("node 4 to serve", func() bool { return g.status(4).Serving })
 	g.requireFounder(4)

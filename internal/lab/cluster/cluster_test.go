@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,6 +115,9 @@ func TestANodeWhoseFilesWereChangedNoticesAndCatchesUp(t *testing.T) {
 			if name == "rewind" && !strings.Contains(n.LogTail(), "lost writes") || name != "rewind" && l.member(n) == was {
 				t.Errorf("%s did not notice", n.Name)
 			}
+			// Without one of its peers, nothing commits unless it has caught up and votes again.
+			l.check(l.Nodes[(slices.Index(l.Nodes, n)+1)%len(l.Nodes)].Kill())
+			l.add()
 		})
 	}
 }

@@ -217,6 +217,7 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 	case s.kind == awaitChild:
 		c.require(string(event.Result) == s.child.id, stepsOnce, "%s got the result %q from %s", r.id, event.Result, s.child.id)
 	case s.kind == reserve:
+		// The run cannot wait for this, since the worker may be killed first.
 		t.spawn(func(t *task) { t.checkVisible(r, s) })
 	}
 }
@@ -227,4 +228,5 @@ func (t *task) checkVisible(r *run, s *step) {
 	page := t.readStream(streamOf(s.site), event.Effects[1].Position, api.Consistency_CONSISTENCY_LINEARIZABLE, 0)
 	t.c.require(len(page.Records) > 0 && tokenOf(page.Records[0]) == string(event.Result), stepsOnce,
 		"%s shows the result %s, and its effects cannot be seen", r.id, event.Result)
+	t.c.counts["visible effects"]++
 }

@@ -97,7 +97,8 @@ func TestSeeds(t *testing.T) {
 		return err == nil || !*failFast
 	})
 	if *seeds >= 12 && !t.Failed() {
-		for _, name := range []string{"faults", "digests", "key operations", "records", "job leases", "runs", "fenced steps", "turns", "attempts at the site"} {
+		for _, name := range []string{"faults", "digests", "key operations", "records", "job leases", "runs", "fenced steps", "turns", "attempts at the site",
+			"visible effects"} {
 			if total[name] == 0 {
 				t.Errorf("there were no %s to check", name)
 			}
