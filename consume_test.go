@@ -67,3 +67,20 @@ func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f.ok(chores.Push(f.now, 2, keelson.PushOptions{MaxAttempts: 100}).Err())
 	f.gives(2)(received(f, handled), nil)
 }
+
+func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	client, answers := f.slowClient()
+	answers.Lock()
+	popped := make(chan int, 1)
+	f.background(func(ctx context.Context) error {
+		job, err := chores.Pop(ctx, client, keelson.PopOptions{Lease: 300 * time.Millisecond})
+		popped <- job.Payload
+		return err
+	})
+	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	answers.Unlock()
+	f.ok(chores.Push(f.now, 2, keelson.PushOptions{MaxAttempts: 100}).Err())
+	f.gives(2)(received(f, popped), nil)
+}

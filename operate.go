@@ -150,8 +150,8 @@ func (c *Client) control(ctx context.Context, control *api.Control) error {
 // ForkRun starts a run with the input of a paused or ended one, and its history before a step of
 // the main line, counted from 0. newID must have the route of id. The fork's Calls get new keys.
 //
-// The fork takes over the effects of the steps that it copies, and their compensations. So let only
-// one of the runs that share those steps go on, and terminate the others, which undoes nothing.
+// The fork takes over the effects of the steps that it copies, and their compensations. If there
+// are any, a paused source is terminated, which undoes nothing, and no other fork of it may copy one.
 func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep uint32) error {
 	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: &api.Fork{RunId: id, NewRunId: newID, FromStep: fromStep}}}, nil).err
 }

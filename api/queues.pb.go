@@ -27,7 +27,7 @@ type Job struct {
 	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Queue   string `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
 	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	// "TOKEN:ID". Proves the hold on a job to Ack, Extend and Release.
+	// "SECRET:ID". Proves the hold on a job to Ack, Extend and Release.
 	Lease string `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Rises with each lease of the job, so that outside systems can refuse a former holder.
 	FencingToken uint64 `protobuf:"varint,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`

@@ -84,16 +84,16 @@ func ParseJobID(id string) (number uint64, route string, ok bool) {
 }
 
 // Lease names one hold on a job.
-func Lease(token uint64, jobID string) string {
-	return strconv.FormatUint(token, 10) + ":" + jobID
+func Lease(secret uint64, jobID string) string {
+	return strconv.FormatUint(secret, 10) + ":" + jobID
 }
 
 // ParseLease undoes Lease and JobID.
-func ParseLease(lease string) (token, job uint64, route string, ok bool) {
+func ParseLease(lease string) (secret, job uint64, route string, ok bool) {
 	digits, id, _ := strings.Cut(lease, ":")
-	token, err := strconv.ParseUint(digits, 10, 64)
+	secret, err := strconv.ParseUint(digits, 10, 64)
 	job, route, ok = ParseJobID(id)
-	return token, job, route, ok && err == nil
+	return secret, job, route, ok && err == nil
 }
 
 // Owner is the partition that owns a slot, or nil.

@@ -706,6 +706,7 @@ func (x *Control) GetReason() string {
 }
 
 // Fork starts a new run with a stopped run's input and its history before one step of the main line.
+// If it copies effects, it takes them over: a paused source is terminated, and no other fork may copy one.
 type Fork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`

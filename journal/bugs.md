@@ -67,10 +67,11 @@ disagree cannot show which is wrong, and `Lag` believes the earlier. When the th
 
 **Fix.** A stamp shows the views its ceiling too. A workflow's timer that is set while the ceiling lies beyond `Lag` keeps two more numbers,
 and fires when either proves that its length has passed: the steady clock has counted it, or log time has passed the ceiling by as much.
-Other timers cost nothing more. **Not fixed:** a delayed job or start, a retry's back-off and a key's TTL that begin in that state can still end
-early by the slow clock's error. That takes an outage longer than the error, and a replica that is still away. The simulator does not time those.
+Other timers cost nothing more. At first only sleeps and waits had this. Now it is `Time.Delay`, and a delayed job or start, every
+back-off and a key's TTL use it too: each ended early in a test before. The simulator does not time those. Retention still counts on log
+time alone.
 
-**Test.** `TestATimerSetWhileTheTimeIsInDoubt`.
+**Tests.** `TestATimerSetWhileTheTimeIsInDoubt`, `TestDelaysAndTTLsSetWhileTheTimeIsInDoubt`.
 
 ## A slow and a fast clock together held up delays for an hour
 
@@ -134,9 +135,23 @@ and indexes are alike in all clusters. Deleting that file is just what an operat
 name. `TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity`.
 
 A wrong suspicion: an entry from a newer program stops the replica by the same panic as a failed read, but it is not taken for damage
-(`TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage`). Two things were left as limits, in [guarantees](../docs/guarantees.md): a
-folder that was left behind on a machine is still vouched for by that machine's witness, and two runs that share steps through a fork can
-both compensate them.
+(`TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage`). One thing was left as a limit, in [guarantees](../docs/guarantees.md): a
+folder that was left behind on a machine is still vouched for by that machine's witness.
+
+## Three limits that were really bugs
+
+Each was known, and each test failed before its fix.
+
+**Runs that shared steps through a fork could each compensate them.** Refusing the second compensation when it is recorded is too late for
+a `Call`, and asking first would take a commit and a row that outlives all of the runs. So there is only ever one owner: a fork that copies
+effects terminates a paused source, and becomes its only heir. To try again, fork the heir. A compensation that had only failed attempts
+was in no history, and did not stop a fork either; now the run remembers it. `TestOnlyOneRunCanCompensateAStep`.
+
+**`Pop` returned jobs whose lease was over**, as `Consume` had. The driver now times each pop from when it was sent, and if half of the lease
+has gone, extends it before the caller sees the job. `TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay`.
+
+**A live lease could be guessed.** It was the fencing token and the job's id, and both come from one counter. Now it holds a hash of the
+popping request's origin, which is random and is in the log already. `TestALiveLeaseCannotBeGuessed`.
 
 ## A slow stream beside a fast one filled the disk
 
@@ -196,3 +211,9 @@ on replies refused everything behind the large ones, and a bystander's p99 was 5
 
 **Fix.** One for every two rows, which still keeps pace. Three to six times as many steps commit in the first 10 s. The backlog as a whole
 does not drain sooner, and no test holds the ratio.
+
+## A test of log time that a slow clock could pass
+
+**Found by** planting bugs under the fault tests that had been changed. With log time made to follow the slowest clock,
+`TestOneWrongClockNeitherDragsNorFreezesLogTime` still met its bound of 250 ms, which elections need: log time runs on by itself, and only
+the time that they lose stays lost. Now it also demands that the lag is under 2 ms a second later. The planted bug leaves 93.

@@ -56,7 +56,7 @@ after the election, so the election's own length was lost. We guessed that this 
   the jump falls between the last entry and a restart, and then leases end early.
 - A timer that is set while `Time` trails would fire early once `Time` catches up, so delays count from `Time` plus a
   logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
-  Workflows' timers are guarded against that too. Other delays, and keys' expiry, can then end early by that clock's error.
+  Timers, delays, back-offs and TTLs are guarded against that too. Retention can then end early by that clock's error.
 - If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
 - Monotonic clocks are taken to run at nearly the true rate. One that runs fast would carry `Time` ahead by its
   drift, for good, and did so on real machines ([bugs.md](bugs.md)). So each reading that proves `Time` ahead holds it back by up to

@@ -62,5 +62,5 @@ a message (12 MiB) is paused, with the reason, before a claim can choke on it.
 A fork copies the history before a step of the main line. Refusing only to *copy* compensations is not enough: a
 fork from before the compensation would take the reservation for granted although it was given back, and on failing
 would give it back again. The history does not say which step a compensation undid. So once the source has
-compensated, it can be forked only from before its first call or step with effects. A paused source that is resumed after a fork can
-still compensate what both share: that is up to the operator.
+compensated, it can be forked only from before its first call or step with effects. And a fork that copies any becomes their only
+owner: see [bugs.md](bugs.md).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,13 +50,45 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 		Effects: []*api.Effect{{Kind: &api.Effect_Pop{Pop: pop}}}}
 }
 
+// popLive pops once. A lease begins no earlier than it was asked for, but its answer may be so long on
+// its way that another consumer has the job by now. So late ones are extended, or else left out.
+func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
+	lease, asked := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease), time.Now()
+	reply, err := d.Do(ctx, popCommand(namespace, slot, pop, wait))
+	jobs := poppedJobs(reply)
+	for late := lease / 2; len(jobs) > 0 && time.Since(asked) >= late; late = lease {
+		asked = time.Now()
+		if jobs, err = d.extend(ctx, namespace, jobs, pop.LeaseMs); err != nil {
+			go d.giveBack(namespace, jobs)
+			return nil, giveUp(cmp.Or(ctx.Err(), err), nil, true)
+		}
+	}
+	return jobs, err
+}
+
+// extend returns the jobs whose leases are not known to be lost.
+func (d *Driver) extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
+	errs := make([]error, len(jobs))
+	var extending sync.WaitGroup
+	for i, job := range jobs {
+		extending.Go(func() {
+			extend := &api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: job.Lease, LeaseMs: leaseMs}}}
+			_, errs[i] = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{extend}})
+			if Refusal(errs[i]).GetCode() == api.Code_CODE_LEASE_LOST {
+				jobs[i], errs[i] = nil, nil
+			}
+		})
+	}
+	extending.Wait()
+	return slices.DeleteFunc(jobs, func(job *api.Job) bool { return job == nil }), cmp.Or(errs...)
+}
+
 // popParked waits at the one leader that can have jobs, so that a push and its pop share an entry.
 func (d *Driver) popParked(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	if deadline, ok := ctx.Deadline(); ok {
 		wait = min(wait, max(time.Until(deadline)-answerTime, answerTime))
 	}
-	reply, err := d.Do(ctx, popCommand(namespace, slot, pop, min(wait, parkedPopWait)))
-	return poppedJobs(reply), err
+	return d.popLive(ctx, namespace, slot, pop, min(wait, parkedPopWait))
 }
 
 // popNow asks every partition, and pops from a random one of those that have jobs.
@@ -74,8 +107,7 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	var failure error
 	for _, i := range rand.Perm(len(seen)) {
 		if failure = cmp.Or(failure, seen[i].err); seen[i].info.GetReady() > 0 {
-			reply, err := d.Do(ctx, popCommand(namespace, seen[i].span.slot, pop, 0))
-			if jobs := poppedJobs(reply); len(jobs) > 0 || err != nil {
+			if jobs, err := d.popLive(ctx, namespace, seen[i].span.slot, pop, 0); len(jobs) > 0 || err != nil {
 				return jobs, err
 			}
 		}
@@ -179,11 +211,10 @@ func (l *lookout) count(d *Driver, p *part) {
 func (l *lookout) popFrom(ctx context.Context, d *Driver, p *part, pop *api.Pop) ([]*api.Job, error) {
 	trying, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
-	reply, err := d.Do(trying, popCommand(l.namespace, p.span.slot, pop, 0))
+	jobs, err := d.popLive(trying, l.namespace, p.span.slot, pop, 0)
 	if trying.Err() != nil && ctx.Err() == nil {
 		err = nil
 	}
-	jobs := poppedJobs(reply)
 	l.mu.Lock()
 	if p.popping--; len(jobs) == 0 {
 		p.unclaimed = 0

@@ -357,7 +357,8 @@ func (m *model) pop(pop *api.Pop, result *api.Result) {
 		}))
 		j.attempts++
 		j.readySince, j.lease, j.leaseEnd = 0, got.Lease, m.Steady+cmp.Or(pop.LeaseMs, 30_000)+1
-		m.expect(result, j.matches(got) && got.Lease == api.Lease(m.fresh(got.FencingToken), j.id))
+		secret, _, _, _ := api.ParseLease(got.Lease)
+		m.expect(result, j.matches(got) && got.Lease == api.Lease(secret, j.id) && secret != m.fresh(got.FencingToken))
 	}
 	left := slices.ContainsFunc(m.jobs, func(j modelJob) bool { return j.poppable(pop) })
 	m.expect(result, len(jobs) == limit || len(jobs) < limit && !left)

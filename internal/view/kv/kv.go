@@ -42,12 +42,13 @@ func (e *entry) loadForWrite(tx *state.Tx, name string) {
 }
 
 func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
-	return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= tx.Now
+	return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= tx.Now && tx.Proven(row.Doubt) <= tx.Now
 }
 
-func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64) (version uint64) {
+func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.Doubt) (version uint64) {
 	write := state.Borrow[viewpb.KeyWrite](tx)
 	write.Version, write.TimeMs, write.ExpiresAtMs, write.Value = tx.Next(), tx.Now, expiresAt, value
+	write.Doubt = doubt
 	data := api.Encode(write)
 	if e.row.Version == 0 {
 		tx.Insert(e.key, data)
@@ -110,10 +111,11 @@ func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
 		return nil, err
 	}
 	var expiresAt int64
+	var doubt *viewpb.Doubt
 	if put.TtlMs > 0 {
-		expiresAt = tx.After(put.TtlMs)
+		expiresAt, doubt = tx.Delay(put.TtlMs)
 	}
-	return &api.PutResult{Version: e.set(tx, put.Value, expiresAt)}, nil
+	return &api.PutResult{Version: e.set(tx, put.Value, expiresAt, doubt)}, nil
 }
 
 // Delete removes a key, if it is as the delete expects.
@@ -145,16 +147,22 @@ func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
 	if bound := outside(sum, add.Min, add.Max); bound != "" {
 		return nil, e.refuse(api.Code_CODE_OUT_OF_BOUNDS, "is %d, and after adding %d it must be %s", n, add.Delta, bound)
 	}
-	return &api.AddResult{Number: sum, Version: e.set(tx, strconv.AppendInt(nil, sum, 10), e.row.ExpiresAtMs)}, nil
+	return &api.AddResult{Number: sum, Version: e.set(tx, strconv.AppendInt(nil, sum, 10), e.row.ExpiresAtMs, e.row.Doubt)}, nil
 }
 
 // Expire removes a key whose time has come.
 func Expire(tx *state.Tx, key state.Key, at int64) int {
 	parts := key.Parts()
 	e := entry{name: parts.Name(), key: key}
-	if tx.Load(key, &e.row) && e.row.ExpiresAtMs == at {
+	switch {
+	case !tx.Load(key, &e.row) || e.row.ExpiresAtMs != at:
+	case expired(tx, &e.row):
 		e.row.ExpiresAtMs = 0 // It is already off the agenda.
 		e.remove(tx)
+	default: // Log time has jumped, and less has really passed.
+		e.row.ExpiresAtMs = tx.Proven(e.row.Doubt)
+		tx.Reschedule(state.Deadlines, key, 0, e.row.ExpiresAtMs)
+		tx.Save(key, &e.row)
 	}
 	return 1
 }

@@ -145,11 +145,11 @@ func (j *job) admit(tx *state.Tx) {
 
 // advance makes a job ready, now or when its delay is over.
 func (j *job) advance(tx *state.Tx) {
-	if j.DueMs > tx.Now {
+	if j.DueMs = max(j.DueMs, tx.Proven(j.Doubt)); j.DueMs > tx.Now {
 		j.enter(tx, delayed)
 		return
 	}
-	j.DueMs = 0
+	j.DueMs, j.Doubt = 0, nil
 	j.enter(tx, isReady)
 }
 
@@ -174,7 +174,7 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 		j.stepAside(tx)
 		j.enter(tx, dead)
 	} else {
-		j.DueMs = dueAfter(tx, delayMs)
+		j.delay(tx, delayMs)
 		j.advance(tx)
 	}
 	j.save(tx)
@@ -210,7 +210,7 @@ func (j *job) public(tx *state.Tx) *api.Job {
 		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError,
 	}
 	if j.State == leased {
-		out.Lease, out.FencingToken = api.Lease(j.Token, out.Id), j.Token
+		out.Lease, out.FencingToken = api.Lease(j.Secret, out.Id), j.Token
 	}
 	return out
 }
@@ -227,9 +227,8 @@ func countsKey(tx *state.Tx, queue string) state.Key {
 	return tx.Key(queueCounts).Name(queue).In(state.WholePartition)
 }
 
-func dueAfter(tx *state.Tx, delayMs int64) int64 {
-	if delayMs == 0 {
-		return 0
+func (j *job) delay(tx *state.Tx, ms int64) {
+	if ms != 0 {
+		j.DueMs, j.Doubt = tx.Delay(ms)
 	}
-	return tx.After(delayMs)
 }

@@ -6,6 +6,8 @@ package queue
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/ready"
@@ -51,8 +53,9 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	*j = job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
 		Queue: push.Queue, Route: route, PayloadBytes: uint32(len(push.Payload)), PushedAtMs: tx.Now, Origin: tx.Origin,
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
-		ByRoute: push.Route != "" || push.RunId == "", DueMs: dueAfter(tx, push.DelayMs), MaxAttempts: push.MaxAttempts,
+		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts,
 	}}
+	j.delay(tx, push.DelayMs)
 	if j.PayloadBytes <= inlineBytes {
 		j.Payload = push.Payload
 	} else {
@@ -69,12 +72,18 @@ func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 		j := taken(tx, item, pop.Route)
 		j.Attempts++
 		j.Token, j.LeaseEndMs = tx.Next(), leaseEnd(tx, pop.LeaseMs)
-		j.DueMs = tx.FromSteady(j.LeaseEndMs)
+		j.Secret, j.DueMs = secret(tx.Origin, j.Token), tx.FromSteady(j.LeaseEndMs)
 		j.enter(tx, leased)
 		j.save(tx)
 		result.Jobs = append(result.Jobs, j.public(tx))
 	}
 	return result
+}
+
+// secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.
+func secret(origin []byte, token uint64) uint64 {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), token), origin...))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // Taken is a job that has left its queue for good.
@@ -196,13 +205,13 @@ func leaseEnd(tx *state.Tx, ms int64) int64 {
 
 // held loads the job of a live lease.
 func held(tx *state.Tx, lease string) (*job, *api.Error) {
-	token, number, route, _ := api.ParseLease(lease)
+	shown, number, route, _ := api.ParseLease(lease)
 	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
 	var why string
 	switch {
 	case !ok || j.Route != route:
 		why = "the job has been acknowledged, or never existed"
-	case j.State != leased || j.Token != token:
+	case j.State != leased || j.Secret != shown:
 		why = "it has ended, or was never given"
 	case tx.Steady >= j.LeaseEndMs:
 		why = "it has run out"

@@ -28,6 +28,24 @@ type Time struct {
 // After is the first log time by which a delay has surely passed. The stamp was rounded down.
 func (t Time) After(ms int64) int64 { return t.Now + t.Lag + ms + 1 }
 
+// Delay is After for a delay that must not end early even if Lag falls short. The doubt is nil
+// unless the clocks disagree. When the time comes, Proven says whether the delay is really over.
+func (t Time) Delay(ms int64) (at int64, doubt *viewpb.Doubt) {
+	if t.Ceiling > t.Now+t.Lag {
+		doubt = &viewpb.Doubt{SteadyMs: t.LeaseEnd(ms), LogMs: t.Ceiling + ms + 1}
+	}
+	return t.After(ms), doubt
+}
+
+// Proven is the log time at which a doubt ends, or 0 for none. It moves if log time jumps, but once
+// it has come it stays so.
+func (t Time) Proven(doubt *viewpb.Doubt) int64 {
+	if doubt == nil {
+		return 0
+	}
+	return min(doubt.LogMs, t.FromSteady(doubt.SteadyMs))
+}
+
 // LeaseEnd is the first steady time by which a lease that begins now has surely run out.
 func (t Time) LeaseEnd(ms int64) int64 { return t.Steady + ms + 1 }
 

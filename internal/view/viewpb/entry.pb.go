@@ -288,6 +288,60 @@ func (x *Head) GetSteadyMs() int64 {
 	return 0
 }
 
+// Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
+// delay has run its length.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SteadyMs      int64                  `protobuf:"varint,1,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	LogMs         int64                  `protobuf:"varint,2,opt,name=log_ms,json=logMs,proto3" json:"log_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Doubt) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Doubt) GetLogMs() int64 {
+	if x != nil {
+		return x.LogMs
+	}
+	return 0
+}
+
 type Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DoneBelow     uint64                 `protobuf:"varint,1,opt,name=done_below,json=doneBelow,proto3" json:"done_below,omitempty"`
@@ -300,7 +354,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +366,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +379,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -367,7 +421,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +433,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +446,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -422,7 +476,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +488,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +501,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -493,7 +547,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +559,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +572,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayBatch) GetFrom() uint32 {
@@ -581,7 +635,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
 	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +
-	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\"\x89\x01\n" +
+	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\";\n" +
+	"\x05Doubt\x12\x1b\n" +
+	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
+	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"done_below\x18\x01 \x01(\x04R\tdoneBelow\x12\x18\n" +
@@ -616,21 +673,22 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_entry_proto_rawDescData
 }
 
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: keelson.view.Entry
 	(*Config)(nil),            // 1: keelson.view.Config
 	(*Head)(nil),              // 2: keelson.view.Head
-	(*Session)(nil),           // 3: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 4: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 5: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 6: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 7: keelson.v1.Settings
+	(*Doubt)(nil),             // 3: keelson.view.Doubt
+	(*Session)(nil),           // 4: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 5: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 6: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 7: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 8: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	1, // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
-	7, // 1: keelson.view.Config.settings:type_name -> keelson.v1.Settings
-	5, // 2: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	8, // 1: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	6, // 2: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -649,7 +707,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,12 +23,14 @@ const (
 
 // KeyWrite is one write to a key. The same bytes are the key's row and its row in the change log.
 type KeyWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Deleted       bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Value         []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	TimeMs      int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Deleted     bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Value       []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// About expires_at_ms.
+	Doubt         *Doubt `protobuf:"bytes,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *KeyWrite) GetValue() []byte {
 	return nil
 }
 
+func (x *KeyWrite) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 // ChangeLog is the head of one namespace's change log.
 type ChangeLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -157,13 +166,14 @@ var File_internal_view_viewpb_keys_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\"\x91\x01\n" +
+	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\xbc\x01\n" +
 	"\bKeyWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05value\"H\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12)\n" +
+	"\x05doubt\x18\x06 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"H\n" +
 	"\tChangeLog\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMsB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
@@ -184,13 +194,15 @@ var file_internal_view_viewpb_keys_proto_msgTypes = make([]protoimpl.MessageInfo
 var file_internal_view_viewpb_keys_proto_goTypes = []any{
 	(*KeyWrite)(nil),  // 0: keelson.view.KeyWrite
 	(*ChangeLog)(nil), // 1: keelson.view.ChangeLog
+	(*Doubt)(nil),     // 2: keelson.view.Doubt
 }
 var file_internal_view_viewpb_keys_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: keelson.view.KeyWrite.doubt:type_name -> keelson.view.Doubt
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_keys_proto_init() }
@@ -198,6 +210,7 @@ func file_internal_view_viewpb_keys_proto_init() {
 	if File_internal_view_viewpb_keys_proto != nil {
 		return
 	}
+	file_internal_view_viewpb_entry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

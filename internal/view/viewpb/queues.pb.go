@@ -110,7 +110,11 @@ type JobRow struct {
 	LastError  string `protobuf:"bytes,19,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	OrderKey   string `protobuf:"bytes,20,opt,name=order_key,json=orderKey,proto3" json:"order_key,omitempty"`
 	// The job behind this one with the same order key.
-	Next          uint64 `protobuf:"varint,21,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,21,opt,name=next,proto3" json:"next,omitempty"`
+	// About the end of its delay.
+	Doubt *Doubt `protobuf:"bytes,22,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// What the holder must show. Unlike the fencing token, it cannot be guessed.
+	Secret        uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +296,20 @@ func (x *JobRow) GetNext() uint64 {
 	return 0
 }
 
+func (x *JobRow) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+func (x *JobRow) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
 // QueueCounts are a queue's jobs that are not ready. The ready ones are counted by their line.
 type QueueCounts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -366,7 +384,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\"\xda\x05\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\x9d\x06\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -392,7 +410,9 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x13 \x01(\tR\tlastError\x12\x1b\n" +
 	"\torder_key\x18\x14 \x01(\tR\borderKey\x12\x12\n" +
-	"\x04next\x18\x15 \x01(\x04R\x04next\"o\n" +
+	"\x04next\x18\x15 \x01(\x04R\x04next\x12)\n" +
+	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
+	"\x06secret\x18\x17 \x01(\x06R\x06secret\"o\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +
@@ -426,14 +446,16 @@ var file_internal_view_viewpb_queues_proto_goTypes = []any{
 	(JobRow_State)(0),   // 0: keelson.view.JobRow.State
 	(*JobRow)(nil),      // 1: keelson.view.JobRow
 	(*QueueCounts)(nil), // 2: keelson.view.QueueCounts
+	(*Doubt)(nil),       // 3: keelson.view.Doubt
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }
@@ -441,6 +463,7 @@ func file_internal_view_viewpb_queues_proto_init() {
 	if File_internal_view_viewpb_queues_proto != nil {
 		return
 	}
+	file_internal_view_viewpb_entry_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -90,17 +90,18 @@ func TestAForkCanAwaitItsSourcesChildButNotCancelIt(t *testing.T) {
 		c.settle()
 		kid := cw.take()
 		c.control(parent.id(), terminate)
-		forks := []string{in(home, "patient"), in(home, "canceled")}
-		for _, fork := range forks {
-			c.do(&api.Fork{RunId: parent.id(), NewRunId: fork, FromStep: 1})
-			w.take().step("1", awaitChild(id))
-		}
-		c.control(forks[1], cancel)
+		canceled, patient := in(home, "canceled"), in(home, "patient")
+		c.do(&api.Fork{RunId: parent.id(), NewRunId: canceled, FromStep: 1})
+		w.take().step("1", awaitChild(id))
+		c.control(canceled, cancel)
 		c.settle()
 		want(c.t, "cancel requested", c.describe(id).CancelRequested, false)
+		c.control(canceled, terminate)
+		c.do(&api.Fork{RunId: canceled, NewRunId: patient, FromStep: 1})
+		w.take().step("1", awaitChild(id))
 		kid.finish("done")
 		c.settle()
-		c.wantHistory(forks[0], "0:child 1:await=done")
+		c.wantHistory(patient, "0:child 1:await=done")
 	})
 }
 

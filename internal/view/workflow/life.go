@@ -31,7 +31,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.CreatedAtMs, r.ExpiresAtMs, r.Wanted = r.tx.Now, 0, true
 	r.extend(r.Input, s.Input)
 	if s.DelayMs > 0 {
-		r.WakeAtMs = r.tx.After(s.DelayMs)
+		r.WakeAtMs, r.WakeDoubt = r.tx.Delay(s.DelayMs)
 	}
 }
 
@@ -51,7 +51,7 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 		r.Wanted = reason.Waiting < r.News || !slices.ContainsFunc(r.Open, pending)
 		r.Panics, r.Trouble = 0, nil
 	case *api.Yield_Panic:
-		r.WakeAtMs = tx.After(min(int64(firstPanicBackOffMs)<<min(r.Panics, 20), maxPanicBackOffMs))
+		r.WakeAtMs, r.WakeDoubt = tx.Delay(min(int64(firstPanicBackOffMs)<<min(r.Panics, 20), maxPanicBackOffMs))
 		r.Panics, r.Trouble = r.Panics+1, reason.Panic
 	case *api.Yield_Pause:
 		r.pause(reason.Pause)
@@ -178,7 +178,8 @@ func (r *run) cancel(why *api.Failure) {
 	r.tell()
 }
 
-// Fork starts a new run from the beginning of a stopped run's history.
+// Fork starts a new run from the beginning of a stopped run's history. Only one run may be able to
+// compensate a step, so a fork that copies effects becomes the source's only heir, and the source ends.
 func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	source, err := loadStarted(tx, f.RunId)
 	if err != nil {
@@ -198,6 +199,13 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	}
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
 	r.save()
+	if slices.ContainsFunc(events, couldBeUndone) {
+		if source.Heir = r.id; !source.ended() {
+			why := failure(api.Failure_KIND_TERMINATED, "its fork "+r.id+" has taken over its effects")
+			source.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+		}
+		source.save()
+	}
 	return nil
 }
 
@@ -212,15 +220,21 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 	}
 	all := r.events()
 	events := all[:1+slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })]
+	inherits := slices.ContainsFunc(events, couldBeUndone)
+	if inherits && r.Heir != "" {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has passed its effects on to its fork %q, and two runs must not both "+
+			"compensate them: fork that one, or this one from before its first step with effects", r.id, r.Heir)
+	}
 	// The history does not say which step a compensation undid. If it was one of those copied, the
 	// fork would count on effects that are gone, and might undo them a second time.
-	if i := slices.IndexFunc(all, (*api.Event).GetCompensating); i >= 0 && (i < len(events) || slices.ContainsFunc(events, couldBeUndone)) {
-		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has run the compensation %q, which a fork must neither copy nor repeat: "+
-			"fork it from before its first step with effects", r.id, all[i].Name)
+	compensates := (*api.Event).GetCompensating
+	if slices.ContainsFunc(events, compensates) || inherits && (r.Undoing || slices.ContainsFunc(all, compensates)) {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, which a fork must neither copy nor repeat: "+
+			"fork it from before its first step with effects", r.id)
 	}
 	return events, nil
 }
 
 func couldBeUndone(e *api.Event) bool {
-	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL
+	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
 }

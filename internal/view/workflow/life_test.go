@@ -158,9 +158,7 @@ func TestFork(t *testing.T) {
 	want(t, "same incarnation", bytes.Equal(f.Incarnation, h.Incarnation), false)
 	f.step("1.0/0", call("b", "3"))
 
-	c.control(h.id(), resume)
-	c.ok(h.handBack())
-	h = w.take()
+	h = f
 	h.step("1", join())
 	h.step("2", compensating(call("undo", "")))
 	h.finish("")
@@ -245,4 +243,28 @@ func TestSchedules(t *testing.T) {
 	c.ok(set(""))
 	c.pass(10 * minute)
 	w.findsNothing()
+}
+
+func TestOnlyOneRunCanCompensateAStep(t *testing.T) {
+	c, w, h := story(t)
+	fork := func(source, name string, from uint32) *api.Reply {
+		return c.tryEffect(&api.Fork{RunId: source, NewRunId: in(home, name), FromStep: from})
+	}
+	h.step("0", call("charge", "paid"))
+	c.control(h.id(), pause)
+	c.ok(fork(h.id(), "shares nothing", 0))
+	w.take().finish("")
+	want(t, "the source", c.describe(h.id()).Status, api.RunStatus_RUN_STATUS_PAUSED)
+
+	c.ok(fork(h.id(), "heir", 1))
+	want(t, "the source", c.describe(h.id()).Status, api.RunStatus_RUN_STATUS_TERMINATED)
+	c.refused(fork(h.id(), "rival", 1), api.Code_CODE_WRONG_STATUS)
+
+	c.control(in(home, "heir"), pause)
+	c.ok(fork(in(home, "heir"), "next heir", 1))
+	// A refund that timed out may have been paid, though no history shows it.
+	h = w.take()
+	h.step("1", compensating(retry("refund", minute)))
+	c.control(h.id(), api.Control_ACTION_TERMINATE)
+	c.refused(fork(h.id(), "refunds again", 1), api.Code_CODE_WRONG_STATUS)
 }

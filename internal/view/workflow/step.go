@@ -47,10 +47,11 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		r.passCancel(step.Wait.GetChildRunId())
 		r.record(event)
 	case step.Retry != nil:
-		open := r.open(step).Step
-		open.LastError, open.WakeAtMs = step.Retry.Error, tx.After(step.Retry.AfterMs)
+		o := r.open(step)
+		o.Step.LastError = step.Retry.Error
+		o.Step.WakeAtMs, o.Doubt = tx.Delay(step.Retry.AfterMs)
 		if !step.Retry.Postponed {
-			open.Attempts++
+			o.Step.Attempts++
 		}
 	case step.Wait != nil && step.Failure == nil:
 		event = r.wait(step)
@@ -116,6 +117,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	opened := state.Borrow[api.OpenStep](r.tx)
 	*opened = api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
 	o.Step, o.Compensating, o.Refusal = opened, step.Compensating, nil
+	r.Undoing = r.Undoing || step.Compensating
 	return o
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -13,14 +14,9 @@ var timedOut = failure(api.Failure_KIND_TIMEOUT, "timed out")
 // wait opens a wait step. If it already has a winner, wait records that and returns the event.
 func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
-	deadline := r.deadline(wait)
+	deadline, doubt := r.deadline(wait)
 	o.Step.Signal, o.Step.ChildRunId, o.Step.WakeAtMs = wait.Signal, wait.ChildRunId, deadline
-	if tx := r.tx; wait.ForMs != nil && tx.Ceiling > tx.Now+tx.Lag {
-		o.ProvenSteadyMs, o.ProvenMs = tx.LeaseEnd(*wait.ForMs), tx.Ceiling+*wait.ForMs+1
-		if wait.UntilMs != nil {
-			o.ProvenMs = min(o.ProvenMs, *wait.UntilMs)
-		}
-	}
+	o.Doubt = doubt
 
 	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
 	key, signal := r.oldestSignal(wait.Signal)
@@ -38,14 +34,17 @@ func (r *run) wait(step *api.Step) *api.Event {
 }
 
 // deadline is the first time at which the timer wins, or 0 if there is none.
-func (r *run) deadline(wait *api.Wait) (at int64) {
+func (r *run) deadline(wait *api.Wait) (at int64, doubt *viewpb.Doubt) {
 	if wait.ForMs != nil {
-		at = r.tx.After(*wait.ForMs)
+		at, doubt = r.tx.Delay(*wait.ForMs)
 	}
 	if wait.UntilMs != nil && (at == 0 || *wait.UntilMs < at) {
 		at = max(*wait.UntilMs, 1)
 	}
-	return at
+	if wait.UntilMs != nil && doubt != nil {
+		doubt.LogMs = min(doubt.LogMs, *wait.UntilMs)
+	}
+	return at, doubt
 }
 
 // resolve records an open step's outcome.
@@ -62,13 +61,15 @@ func (r *run) resolve(o *pb.Open, result []byte, failure *api.Failure) *api.Even
 // that the winner depends on the stamps alone, and not on how far behind the agenda is.
 func (r *run) fireTimers() {
 	if r.WakeAtMs != 0 && r.WakeAtMs <= r.tx.Now {
-		r.WakeAtMs = 0
+		if r.WakeAtMs = r.tx.Proven(r.WakeDoubt); r.WakeAtMs <= r.tx.Now {
+			r.WakeAtMs, r.WakeDoubt = 0, nil
+		}
 	}
 	for _, o := range slices.Clone(r.Open) {
 		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now {
 			continue
 		}
-		if proven := min(o.ProvenMs, r.tx.FromSteady(o.ProvenSteadyMs)); proven > r.tx.Now {
+		if proven := r.tx.Proven(o.Doubt); proven > r.tx.Now {
 			o.Step.WakeAtMs = proven // Log time has jumped, and less has really passed.
 			continue
 		}

@@ -21,21 +21,34 @@ func TestATimerNeverFiresEarly(t *testing.T) {
 func TestATimerSetWhileTheTimeIsInDoubt(t *testing.T) {
 	const hour = 60 * minute
 	for name, test := range map[string]struct{ jump, pass int64 }{
-		"the later clock was fast":                  {0, minute},
-		"the earlier clock was slow":                {hour, minute},
-		"it was slow, and an outage went uncounted": {hour + minute, 0},
+		"the later clock was fast":                  {0, second},
+		"the earlier clock was slow":                {hour, second},
+		"it was slow, and an outage went uncounted": {hour + second, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c, w, h := story(t)
-			c.at.Ceiling = c.at.Now + hour
-			h.step("0", yielding(sleep(minute)))
-			c.at.Now += test.jump
-			c.pass(0)
-			c.pass(test.pass)
-			w.findsNothing()
-			c.pass(1)
-			want(t, "history", show(w.take().History...), "0:sleep!timeout")
-		})
+		for _, timer := range []string{"sleep", "retry", "start", "panic"} {
+			t.Run(name+"/"+timer, func(t *testing.T) {
+				c, w, h := story(t)
+				c.at.Ceiling = c.at.Now + hour
+				switch timer {
+				case "sleep":
+					h.step("0", yielding(sleep(second)))
+				case "retry":
+					h.step("0", yielding(retry("charge", second)))
+				case "start":
+					c.do(&api.Start{RunId: in(home, "later"), Workflow: flow, DelayMs: second})
+				case "panic":
+					c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Panic{Panic: &api.Failure{Message: "oops"}}})
+				}
+				c.at.Now += test.jump
+				c.pass(0)
+				c.pass(test.pass)
+				w.findsNothing()
+				c.pass(1)
+				if history := show(w.take().History...); timer == "sleep" {
+					want(t, "history", history, "0:sleep!timeout")
+				}
+			})
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ var bugs = []bug{
 		{"internal/view/queue/queue.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
 	}},
 	{"timer-fires-early", []edit{
-		{"internal/view/workflow/wait.go", "r.tx.After(*wait.ForMs)", "r.tx.After(*wait.ForMs * 9 / 10)"},
+		{"internal/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
 	}},
 	{"pause-frees-the-run", []edit{
 		{"internal/view/workflow/life.go", "r.Revoked = true", "r.release(true)"},

@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	api "keelson.dev/keelson/api"
+	viewpb "keelson.dev/keelson/internal/view/viewpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -64,9 +65,10 @@ type Run struct {
 	FairnessKey string      `protobuf:"bytes,23,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	Generation  uint32      `protobuf:"varint,24,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The end of a delayed start, or of a back-off after a panic.
-	WakeAtMs int64  `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
-	Panics   uint32 `protobuf:"varint,26,opt,name=panics,proto3" json:"panics,omitempty"`
-	Paused   bool   `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
+	WakeAtMs  int64         `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
+	WakeDoubt *viewpb.Doubt `protobuf:"bytes,34,opt,name=wake_doubt,json=wakeDoubt,proto3" json:"wake_doubt,omitempty"`
+	Panics    uint32        `protobuf:"varint,26,opt,name=panics,proto3" json:"panics,omitempty"`
+	Paused    bool          `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Why it is paused or backing off.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set once a cancel was asked for.
@@ -75,7 +77,11 @@ type Run struct {
 	Ending    *Ending `protobuf:"bytes,30,opt,name=ending,proto3" json:"ending,omitempty"`
 	EndedAtMs int64   `protobuf:"varint,31,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
 	// When a run that has ended, or has not started, is removed.
-	ExpiresAtMs   int64 `protobuf:"varint,32,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs int64 `protobuf:"varint,32,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The fork that has taken over its effects.
+	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
+	// A compensation has been open, so it may have had its effect even if the history never shows it.
+	Undoing       bool `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +298,13 @@ func (x *Run) GetWakeAtMs() int64 {
 	return 0
 }
 
+func (x *Run) GetWakeDoubt() *viewpb.Doubt {
+	if x != nil {
+		return x.WakeDoubt
+	}
+	return nil
+}
+
 func (x *Run) GetPanics() uint32 {
 	if x != nil {
 		return x.Panics
@@ -339,6 +352,20 @@ func (x *Run) GetExpiresAtMs() int64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *Run) GetHeir() string {
+	if x != nil {
+		return x.Heir
+	}
+	return ""
+}
+
+func (x *Run) GetUndoing() bool {
+	if x != nil {
+		return x.Undoing
+	}
+	return false
 }
 
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
@@ -479,12 +506,10 @@ type Open struct {
 	ReservedBytes uint32 `protobuf:"varint,3,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
 	// What the site answered, until the place is tried again.
 	Refusal *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// For a timer that was set while the time was in doubt: the steady time and the log time, of
-	// which either proves that it has run its length.
-	ProvenSteadyMs int64 `protobuf:"varint,5,opt,name=proven_steady_ms,json=provenSteadyMs,proto3" json:"proven_steady_ms,omitempty"`
-	ProvenMs       int64 `protobuf:"varint,6,opt,name=proven_ms,json=provenMs,proto3" json:"proven_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// About the step's wake_at_ms.
+	Doubt         *viewpb.Doubt `protobuf:"bytes,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -545,18 +570,11 @@ func (x *Open) GetRefusal() *api.Error {
 	return nil
 }
 
-func (x *Open) GetProvenSteadyMs() int64 {
+func (x *Open) GetDoubt() *viewpb.Doubt {
 	if x != nil {
-		return x.ProvenSteadyMs
+		return x.Doubt
 	}
-	return 0
-}
-
-func (x *Open) GetProvenMs() int64 {
-	if x != nil {
-		return x.ProvenMs
-	}
-	return 0
+	return nil
 }
 
 type Ending struct {
@@ -921,7 +939,8 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\"\xa4\t\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\x86\n" +
+	"\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -953,14 +972,18 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"generation\x18\x18 \x01(\rR\n" +
 	"generation\x12\x1c\n" +
 	"\n" +
-	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x12\x16\n" +
+	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x122\n" +
+	"\n" +
+	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12\x16\n" +
 	"\x06panics\x18\x1a \x01(\rR\x06panics\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x12-\n" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
 	"\x06ending\x18\x1e \x01(\v2\x1d.keelson.view.workflow.EndingR\x06ending\x12\x1e\n" +
 	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\"\n" +
-	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\"{\n" +
+	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\x12\n" +
+	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
+	"\aundoing\x18$ \x01(\bR\aundoing\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -970,14 +993,13 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xef\x01\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xd3\x01\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
 	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12+\n" +
-	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12(\n" +
-	"\x10proven_steady_ms\x18\x05 \x01(\x03R\x0eprovenSteadyMs\x12\x1b\n" +
-	"\tproven_ms\x18\x06 \x01(\x03R\bprovenMs\"~\n" +
+	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12)\n" +
+	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"~\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
@@ -1027,11 +1049,12 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Follower)(nil),     // 7: keelson.view.workflow.Follower
 	(*Lease)(nil),        // 8: keelson.view.workflow.Lease
 	(*Schedule)(nil),     // 9: keelson.view.workflow.Schedule
-	(*api.Failure)(nil),  // 10: keelson.v1.Failure
-	(*api.OpenStep)(nil), // 11: keelson.v1.OpenStep
-	(*api.Error)(nil),    // 12: keelson.v1.Error
-	(api.RunStatus)(0),   // 13: keelson.v1.RunStatus
-	(*api.Schedule)(nil), // 14: keelson.v1.Schedule
+	(*viewpb.Doubt)(nil), // 10: keelson.view.Doubt
+	(*api.Failure)(nil),  // 11: keelson.v1.Failure
+	(*api.OpenStep)(nil), // 12: keelson.v1.OpenStep
+	(*api.Error)(nil),    // 13: keelson.v1.Error
+	(api.RunStatus)(0),   // 14: keelson.v1.RunStatus
+	(*api.Schedule)(nil), // 15: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -1040,21 +1063,23 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
 	2,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
 	7,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	10, // 6: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	10, // 7: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	4,  // 8: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	11, // 9: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	12, // 10: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	13, // 11: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	10, // 12: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	10, // 13: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	5,  // 14: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	14, // 15: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	11, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	11, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	12, // 10: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	13, // 11: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	10, // 12: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	14, // 13: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	11, // 14: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	11, // 15: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	5,  // 16: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	15, // 17: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
