@@ -17,7 +17,10 @@ Three nodes of 8 cores, and the load on another machine. Records are random byte
 | 2: with the slow stream, 80 s | 15 GB | 183 MB/s | 44 ms | 2.5 to 4.4 GB | 0.8 GB | ok |
 | 3: the same | stopped after 7 min | | | **12 to 21 GB, rising** | 1.0 GB | none |
 | 4: the same, blob files fixed | 150 GB | 162 MB/s | 58 ms | 3.7 GB, then 4.5 and 5.5 at the end; **14 on the third** | 1.1 GB | ok; the slow stream's was not reached |
-RUN5
+| 5: the same, followers' backlog bounded, 8 min | 75 GB | 157 MB/s | 66 ms | 3.1 to 5.4 GB | 1.1 GB | ok, both |
+
+In run 5 one follower's disk was held to 450 MiB/s for the first two minutes. It fell 2,600 entries behind with its folder under 4.8 GB,
+and caught up from the log in the next three.
 
 The slow stream accounts for 0.75 GB of run 4's rise. We did not run long enough to show that the rest ends. Two minutes after run 1 had
 removed its records, two nodes still had 3.3 and 3.6 GB of blob files: space comes back by compactions, and an idle store has none.
@@ -32,7 +35,7 @@ For the blob files we tried four settings, on one machine each, for 200 s: 8,000
 | 100, and Pebble rewrites them | 3.2 GB | 58 GB | 373 s |
 
 Nodes were killed under that load, which is as much as the cluster takes, and 90 times 150 GB a day. A node answers clients through its
-gateway before its own replica has caught up. Each absence took one snapshot.
+gateway before its own replica has caught up. Each long absence took one snapshot.
 
 | run | fault | answers after | snapshot took | caught up after | leader's disk |
 |---|---|---|---|---|---|
@@ -66,7 +69,7 @@ after 2 to 10 s and timers of 10 to 15 s. Each node led a partition at the start
 | power 3 | ok | 4.5 s, of which 3 without power |
 | network 2 | ok | 8.4 s, of which 8 without any network |
 | clocks and disks | ok | 19.3 s, while all disks were full |
-POWER4
+| power 4, with every fix | ok | 5.1 s |
 
 The three failures were the machines' clocks: two nodes of three were 16 to 18 ms ahead of the auditor, and timers follow the majority. We set
 them before power 2, but they gained 30 parts in a million, and were 2 ms ahead again when that timer fired. Then we corrected their rates
@@ -92,7 +95,10 @@ One machine of 8 cores, with `--rate 2000 --partitions 2`: three nodes for `stor
 | storm 1, 2 | ok, ok | 46, 46 s | 840, 901 MB | 21 s, of which 20 down |
 | storm 3, 4: fewer deadlines in an entry | ok, ok | 53, 37 s | 810, 923 MB | |
 | failover 1 | ok | | 603 MB | 1.4 s |
-FINAL
+| failover 2, with every fix | ok | | 569 MB | 1.4 s |
+| storm 5, with every fix | ok | 57 s | 859 MB | 21 s |
+| the same, on four machines | all ok | 34, 74, 34, 51 s | | |
+| those four, refusing new work only after 1 s | all ok | 49, 68, 37, 41 s | | |
 
 Those times include 10 s of the outage. A shorter storm (an outage from 35 to 45 s, everything due at 40 s) compared two changes, on up to
 four machines. One more run ended early, because its machine could not lease all the jobs in 35 s.
@@ -106,7 +112,8 @@ four machines. One more run ended early, because its machine could not lease all
 | ½, on later code | 1 s | 149, 180 | 33, 29 |
 | **½, on later code** | **100 ms** | 124, 148 | 34, 34 |
 
-So refusing by delay slowed the drain, by much at first and by little later, and we do not know why. We kept it for the next table's sake.
+So refusing by delay seemed to slow the drain at first, and we do not know why. The full storm shows no difference, and much noise. We kept
+100 ms for the next table's sake.
 
 ## Overload
 
