@@ -9,13 +9,17 @@ import (
 )
 
 // The keys share long prefixes and end in zero bytes, which marks cannot tell from padding. Each
-// seed grows the map to many leaves and empties it again, twice.
+// seed grows the map to many leaves and empties it again, twice. With odd seeds the bounds
+// have a prefix, and a few keys lie on either side of it.
 func TestSortedAgainstMap(t *testing.T) {
 	parts := []string{"", "\x00", "\x00\x00\x00", "a", "b", "a long shared part", "\xff"}
 	for seed := range uint64(10) {
 		random, s, want := rand.New(rand.NewPCG(seed, 0)), new(sorted), map[string]string{}
 		for step := range 40_000 {
 			var name strings.Builder
+			if seed%2 == 1 && random.IntN(300) > 0 {
+				name.WriteString("common to nearly all")
+			}
 			for range 4 {
 				name.WriteString(parts[random.IntN(len(parts))])
 			}
