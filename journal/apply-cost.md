@@ -79,3 +79,33 @@ Marking is under 3%, so rows without pointers would gain little either.
 What is left, as shares of a whole run: lookups in Pebble 18%, the layers 14%, compactions 13%, allocation 11%,
 flushes 7%. Lookups and compactions are what grows. In the store's benchmark at 3,000,000 bookings they were 31% and 22%. Nothing
 was run at the 11 million of an hour at peak, where a store may also outgrow Pebble's default of 1,000 open files.
+
+## A second pass, with cold caches
+
+On a real cluster at peak, `Apply` kept each loop half busy, at about 155 µs a booking. A real loop sleeps between
+entries and wakes with cold caches, so the benchmark now has `-cold 3`, which writes to 3 MiB between entries.
+
+The machine had a load average of 20 to 40, and two cores differed by more than any change did: one pair of runs on
+separate cores showed 107 against 64 µs for a change that is worth 2%. So the builds in each row below **shared one core at
+the same time**. Figures are µs a booking on the loop, in runs of 100,000 to 200,000 bookings, one run for each pair.
+
+| change | without | with |
+|---|---|---|
+| marks for the bounds between leaves, a walk for the marks in a leaf, and keys' memory in chunks (78d9fa3) | 105.6 | 103.2 |
+| rows in use are found by hash (`store/handy.go`), and a gap answers a read by key (7ed5c14) | 103.2 | 99.3 |
+| a step's structs and passing bytes are borrowed (ce46bb0) | 107.9 | 100.7 |
+| **all three** | 77.8, 95.2 | 65.9, 84.2 |
+| all three, with warm caches | 63.5 | 56.1 |
+
+That is 12 to 15%, and it was not measured on a cluster. I expected far more of the first two, since searching was a
+quarter of the real profile. But a row that is found at once must still be fetched, with its key and its value.
+
+What is left is flat: Pebble's lookups were about 15% of `Apply`, and allocation 18% before the third change.
+
+Huge pages, which were tried above with warm caches, are worth as much again. None of these three ways is in use:
+
+| way | without | with | its price |
+|---|---|---|---|
+| mark 1 GiB of the heap's addresses at the start | 69.3 | 59.2 | the loop takes the faults: slowest entry 5.9 against 1.6 ms |
+| `MADV_COLLAPSE` after each collection | 64.1, 70.0 | 50.8, 53.6 | a page is out of reach while it is copied, which CPU time hides. 532 calls in one run took over 0.1 ms: the median 1.3 ms, the slowest 17 |
+| mark them, and have the collector's goroutine touch 64 MiB ahead of the heap | 64.5, 84.2 | 55.2, 74.1 | about 110 MiB more memory. Its slowest entry was 1.1 to 2.1 ms in three runs and 5.3 in a fourth. **Try this first** on a cluster |
