@@ -37,7 +37,7 @@ func bare(socket net.Conn) eagerSocket {
 	}
 	s := &bareSocket{Conn: socket, raw: raw}
 	s.read.try = func(fd uintptr) bool { return s.read.make(syscall.SYS_READ, fd) != syscall.EAGAIN }
-	s.write.try = func(fd uintptr) bool { s.write.make(syscall.SYS_WRITE, fd); return true }
+	s.write.try = func(fd uintptr) bool { _ = s.write.make(syscall.SYS_WRITE, fd); return true }
 	return s
 }
 
