@@ -153,3 +153,39 @@ A peak includes garbage from the flood before: run by itself, `deaf` had a heap 
 against a budget of 384 MiB, probably in the RPC library's pooled buffers. The last two floods send again at once whatever is refused, a
 million times a second, and refusals fall on all clients alike. The partition still committed about 100,000 puts a second, but there is no
 fairness between clients.
+
+## The check repeated, on ea526fb
+
+Someone who wrote none of the system ran these three side by side, on machines of 8 cores. Nothing failed, and nothing was run twice.
+
+**150 GB**, by the two commands above and without faults: 155 MB/s, p99 63 ms, no election, and both audits ok. Peak memory was 1.04 GiB.
+A node's folder held about 3.4 GiB in the first minutes and about 5 at the end, with peaks of 5.2, 5.4 and 6.2. The slow stream is 0.75 GiB of that
+rise, and **we still have not shown that the rest ends**. Within two minutes of the big streams' removal, the folders fell to between 1.9 and 2.3 GiB.
+
+**`chaosrun`:** 117 fresh seeds of 60 or 90 s, two at a time on each of six machines. They recorded 72 million operations, of which 2.2 million were not
+applied and 0.9 million had an unknown outcome. Of 4,904 faults, 776 killed a worker and 662 froze one. Each of the other 27 kinds struck 120 to 142 times.
+
+| promise | checked | promise | checked |
+|---|---|---|---|
+| 1. an acknowledged write survives | 9,757,152 | a consumer group skips no record | 5,990,303 |
+| 2. keys are linearizable | 9,368,123 | jobs keep their order and attempts | 1,664,343 |
+| 3. a stream has one order | 21,166,718 | transactions are atomic | 1,950,507 |
+| 4. a recorded step runs once | 15,944,882 | a retry applies once | 11,563,940 |
+| 5. a job has one holder | 1,654,622 | no timer, lease or TTL ends early | 571,837 |
+| 6. a lost disk catches up first | 2,020 | a run starts once, and ends | 1,347,160 |
+| a minority refuses (untried in 3 runs) | 3,072 | bookings reserve and charge once | 363,217 |
+| stale reads never go back | 9,440,384 | "not applied" is true | 1,602,047 |
+| a watch sees each change once | 7,038,120 | | |
+
+It does not check forks, schedules, scans, redrives, retention, full histories, groups of one, writes over HTTP, or the ends of the retry and
+idempotency windows. Of promise 6 it sees the answers; a wrong vote would show only as a lost write.
+
+**Bookings:** three nodes with three partitions, 2,000 bookings a second for 200 s, and clocks set to within 1 ms of the auditor's. Every power loss also
+removed the witness folder. To lose power together, the three were frozen at one instant first.
+
+| faults | bookings | audit | longest gap |
+|---|---|---|---|
+| Power: each node while it led, then all. Cuts: from peers, from everyone, one way, every link | 399,849 | ok | 7.1 s |
+| Trucks that fill up. Power: two leaders in a row, one on a slow disk; the majority during a cut, one returning empty; all. A one-way cut | 400,504 | ok | 10.1 s |
+
+In that last gap, the empty node and the one that had been cut off could reach each other. They acknowledged no step until the third was back.
