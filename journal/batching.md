@@ -46,6 +46,22 @@ commands an entry. A booking waits for two cycles, a read, and eight hops betwee
 were busy, and 32 to 40 threads were runnable with a quarter of the cores idle: this kernel packs threads onto few
 virtual cores. Shorter cycles would need CPU that is not there, so the way on is a cheaper apply and fewer wake-ups.
 
+Two cheaper passes over `Apply` later, `sprint.json` has a p99 of 20 to 23 ms at that rate, and `peak.json` of 73 to 82. What
+is different at peak is that a run has left memory by the time it wakes. The profile of all 15 nodes in its measured phase:
+
+| | share of the nodes' CPU |
+|---|---|
+| `Apply`, on the loops | 50% |
+| of that, reads by key from Pebble | 17%, of which 10 in fetching blocks |
+| of that, writes to the store's memory | 11% |
+| flushes and compactions | 11% |
+| system calls on sockets | 8% |
+| allocation, wherever it happens | 10% |
+
+Not tried yet, in the order that we would: taking those reads off the loop, by keeping waiting runs in memory or by
+fetching a signal's run while its entry is being committed; answering a remote step without a second request;
+smaller blocks; a profile-guided build; huge pages as in [apply-cost.md](apply-cost.md).
+
 ## Tried at peak
 
 - **System calls that the Go scheduler does not see** (`transport/bare_linux.go`). Kept. A write that wakes a peer

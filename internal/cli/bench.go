@@ -27,8 +27,8 @@ func (g *globals) benchCommand() *cobra.Command {
 	flags.DurationVar(&opts.Duration, "duration", 10*time.Second, "how long to measure")
 	flags.DurationVar(&opts.Warmup, "warmup", 2*time.Second, "how long to run before that")
 	flags.Uint64Var(&opts.Requests, "requests", 0, "stop after this many, if --duration has not passed first")
-	flags.IntVar(&opts.Connections, "connections", 4, "connections, which are spread over the nodes")
-	flags.IntVar(&opts.Callers, "callers", 2048, "requests under way at once")
+	flags.IntVar(&opts.Connections, "connections", 8, "connections, which are spread over the nodes")
+	flags.IntVar(&opts.Callers, "callers", 4096, "requests under way at once")
 	flags.IntVar(&opts.Rate, "rate", 0, "requests a second, with latency counted from when each was due (default: as fast as answered)")
 	flags.IntVar(&opts.ValueBytes, "size", 128, "bytes in each value")
 	return cmd
