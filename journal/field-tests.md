@@ -189,3 +189,11 @@ removed the witness folder. To lose power together, the three were frozen at one
 | Trucks that fill up. Power: two leaders in a row, one on a slow disk; the majority during a cut, one returning empty; all. A one-way cut | 400,504 | ok | 10.1 s |
 
 In that last gap, the empty node and the one that had been cut off could reach each other. They acknowledged no step until the third was back.
+
+## One retention alone, on 54d1089
+
+To tell whether the rise above needs the slow stream, the first command ran by itself for 15 minutes, with all three nodes on one machine
+and one disk. That disk took 105 MB/s, so it pushed 94 GB. The audit passed. A node's folder, sampled every 20 s, stayed between 2.8 and
+4.4 GB, and averaged 3,589 MB in the first half and 3,590 in the second. Memory stayed under 1.1 GB. So with one retention both level off,
+and the open question is only about records that stay among records that go. The nodes logged several times that the shared disk had
+stalled, and the slowest append took 3 s.
