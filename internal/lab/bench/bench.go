@@ -157,12 +157,12 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	}
 	took := time.Since(r.drained).Round(100 * time.Millisecond)
 	r.say("\nThe audit of %d bookings took %s:\n%s\n", r.schedule.Len(), took, strings.Join(r.audit.Checklist(), "\n"))
-	result := &figures.Result{Audit: r.audit.Verdict()}
+	result := &figures.Result{Audit: r.audit.Verdict(), Faults: r.faults}
 	if result.Audit == "ok" {
 		home := func(truck int) uint32 { return r.homes[truck] }
-		result = figures.Compute(figures.Run{Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Costs: r.costs})
+		result = figures.Compute(figures.Run{Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Costs: r.costs, Faults: r.faults})
 	}
-	result.Faults, result.Logs = r.faults, r.logs
+	result.Logs = r.logs
 	return result, nil
 }
 

@@ -97,10 +97,21 @@ func (f *injection) play(ctx context.Context) error {
 		return err
 	}
 	f.say("   <<< back from %s: %s", f.Do, strings.Join(record.On, ", "))
+	record.CaughtUp = f.awaitCatchUp(ctx, targets)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.faults = append(f.faults, record)
 	return nil
+}
+
+// awaitCatchUp returns the time at which the targets had caught up, if they are nodes and did.
+func (f *injection) awaitCatchUp(ctx context.Context, targets []target) *float64 {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if !f.OnNodes() || process.Each(targets, func(t target) error { return t.node.AwaitCaughtUp(ctx) }) != nil {
+		return nil
+	}
+	return new(f.now().Seconds())
 }
 
 // undoAll counts a fault as missed only if it harmed none of its targets.
@@ -163,6 +174,7 @@ func (f *injection) busiest() uint32 {
 
 type target struct {
 	name string
+	node *cluster.Node // nil for a part
 	harm func(context.Context) (undo, error)
 }
 
@@ -174,7 +186,7 @@ func (f *injection) aim(ctx context.Context) (targets []target, err error) {
 			return nil, err
 		}
 		for _, n := range nodes {
-			targets = append(targets, target{n.Name, func(ctx context.Context) (undo, error) { return f.harmNode(ctx, n) }})
+			targets = append(targets, target{n.Name, n, func(ctx context.Context) (undo, error) { return f.harmNode(ctx, n) }})
 		}
 	} else {
 		parts := f.crew.workers
@@ -183,7 +195,7 @@ func (f *injection) aim(ctx context.Context) (targets []target, err error) {
 		}
 		for _, l := range parts {
 			if l.Up() {
-				targets = append(targets, target{l.Name, func(context.Context) (undo, error) { return f.harmPart(l) }})
+				targets = append(targets, target{l.Name, nil, func(context.Context) (undo, error) { return f.harmPart(l) }})
 			}
 		}
 	}

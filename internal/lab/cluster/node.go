@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -79,6 +81,29 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 		return nil, fmt.Errorf("ask %s: %w", n.Name, err)
 	}
 	return status, nil
+}
+
+// AwaitCaughtUp waits until each of the node's replicas is a voter that has applied what its peers
+// had committed at the look before.
+func (n *Node) AwaitCaughtUp(ctx context.Context) error {
+	c := n.cluster
+	return process.Each(c.Layout.Partitions, func(p *api.Partition) error {
+		if !slices.Contains(c.Hosts(p.Id), n) {
+			return nil
+		}
+		committed := uint64(math.MaxUint64)
+		return c.await(ctx, func() error {
+			replicas := c.Replicas(ctx, p.Id)
+			if own := replicas[n]; own != nil && own.Problem == "" && own.AppliedIndex >= committed {
+				return nil
+			}
+			committed = 0
+			for _, r := range replicas {
+				committed = max(committed, r.CommitIndex)
+			}
+			return fmt.Errorf("%s has not caught up with partition %d", n.Name, p.Id)
+		})
+	})
 }
 
 func (n *Node) close() error {

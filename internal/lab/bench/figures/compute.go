@@ -22,6 +22,8 @@ type Run struct {
 	Home func(truck int) uint32
 	// Costs has one reading at the start of each phase, and one at the end of the last.
 	Costs []Cost
+	// Faults have their times, and nothing yet of what came of them.
+	Faults []Fault
 }
 
 // Cost is what has been used so far.
@@ -40,6 +42,7 @@ type tally struct {
 
 	flow       []int32 // for each grain, bookings taken less bookings ended
 	partitions map[uint32]*activity
+	longGaps   []gap
 }
 
 // Compute works out every figure.
@@ -59,7 +62,12 @@ func Compute(run Run) *Result {
 		t.at(time.Duration(i)*grain, func(w *window) { w.inFlight = max(w.inFlight, inFlight) })
 	}
 	for _, a := range t.partitions {
-		a.gaps(func(from, length time.Duration) { t.at(from, func(w *window) { w.gap = max(w.gap, length) }) })
+		a.gaps(func(from, length time.Duration) {
+			t.at(from, func(w *window) { w.gap = max(w.gap, length) })
+			if length >= minFaultGap {
+				t.longGaps = append(t.longGaps, gap{from, length})
+			}
+		})
 	}
 	return t.result()
 }
@@ -158,7 +166,7 @@ func (t *tally) activity(partition uint32) *activity {
 }
 
 func (t *tally) result() *Result {
-	r := &Result{Audit: "ok"}
+	r := &Result{Audit: "ok", Faults: t.faults()}
 	for i, p := range t.Schedule.Phases {
 		windows := []*window{&t.phases[i]}
 		if p.Measure {

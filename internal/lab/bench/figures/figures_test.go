@@ -66,7 +66,8 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 		Outcome: func(int) (tidewell.Receipt, time.Duration) {
 			return tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, 100 * ms
 		},
-		Costs: []Cost{{}, {Workers: time.Hour}, {Nodes: process.Usage{CPU: 6 * time.Second, PeakRSSBytes: 1 << 30}, Workers: time.Hour + 3*time.Second}},
+		Faults: []Fault{{At: 2.5, Undone: 3.2}, {At: 0.5, Undone: 1}},
+		Costs:  []Cost{{}, {Workers: time.Hour}, {Nodes: process.Usage{CPU: 6 * time.Second, PeakRSSBytes: 1 << 30}, Workers: time.Hour + 3*time.Second}},
 	})
 
 	calm := r.Phases[0]
@@ -77,11 +78,16 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 		"unobserved":        {float64(calm.UnobservedSteps), 1},
 		"worst in second 2": {r.Seconds[2].TimeToReserve.Max, 702}, "worst in second 3": {r.Seconds[3].TimeToReserve.Max, 202},
 		"gap": {r.LongestGap, 700}, "steps a second": {r.StepsPerS, 3000}, "in flight": {float64(r.InFlightMax), 4000},
-		"paid": {float64(r.Bookings["paid"]), 2000}, "node CPU": {*r.CPU.Nodes, 1}, "worker CPU": {r.CPU.Workers, 0.5}, "memory": {*r.NodeRSSMax, 1024},
+		"gap of the fault": {r.Faults[1].Outage.Gap, 700}, "worst in the fault": {r.Faults[1].Outage.TimeToReserve.Max, 702},
+		"healthy after the return": {r.Faults[1].Return.HealthyAfter, 0.8},
+		"paid":                     {float64(r.Bookings["paid"]), 2000}, "node CPU": {*r.CPU.Nodes, 1}, "worker CPU": {r.CPU.Workers, 0.5}, "memory": {*r.NodeRSSMax, 1024},
 	} {
 		if got, want := figure[0], figure[1]; math.Abs(got/want-1) > 0.05 {
 			t.Errorf("%s: got %v, want about %v", name, got, want)
 		}
+	}
+	if harmless := r.Faults[0]; harmless.Return.Gap+harmless.Return.HealthyAfter+r.Faults[1].Return.Gap != 0 {
+		t.Errorf("the stall was put down to the wrong event: %+v, %+v", harmless.Return, r.Faults[1].Return)
 	}
 	if calm.LongestGap > 2.1 || !calm.Healthy || r.Healthy {
 		t.Errorf("the calm phase has a gap of %v ms and health %t, and the measured one has health %t", calm.LongestGap, calm.Healthy, r.Healthy)

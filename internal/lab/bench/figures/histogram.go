@@ -37,6 +37,15 @@ func (h *Histogram) Add(d time.Duration) {
 	h.total, h.max = h.total+1, max(h.max, d)
 }
 
+// Merge adds the samples of another.
+func (h *Histogram) Merge(other *Histogram) {
+	h.counts = append(h.counts, make([]uint32, max(len(other.counts)-len(h.counts), 0))...)
+	for bucket, count := range other.counts {
+		h.counts[bucket] += count
+	}
+	h.total, h.max = h.total+other.total, max(h.max, other.max)
+}
+
 // quantile is the top of the bucket that holds the sample of that rank.
 func (h *Histogram) quantile(q float64) time.Duration {
 	rank, seen := uint64(math.Ceil(q*float64(h.total))), uint64(0)

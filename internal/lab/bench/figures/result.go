@@ -75,15 +75,7 @@ type Second struct {
 	Load
 }
 
-// Fault is one that was injected.
-type Fault struct {
-	Do     string   `json:"do"`
-	On     []string `json:"on"`
-	At     float64  `json:"at_s"`
-	Undone float64  `json:"undone_at_s"`
-}
-
-// PrintHeadlines writes one figure on each line, with the one that matters most last.
+// PrintHeadlines writes a table of the faults, and then one figure on each line, with the one that matters most last.
 func (r *Result) PrintHeadlines(w io.Writer) {
 	f := r.Figures
 	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }
@@ -92,6 +84,7 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 			line(name, *value)
 		}
 	}
+	printFaults(w, r.Faults)
 	fmt.Fprintln(w, "audit", r.Audit)
 	fmt.Fprintln(w, "replicas_truncated", r.Logs.Truncated, "of", r.Logs.Replicas)
 	for _, status := range slices.Sorted(maps.Keys(f.Bookings)) {
