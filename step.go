@@ -40,9 +40,9 @@ func policyOf(options []StepOptions) worker.Policy {
 // Commit is a step whose result and writes are recorded in one log entry, so they apply exactly
 // once. The names that fn uses must share a route, which need not be the run's: see [Tx].
 //
-// fn runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but
-// use tx, and hand everything back through its result. That may be the [Result] of one of its
-// writes. If fn fails, or Keelson refuses a write, none of the writes applies.
+// fn runs again after a conflict or a crash, or if it has read a busy key, and not at all at a replay.
+// So it must do nothing but use tx, and hand everything back through its result. That may be the
+// [Result] of one of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
 func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...StepOptions) (T, error) {
 	var tx *Tx
 	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context, slot uint32) worker.Attempt {
@@ -57,6 +57,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...St
 		})
 		attempt := attemptOf(result, err)
 		attempt.Conditions, attempt.Effects, attempt.Sent, attempt.Turn = cmd.GetConditions(), cmd.GetEffects(), tx.sent, tx.turn
+		attempt.ReadBusyKey = tx.readBusyKey
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {
 		if tx != nil {

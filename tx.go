@@ -38,6 +38,8 @@ type Tx struct {
 	turn       *driver.Turn
 	committed  *api.Reply // filled in after the commit, for the run's Results
 	err        error      // the first operation that could not be carried out
+	// readBusyKey is set by a read for which the step could take no turn.
+	readBusyKey bool
 
 	// What the next run knows of the last.
 	contended     string // the key of the last conflict
@@ -100,7 +102,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	clear(tx.keys)
 	clear(tx.ends)
 	tx.running, tx.conditions, tx.effects, tx.sent, tx.committed, tx.err = true, nil, nil, nil, new(api.Reply), nil
-	tx.turn = nil
+	tx.turn, tx.readBusyKey = nil, false
 	returned := false
 	defer func() {
 		if tx.running = false; !returned || tx.err != nil {
@@ -201,14 +203,19 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 }
 
 // fetch takes a turn on one key of each run: the one that it last lost on, or else its first. It
-// takes none if the function looks at versions, which swaps on their way don't have yet, or if the
-// command will reach the key only through the relay, which would keep the others waiting.
+// takes none if the function looks at versions, which swaps on their way don't have yet. If the
+// command would reach the key only through the relay, it only finds out whether the key is busy.
 func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
 	c := tx.hints.client
-	layout := c.driver.Layout()
-	if key != tx.contended && (tx.contended != "" || len(tx.keys) > 0) || tx.needsVersions ||
-		tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+	if key != tx.contended && (tx.contended != "" || len(tx.keys) > 0) || tx.needsVersions {
 		return tx.hints.readKey(key, true)
+	}
+	if layout := c.driver.Layout(); tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+		reply, err := c.ask(tx.hints.ctx, &api.Query{
+			Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
+		})
+		tx.readBusyKey = reply.GetBusy()
+		return reply.GetKey(), err
 	}
 	kv, tx.turn, err = c.driver.TakeTurn(tx.hints.ctx, c.namespace, key, key == tx.contended)
 	return kv, publicError(err)

@@ -83,6 +83,8 @@ const (
 	Turn_TURN_IF_BUSY     Turn = 1
 	// The reader has lost a conflict on the key, so it is busy.
 	Turn_TURN_AFTER_CONFLICT Turn = 2
+	// The reader could not use a turn yet, and only wants to know whether the key is busy.
+	Turn_TURN_NOT_YET Turn = 3
 )
 
 // Enum value maps for Turn.
@@ -91,11 +93,13 @@ var (
 		0: "TURN_UNSPECIFIED",
 		1: "TURN_IF_BUSY",
 		2: "TURN_AFTER_CONFLICT",
+		3: "TURN_NOT_YET",
 	}
 	Turn_value = map[string]int32{
 		"TURN_UNSPECIFIED":    0,
 		"TURN_IF_BUSY":        1,
 		"TURN_AFTER_CONFLICT": 2,
+		"TURN_NOT_YET":        3,
 	}
 )
 
@@ -1064,8 +1068,11 @@ type Step struct {
 	// A cancel does not stop this step.
 	Compensating bool `protobuf:"varint,11,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// The command is for the slot of its conditions and effects, where the step is open: see
-	// StepOutcome.open_at_site. Any error leaves it open. After success, await the event at home.
-	AtSite        bool `protobuf:"varint,12,opt,name=at_site,json=atSite,proto3" json:"at_site,omitempty"`
+	// StepOutcome.open_at_site. A conflict leaves it open. An outcome without an event means that it
+	// has closed with nothing applied, and LEASE_LOST that it is not open, or not yet.
+	AtSite bool `protobuf:"varint,12,opt,name=at_site,json=atSite,proto3" json:"at_site,omitempty"`
+	// The command is no attempt. It asks home to open the step at this route, for attempts at_site.
+	OpenAt        string `protobuf:"bytes,13,opt,name=open_at,json=openAt,proto3" json:"open_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1189,13 @@ func (x *Step) GetAtSite() bool {
 		return x.AtSite
 	}
 	return false
+}
+
+func (x *Step) GetOpenAt() string {
+	if x != nil {
+		return x.OpenAt
+	}
+	return ""
 }
 
 // Query is every read.
@@ -1520,6 +1534,8 @@ type Reply struct {
 	// The reader has this turn. If the key's version is 2^64-1, its value is not committed yet, and a
 	// swap must compare the value.
 	Turn uint64 `protobuf:"varint,20,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The key is busy. Only a reader that names a Turn is told.
+	Busy bool `protobuf:"varint,21,opt,name=busy,proto3" json:"busy,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Reply_Step
@@ -1589,6 +1605,13 @@ func (x *Reply) GetTurn() uint64 {
 		return x.Turn
 	}
 	return 0
+}
+
+func (x *Reply) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 func (x *Reply) GetKind() isReply_Kind {
@@ -2049,7 +2072,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
-	"\x04kind\"\xa4\x03\n" +
+	"\x04kind\"\xbd\x03\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2063,7 +2086,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05yield\x18\n" +
 	" \x01(\bR\x05yield\x12\"\n" +
 	"\fcompensating\x18\v \x01(\bR\fcompensating\x12\x17\n" +
-	"\aat_site\x18\f \x01(\bR\x06atSite\"\xda\a\n" +
+	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
+	"\aopen_at\x18\r \x01(\tR\x06openAt\"\xda\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2088,11 +2112,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\ahistory\x18\x11 \x01(\v2\x13.keelson.v1.HistoryH\x00R\ahistory\x123\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x14.keelson.v1.ListRunsH\x00R\blistRuns\x12B\n" +
 	"\x0elist_schedules\x18\x13 \x01(\v2\x19.keelson.v1.ListSchedulesH\x00R\rlistSchedulesB\x06\n" +
-	"\x04kind\"\x96\x06\n" +
+	"\x04kind\"\xaa\x06\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
-	"\x04turn\x18\x14 \x01(\x04R\x04turn\x12-\n" +
+	"\x04turn\x18\x14 \x01(\x04R\x04turn\x12\x12\n" +
+	"\x04busy\x18\x15 \x01(\bR\x04busy\x12-\n" +
 	"\x04step\x18\x03 \x01(\v2\x17.keelson.v1.StepOutcomeH\x00R\x04step\x12(\n" +
 	"\x03key\x18\a \x01(\v2\x14.keelson.v1.KeyValueH\x00R\x03key\x12,\n" +
 	"\x04scan\x18\b \x01(\v2\x16.keelson.v1.ScanResultH\x00R\x04scan\x125\n" +
@@ -2125,11 +2150,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
-	"\x10CONSISTENCY_HINT\x10\x02*G\n" +
+	"\x10CONSISTENCY_HINT\x10\x02*Y\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x10TURN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTURN_IF_BUSY\x10\x01\x12\x17\n" +
-	"\x13TURN_AFTER_CONFLICT\x10\x02B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x13TURN_AFTER_CONFLICT\x10\x02\x12\x10\n" +
+	"\fTURN_NOT_YET\x10\x03B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once

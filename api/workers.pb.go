@@ -435,14 +435,15 @@ func (x *Activation) GetFirst() bool {
 
 // Event is one recorded step.
 type Event struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Place   *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
-	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Kind    StepKind               `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.v1.StepKind" json:"kind,omitempty"`
-	TimeMs  int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Result  []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	Failure *Failure               `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	Effects []*EffectRecord        `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Place *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Kind  StepKind               `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.v1.StepKind" json:"kind,omitempty"`
+	// The log time of the partition that decided it.
+	TimeMs  int64           `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Result  []byte          `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	Failure *Failure        `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Effects []*EffectRecord `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The step is a compensation, which a fork never copies.
 	Compensating  bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -771,9 +772,11 @@ type StepOutcome struct {
 	Yielded         bool   `protobuf:"varint,4,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	CancelRequested bool   `protobuf:"varint,5,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	News            uint64 `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`
-	// The refusal is a conflict on a key, and the site keeps the step open for a moment, so that
-	// further attempts can go straight there. The place is not free until that is over.
-	OpenAtSite    bool `protobuf:"varint,7,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
+	// The site keeps the step open for a moment, so that attempts can go straight there: as the worker
+	// asked, or because the refusal is a conflict on a key. The place is not free until that is over.
+	OpenAtSite bool `protobuf:"varint,7,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
+	// Nothing was done, since home has yet to record an earlier step's outcome. Send it again.
+	TooEarly      bool `protobuf:"varint,8,opt,name=too_early,json=tooEarly,proto3" json:"too_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +856,13 @@ func (x *StepOutcome) GetNews() uint64 {
 func (x *StepOutcome) GetOpenAtSite() bool {
 	if x != nil {
 		return x.OpenAtSite
+	}
+	return false
+}
+
+func (x *StepOutcome) GetTooEarly() bool {
+	if x != nil {
+		return x.TooEarly
 	}
 	return false
 }
@@ -1390,7 +1400,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
-	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xfb\x01\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\x98\x02\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +
@@ -1399,7 +1409,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x10cancel_requested\x18\x05 \x01(\bR\x0fcancelRequested\x12\x12\n" +
 	"\x04news\x18\x06 \x01(\x04R\x04news\x12 \n" +
 	"\fopen_at_site\x18\a \x01(\bR\n" +
-	"openAtSite\"w\n" +
+	"openAtSite\x12\x1b\n" +
+	"\ttoo_early\x18\b \x01(\bR\btooEarly\"w\n" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +

@@ -761,6 +761,16 @@ func (m *StepOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TooEarly {
+		i--
+		if m.TooEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.OpenAtSite {
 		i--
 		if m.OpenAtSite {
@@ -1532,6 +1542,9 @@ func (m *StepOutcome) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.News))
 	}
 	if m.OpenAtSite {
+		n += 2
+	}
+	if m.TooEarly {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3694,6 +3707,26 @@ func (m *StepOutcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenAtSite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6559,6 +6592,26 @@ func (m *StepOutcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpenAtSite = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

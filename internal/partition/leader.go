@@ -38,6 +38,8 @@ type leader struct {
 	// arrivals are the polls that have not been looked at yet.
 	arrivals []*Request
 
+	// abroad are the steps whose replies are held back.
+	abroad  *lot
 	courier *courier
 	turns   *turns
 }
@@ -49,7 +51,7 @@ type batch struct {
 }
 
 func newLeader(p *Partition) *leader {
-	return &leader{Partition: p, polls: newLot(), served: map[uint64]bool{}, courier: newCourier(p), turns: newTurns(p)}
+	return &leader{Partition: p, polls: newLot(), abroad: newLot(), served: map[uint64]bool{}, courier: newCourier(p), turns: newTurns(p)}
 }
 
 func (l *leader) submit(r *Request) {
@@ -65,6 +67,7 @@ func (l *leader) enqueue(r *Request) {
 	l.queue = append(l.queue, r)
 	l.queuedBytes += len(r.body)
 	l.turns.queued(r.command)
+	l.welcome(r)
 }
 
 // propose makes the entries whose time has come, and says how long the next can wait.
@@ -165,7 +168,9 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)
-		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Commands[i]), Index: index})
+		if !l.holdBack(r, applied.Commands[i], applied.Awaited[i]) {
+			l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Commands[i]), Index: index})
+		}
 	}
 	for i, r := range b.polls {
 		if applied.Polls[i] == nil {
@@ -180,6 +185,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	for _, topic := range applied.Woken {
 		l.stir(topic)
+		l.releaseWoken(topic)
 		l.courier.unread = l.courier.unread || topic == relay.Sent
 	}
 }

@@ -35,6 +35,10 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
+	// abroadPatience is how long a step's reply waits for the outcome from another partition. Until then
+	// the partition must keep all later replies to the same session.
+	abroadPatience = 250 * time.Millisecond
+
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second
 	// Past these, readers are answered without a turn.

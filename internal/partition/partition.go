@@ -89,6 +89,7 @@ func (p *Partition) eachLot(do func(*lot)) {
 	do(p.reads.parked)
 	if p.leader != nil {
 		do(p.leader.polls)
+		do(p.leader.abroad)
 	}
 }
 
@@ -123,6 +124,7 @@ func (p *Partition) serve() (wait time.Duration) {
 	p.answerReads()
 	if p.leader != nil {
 		p.leader.turns.grant()
+		p.leader.releaseOverdue()
 	}
 	// Answers go first, so that their callers are at work while the next entry is made.
 	p.out.flush()

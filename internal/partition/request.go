@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -26,6 +27,10 @@ type Request struct {
 	query   *api.Query
 	relayed bool
 	refusal *api.Error
+
+	// arrivals are those of a relay batch, and reply is that of a step, while it is held back.
+	arrivals []view.Arrival
+	reply    []byte
 
 	queuedAt, deadline time.Duration
 
@@ -59,7 +64,7 @@ func Decode(caller Caller, call *api.Call) *Request {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
-		r.relayed, r.body = true, call.Relay
+		r.relayed, r.body, r.arrivals = true, call.Relay, view.Arrivals(call.Relay)
 	}
 	return r
 }

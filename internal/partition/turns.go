@@ -53,6 +53,10 @@ func (t *turns) join(r *Request) bool {
 	if k == nil || len(k.line) >= turnsInLine {
 		return false
 	}
+	if r.query.Turn == api.Turn_TURN_NOT_YET {
+		t.answer(r, k, 0)
+		return true
+	}
 	if lost || len(k.writes) > 0 {
 		k.busyUntil = t.host.Mono() + busyTime
 	}
@@ -93,12 +97,16 @@ func (t *turns) grant() {
 func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	r := k.line[0]
 	k.line = slices.Delete(k.line, 0, 1)
+	t.answer(r, k, turn)
+}
+
+func (t *turns) answer(r *Request, k *busyKey, turn uint64) {
 	reply, _ := t.views.Query(r.query)
 	if found, ok := reply.Kind.(*api.Reply_Key); ok {
 		for _, write := range k.writes {
 			found.Key = write.Leaves(found.Key)
 		}
-		reply.Turn = turn
+		reply.Turn, reply.Busy = turn, true
 	}
 	t.out.add(r, &api.Answer{Reply: api.Encode(reply), Index: t.Applied()})
 }

@@ -51,7 +51,10 @@ type Applied struct {
 	// An encoded Reply for each of the entry's relayed batches, commands and polls. That of a poll
 	// is nil if it found no work.
 	Relayed, Commands, Polls [][]byte
-	Woken                    []state.Topic
+	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
+	// another partition. Its reply then stays up to date until that topic is woken.
+	Awaited []state.Topic
+	Woken   []state.Topic
 }
 
 // New continues from the state in s.
@@ -78,7 +81,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		return nil, fmt.Errorf("the entry has version %d, and this node knows only %d: upgrade it", entry.Version, Version)
 	}
 	tx, out := m.tx, &m.applied
-	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0]}
+	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0]}
 
 	m.replyBytes = 0
 	tx.Begin(at, term)
@@ -94,6 +97,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	for _, command := range entry.Commands {
 		out.Commands = append(out.Commands, m.command(command, false))
+		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
 	m.sessions.Close(tx)
 	inserted := tx.Inserted()

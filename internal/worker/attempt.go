@@ -50,6 +50,8 @@ type Attempt struct {
 	Conditions    []*api.Condition
 	Effects, Sent []*api.Effect
 	Turn          *driver.Turn
+	// ReadBusyKey says that the code has read a busy key at which the step is not open.
+	ReadBusyKey bool
 }
 
 // Commit does a step whose result and effects are recorded together. After a conflict it calls
@@ -135,7 +137,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		}
 	}()
 	attempt := code(ctx)
-	s.turn = attempt.Turn
+	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
 	r.leaveIfStopped()
 	return attempt
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,6 +29,8 @@ type step struct {
 	site string
 	// turn is the last attempt's.
 	turn *driver.Turn
+	// readBusyKey is set if the last attempt has read a busy key without a turn.
+	readBusyKey bool
 }
 
 // Record does a step whose result is known at once: a value, or the start of a child.
@@ -119,13 +122,22 @@ func (s *step) abandon(refusal *api.Error) {
 	s.run.leave(nil)
 }
 
-// send returns an outcome with an event, a refusal or a retry_now.
+// send returns an outcome with an event, a refusal or a retry_now, or one that is open at its site.
 func (s *step) send(cmd *api.Command) *api.StepOutcome {
+	if s.site == "" {
+		if outcome := s.beginVisit(cmd); outcome != nil {
+			return outcome
+		}
+	}
 	if s.site != "" {
 		if outcome := s.sendToSite(cmd); outcome != nil {
 			return outcome
 		}
 	}
+	return s.sendHome(cmd)
+}
+
+func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	patience := s.patienceFor(cmd.Step)
 	cmd.Step.Yield = patience == 0 && s.run.alone()
 	outcome := s.do(cmd)
@@ -136,25 +148,8 @@ func (s *step) send(cmd *api.Command) *api.StepOutcome {
 		outcome = s.await(outcome.GetNews(), patience)
 	}
 	if outcome.OpenAtSite {
-		s.site, _ = cmd.Site()
-	}
-	return outcome
-}
-
-// sendToSite returns nil once the step has closed at its site with nothing applied. An attempt that
-// does not belong there, or fails there for another reason than a conflict, waits for that.
-func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
-	if route, _ := cmd.Site(); route == s.site && len(cmd.Conditions) > 0 {
-		cmd.Step.AtSite = true
-		outcome := s.do(cmd)
-		if cmd.Step.AtSite = false; outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
-			return outcome
-		}
-	}
-	s.turn.Pass()
-	outcome := s.await(s.run.News, remotePatience)
-	if s.site = ""; outcome.Event == nil {
-		return nil
+		route, _ := cmd.Site()
+		s.site = cmp.Or(cmd.Step.OpenAt, route)
 	}
 	return outcome
 }
@@ -162,6 +157,10 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
 	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
+	for pause := (driver.Backoff{}); reply.GetStep().GetTooEarly(); {
+		_ = pause.Wait(r.ctx) // the next request looks at the context
+		reply, err = r.worker.Driver.Do(r.ctx, cmd)
+	}
 	if err == nil {
 		return reply.GetStep()
 	}
@@ -180,7 +179,7 @@ func (s *step) decided(outcome *api.StepOutcome) bool {
 	if outcome.GetCancelRequested() {
 		s.run.canceled.Store(true)
 	}
-	return outcome.GetEvent() != nil || outcome.GetRefusal() != nil || outcome.GetRetryNow()
+	return outcome.GetEvent() != nil || outcome.GetRefusal() != nil || outcome.GetRetryNow() || outcome.GetOpenAtSite()
 }
 
 // await polls for the outcome of an open step. Once its patience is used up the branch is idle, and

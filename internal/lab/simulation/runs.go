@@ -60,6 +60,8 @@ type step struct {
 	delay        time.Duration
 	child        *run
 	arms         []*step
+	// bulky has a reservation sent as if it were too large for the relay.
+	bulky bool
 	// meanwhile, if set, happens between the first attempt's read and its swap.
 	meanwhile func(*task)
 
@@ -87,7 +89,7 @@ func (c *cluster) newRun(home string, steps ...*step) *run {
 }
 
 func (c *cluster) reserveAt(site string) *step {
-	return &step{kind: reserve, site: site, sendTo: pick(c, c.routes)}
+	return &step{kind: reserve, site: site, sendTo: pick(c, c.routes), bulky: c.Chance(0.2)}
 }
 
 func (c *cluster) planRun(depth int) *run {

@@ -15,6 +15,8 @@ type liveStep struct {
 	place *api.Place
 	// lost is set after a conflict, and atSite while attempts go straight to the step's site.
 	lost, atSite bool
+	// busy is set if the last attempt has read a busy key without a turn.
+	busy bool
 }
 
 // persist sends attempts until one is recorded. It begins by waiting if the step is already open.
@@ -79,15 +81,21 @@ func numberOf(kv *api.KeyValue) int {
 	return n
 }
 
+func (s *liveStep) atHome() bool {
+	return s.c.layout.Owner(api.RouteSlot(namespace, s.site)).Slot == s.lease.slot
+}
+
 func (s *liveStep) reserve(cmd *api.Command) {
 	c, e := s.c, s.execute()
 	read := &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get(counterOf(s.site))}
-	if s.atSite || c.layout.Owner(api.RouteSlot(namespace, s.site)).Slot == s.lease.slot {
+	read.Turn = api.Turn_TURN_NOT_YET
+	if s.atSite || s.atHome() {
 		if read.Turn = api.Turn_TURN_IF_BUSY; s.lost {
 			read.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
 	}
 	reply := s.ask(read)
+	s.busy = reply.Busy && read.Turn == api.Turn_TURN_NOT_YET
 	if cmd.EndsTurn = reply.Turn; reply.Turn != 0 {
 		c.counts["turns"]++
 	}
@@ -106,11 +114,22 @@ func (s *liveStep) reserve(cmd *api.Command) {
 
 // send returns once the step has an event or may be tried again, or the worker has left.
 func (s *liveStep) send(cmd *api.Command) *api.StepOutcome {
+	if !s.atSite && (s.busy || s.bulky && !s.atHome()) {
+		s.c.counts["visits asked for"]++
+		opening := &api.Step{Hold: s.Hold, Place: s.place, Name: cmd.Step.Name, Kind: cmd.Step.Kind, Compensating: cmd.Step.Compensating, OpenAt: s.site}
+		if outcome := s.sendHome(&api.Command{Step: opening}); !s.atSite || s.busy {
+			return outcome
+		}
+	}
 	if s.atSite {
 		if outcome := s.sendToSite(cmd); outcome != nil {
 			return outcome
 		}
 	}
+	return s.sendHome(cmd)
+}
+
+func (s *liveStep) sendHome(cmd *api.Command) *api.StepOutcome {
 	outcome := s.commit(cmd)
 	if outcome.Refusal.GetCode() == leaseLost {
 		s.c.counts["fenced steps"]++
@@ -125,10 +144,8 @@ func (s *liveStep) send(cmd *api.Command) *api.StepOutcome {
 
 // sendToSite returns nil once the step has closed at its site with nothing applied.
 func (s *liveStep) sendToSite(cmd *api.Command) *api.StepOutcome {
-	s.c.counts["attempts at the site"]++
-	cmd.Step.AtSite = true
-	outcome := s.commit(cmd)
-	if cmd.Step.AtSite = false; outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
+	outcome := s.commitAtSite(cmd)
+	if outcome.Event != nil && s.decided(outcome) || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 		return outcome
 	}
 	outcome = s.await()
@@ -136,6 +153,23 @@ func (s *liveStep) sendToSite(cmd *api.Command) *api.StepOutcome {
 		return nil
 	}
 	return outcome
+}
+
+// commitAtSite sends an attempt again if it may have overtaken the message that opens the step.
+func (s *liveStep) commitAtSite(cmd *api.Command) *api.StepOutcome {
+	s.c.counts["attempts at the site"]++
+	cmd.Step.AtSite = true
+	defer func() { cmd.Step.AtSite = false }()
+	for {
+		outcome := s.commit(cmd)
+		if outcome.Refusal.GetCode() != leaseLost {
+			return outcome
+		}
+		s.sleep(s.c.upTo(100 * time.Millisecond))
+		if reply := s.askOutcome(0); reply.Error != nil || s.decided(reply.GetStep()) {
+			return outcome
+		}
+	}
 }
 
 func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
@@ -148,6 +182,11 @@ func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
 	if reply.Error != nil {
 		return &api.StepOutcome{Refusal: reply.Error}
 	}
+	if reply.GetStep().TooEarly {
+		s.c.counts["steps too early"]++
+		s.sleep(s.c.upTo(100 * time.Millisecond))
+		return s.commit(cmd)
+	}
 	return reply.GetStep()
 }
 
@@ -156,15 +195,19 @@ func (s *liveStep) decided(outcome *api.StepOutcome) bool {
 		s.sawEvent(s.run, outcome.Event)
 	}
 	s.left = s.left || outcome.Yielded
-	return s.left || outcome.Event != nil || outcome.Refusal != nil || outcome.RetryNow
+	return s.left || outcome.Event != nil || outcome.Refusal != nil || outcome.RetryNow || outcome.OpenAtSite
+}
+
+func (s *liveStep) askOutcome(waitMs uint32) *api.Reply {
+	return s.ask(&api.Query{
+		Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: waitMs,
+		Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.Hold, Place: s.place, PastSite: s.atSite}},
+	}, leaseLost, api.Code_CODE_NOT_FOUND)
 }
 
 func (s *liveStep) await() *api.StepOutcome {
 	for !s.left {
-		reply := s.ask(&api.Query{
-			Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: pick(s.c, []uint32{10, 500}),
-			Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.Hold, Place: s.place, PastSite: s.atSite}},
-		}, leaseLost, api.Code_CODE_NOT_FOUND)
+		reply := s.askOutcome(pick(s.c, []uint32{10, 500}))
 		switch outcome := reply.GetStep(); {
 		case reply.Error != nil:
 			s.handBack(s.task) // The refusal is only a hint.

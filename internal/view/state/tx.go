@@ -62,6 +62,8 @@ type Tx struct {
 	Origin []byte
 	// Room is what is left of the present command's reply, for all of its pops together.
 	Room Page
+	// Awaited is set by a command that has sent a step to another partition: see view.Applied.
+	Awaited Topic
 
 	store    *store.Store
 	config   viewpb.Config
@@ -107,7 +109,7 @@ func (tx *Tx) End() []Topic {
 
 // Enter turns to the next command, query or due item. Earlier keys and borrowed values are no longer valid.
 func (tx *Tx) Enter(namespace string) {
-	tx.Namespace, tx.Origin = namespace, nil
+	tx.Namespace, tx.Origin, tx.Awaited = namespace, nil, 0
 	tx.Room = NewPage(api.MaxPage)
 	tx.reclaim()
 	tx.store.Forget()

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ const historyField = 5
 
 // record appends an event, which closes its place and every branch that began there.
 func (r *run) record(event *api.Event) {
-	event.TimeMs = r.tx.Now
+	event.TimeMs = cmp.Or(event.TimeMs, r.tx.Now)
 	r.extendHistory(event)
 	place := event.Place
 	r.Steps++

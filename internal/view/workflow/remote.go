@@ -1,6 +1,9 @@
 package workflow
 
 import (
+	"slices"
+	"strings"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
@@ -11,6 +14,9 @@ import (
 // A remote step takes three entries. Home opens the step and sends the request. The site applies it
 // or refuses it, and sends the outcome in the same entry. Home records the outcome. After the first,
 // nothing can stop the other two, and so whatever would end the run waits for them.
+//
+// So the event is final after the second, and the worker may be told of it then: see Arriving. If its
+// next step reaches home before the outcome does, it is too early, and is sent again.
 //
 // A message for a slot of this partition is handled at once. All messages for one slot go the same
 // way, so they stay in order.
@@ -34,26 +40,68 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	}
 }
 
-func (r *run) sendRequest(site uint32, request *pb.Request) {
-	o := r.open(request.Step)
-	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(request.Step)+recordBytes(request.Effects))
+// tooEarly must not be changed.
+var tooEarly = &api.StepOutcome{TooEarly: true}
+
+// hasRemoteStepWithin tells whether a step is out in a branch that began at a place.
+func (r *run) hasRemoteStepWithin(place *api.Place) bool {
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
+		return o.Step.Remote && strings.HasPrefix(o.Step.Place.Branch, innerPrefix(place))
+	})
+}
+
+func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
+	step := request.Step
+	o := r.open(step)
+	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(step)+recordBytes(request.Effects))
 	message := state.Borrow[pb.Message](r.tx)
-	message.Origin, message.Kind = r.origin(request.Step.Place), &pb.Message_Request{Request: request}
+	message.Origin, message.Kind = r.origin(step.Place), &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
+	outcome := r.leaveOpen(step)
+	if outcome.OpenAtSite = step.OpenAt != ""; !outcome.OpenAtSite {
+		r.tx.Awaited = stepTopic(r.tx.Namespace, r.id)
+	}
+	return outcome
 }
 
 func serve(tx *state.Tx, request *pb.Request, execute Executor) {
-	outcome := state.Borrow[pb.Outcome](tx)
-	outcome.Step = request.Step
-	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
-		outcome.Records, err = applyAtSite(tx, request, execute)
-		return err
-	})
-	if outcome.Refusal != nil {
-		outcome.Step = &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}
-		outcome.OpenAtSite = beginVisit(tx, request, outcome)
+	if route := request.Step.OpenAt; route != "" {
+		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route))
+		return
+	}
+	outcome := attempt(tx, request, execute)
+	if lost := outcome.Refusal.GetCurrent(); lost != nil && outcome.Refusal.Code == api.Code_CODE_CONFLICT && len(request.Conditions) > 0 {
+		beginVisit(tx, request, api.NameSlot(tx.Namespace, lost.Key))
+		outcome.OpenAtSite = true
 	}
 	sendHome(tx, outcome, execute)
+}
+
+// attempt applies a request, or else changes nothing.
+func attempt(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
+	outcome, step := state.Borrow[pb.Outcome](tx), state.Borrow[api.Step](tx)
+	outcome.Step, step.Hold, step.Place = step, request.Step.Hold, request.Step.Place
+	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
+		outcome.Event, err = applyAtSite(tx, request, execute)
+		return err
+	})
+	if outcome.Refusal == nil {
+		step.Sent = request.Step.Sent
+	}
+	return outcome
+}
+
+// Arriving reads a message that is on its way into home's log. If it is a step's outcome, it gives
+// that, and the topic that the step was awaited on when it was sent.
+func Arriving(namespace string, body []byte) (*pb.Outcome, state.Topic) {
+	// An outcome has no origin in front of it, so other messages need not be decoded.
+	const outcomeTag = 3<<3 | 2
+	var message pb.Message
+	if len(body) == 0 || body[0] != outcomeTag || message.UnmarshalVTUnsafe(body) != nil {
+		return nil, 0
+	}
+	outcome := message.GetOutcome()
+	return outcome, stepTopic(namespace, outcome.GetStep().GetHold().GetRunId())
 }
 
 func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
@@ -75,7 +123,7 @@ func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	}
 	r.tell()
 	if outcome.Refusal == nil {
-		r.succeed(outcome.Step, outcome.Records, execute)
+		r.succeed(outcome.Event, outcome.Step.Sent, execute)
 		return
 	}
 	if o.Refusal = outcome.Refusal; !outcome.OpenAtSite {

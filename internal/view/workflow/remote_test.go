@@ -167,7 +167,7 @@ func TestARemoteStepIsSentOnceAndCannotBeJoinedOver(t *testing.T) {
 	key := in(site, "n")
 	h.step("0.0/0", commit("remote", add(key)))
 	h.step("0.0/0", commit("again", add(key)))
-	c.refused(h.try("0", join()), api.Code_CODE_WRONG_STATUS)
+	want(t, "the join is too early", h.step("0", join()).TooEarly, true)
 	_, topic := c.query(&api.AwaitStep{Hold: h.Hold, Place: place("0.0/0")})
 	c.settle()
 	want(t, "woken", c.wasWoken(topic), true)

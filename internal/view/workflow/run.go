@@ -143,7 +143,7 @@ func (r *run) save() {
 		r.tx.Create(r.key, &r.Run)
 	}
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
-		r.tx.Wake(stepTopic(r.tx, r.id))
+		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}
 	for _, message := range r.outbox {
 		notify(r.tx, message)

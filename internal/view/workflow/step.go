@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
 	if step.AtSite {
-		return new(api.StepOutcome), revisit(tx, cmd, execute)
+		return revisit(tx, cmd, execute)
 	}
 	r, err := loadHeld(tx, step.Hold)
 	if err != nil {
@@ -25,12 +26,18 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		if event := r.eventAt(step.Place); event != nil {
 			return r.outcome(event), nil
 		}
+		if r.hasRemoteStep() {
+			return tooEarly, nil
+		}
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
 			step.Name, r.id, placeName(step.Place))
 	}
 	step.Place, r.Panics, r.Trouble = plain(tx, step.Place), 0, nil
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
+	}
+	if r.hasRemoteStepWithin(step.Place) {
+		return tooEarly, nil
 	}
 	if err := r.checkJoin(step); err != nil {
 		return nil, err
@@ -42,7 +49,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	var event *api.Event
 	switch {
 	case r.Cancel != nil && cancelStops(step):
-		event = r.newEvent(step)
+		event = newEvent(tx, step)
 		event.Result, event.Failure = nil, r.Cancel
 		r.passCancel(step.Wait.GetChildRunId())
 		r.record(event)
@@ -79,11 +86,10 @@ func cancelStops(step *api.Step) bool {
 	return step.Retry != nil && !step.Compensating
 }
 
-// checkJoin lets only a join close branches, and none whose effects may yet apply.
+// checkJoin lets only a join close branches, and none begin at a place that is pending.
 func (r *run) checkJoin(step *api.Step) *api.Error {
 	for _, o := range r.Open {
-		if p := o.Step.Place; o.Step.Remote && strings.HasPrefix(p.Branch, innerPrefix(step.Place)) ||
-			pending(o) && strings.HasPrefix(step.Place.Branch, innerPrefix(p)) {
+		if pending(o) && strings.HasPrefix(step.Place.Branch, innerPrefix(o.Step.Place)) {
 			return api.Errorf(api.Code_CODE_WRONG_STATUS, "step %q of run %q must await the outcome of step %q", step.Name, r.id, o.Step.Name)
 		}
 	}
@@ -147,8 +153,8 @@ func (r *run) fill(outcome *api.StepOutcome, event *api.Event) *api.StepOutcome 
 	return outcome
 }
 
-func (r *run) newEvent(step *api.Step) *api.Event {
-	event := state.Borrow[api.Event](r.tx)
+func newEvent(tx *state.Tx, step *api.Step) *api.Event {
+	event := state.Borrow[api.Event](tx)
 	*event = api.Event{
 		Place: step.Place, Name: step.Name, Kind: step.Kind, Result: step.Result, Failure: step.Failure, Compensating: step.Compensating,
 	}
@@ -167,72 +173,70 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
 		Room: uint32(min(r.room(step)-eventBytes(step), api.MaxCommandBytes)),
 	}
-	if site := api.RouteSlot(tx.Namespace, route); route != "" && !tx.Owns(site) {
-		r.sendRequest(site, request)
-		return r.leaveOpen(step), nil
+	if site := api.RouteSlot(tx.Namespace, cmp.Or(step.OpenAt, route)); step.OpenAt != "" || route != "" && !tx.Owns(site) {
+		return r.sendRequest(site, request), nil
 	}
 	signalsItself := slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal().GetRunId() == r.id })
 	if signalsItself {
 		r.save()
 	}
 	tx.Origin = r.origin(step.Place)
-	records, err := applyAtSite(tx, request, execute)
+	event, err := applyAtSite(tx, request, execute)
 	if err != nil {
 		return nil, err
 	}
 	if signalsItself {
 		r = load(tx, r.id)
 	}
-	return r.outcome(r.succeed(step, records, execute)), nil
+	r.succeed(event, step.Sent, execute)
+	return r.outcome(event), nil
 }
 
-// applyAtSite applies a step's conditions and effects, and says what they did. The caller undoes a failure.
-func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) ([]*api.EffectRecord, *api.Error) {
-	if len(request.Conditions)+len(request.Effects) == 0 {
-		return nil, nil
+// applyAtSite applies a step's conditions and effects, and makes its event. The caller undoes a failure.
+func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (*api.Event, *api.Error) {
+	event := newEvent(tx, request.Step)
+	event.TimeMs = tx.Now
+	if len(request.Conditions)+len(request.Effects) > 0 {
+		results, err := execute(tx, request.Conditions, request.Effects)
+		if err != nil {
+			return nil, err
+		}
+		const framing = 5
+		size := 0
+		for i, result := range results {
+			event.Effects = append(event.Effects, effectRecord(tx, request.Effects[i], result))
+			size += framing + event.Effects[i].SizeVT()
+		}
+		if size > int(request.Room) {
+			return nil, errHistoryFull(request.Step)
+		}
 	}
-	results, err := execute(tx, request.Conditions, request.Effects)
-	if err != nil {
-		return nil, err
-	}
-	const framing = 5
-	records, size := make([]*api.EffectRecord, len(results)), 0
-	for i, result := range results {
-		records[i] = effectRecord(tx, request.Effects[i], result)
-		size += framing + records[i].SizeVT()
-	}
-	if size > int(request.Room) {
-		return nil, errHistoryFull(request.Step)
-	}
-	return records, nil
-}
-
-// succeed records a step that its site has accepted, saves the run, and sends what the step sends.
-func (r *run) succeed(step *api.Step, records []*api.EffectRecord, execute Executor) *api.Event {
-	event := r.newEvent(step)
-	event.Effects = records
-	for _, effect := range step.Sent {
-		record := effectRecord(r.tx, effect, nil)
+	for _, effect := range request.Step.Sent {
+		record := effectRecord(tx, effect, nil)
 		record.Sent = true
 		event.Effects = append(event.Effects, record)
 	}
+	return event, nil
+}
+
+// succeed records a step that its site has accepted, saves the run, and sends what the step sends.
+func (r *run) succeed(event *api.Event, sent []*api.Effect, execute Executor) {
 	r.record(event)
-	if len(step.Sent) == 0 {
+	if len(sent) == 0 {
 		r.save()
-		return event
+		return
 	}
 	// Saving may end this incarnation.
-	origin := r.origin(step.Place)
-	if step.Kind == api.StepKind_STEP_KIND_CHILD {
-		r.startChild(step.Sent[0].GetStart(), origin)
+	origin := r.origin(event.Place)
+	if event.Kind == api.StepKind_STEP_KIND_CHILD {
+		r.startChild(sent[0].GetStart(), origin)
 		r.save()
-		return event
+		return
 	}
 	r.save()
-	for _, effect := range step.Sent {
+	for _, effect := range sent {
 		sendEffect(r.tx, effect, origin, execute)
 	}
-	return event
 }
 
 // origin names a step. Unlike the id of the worker's request, it is the same when the step is
@@ -257,7 +261,7 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 	case o.Step.Remote && o.Refusal != nil && !q.PastSite:
 		outcome.Refusal, outcome.OpenAtSite = o.Refusal, true
 	case pending(o):
-		return outcome, stepTopic(tx, r.id), nil
+		return outcome, stepTopic(tx.Namespace, r.id), nil
 	case o.Refusal != nil:
 		outcome.Refusal = o.Refusal
 	default:
@@ -267,4 +271,4 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 }
 
 // stepTopic is woken when a held run gets news, or the hold ends.
-func stepTopic(tx *state.Tx, id string) state.Topic { return state.TopicOf(held, tx.Namespace, id) }
+func stepTopic(namespace, id string) state.Topic { return state.TopicOf(held, namespace, id) }

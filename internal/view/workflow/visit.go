@@ -7,12 +7,13 @@ import (
 )
 
 // A swap that goes through the relay is two commits old when it arrives, and on a busy key it would
-// lose every time. So after a conflict on a key the site keeps the step open, as a visit, and the
-// worker sends its next attempts straight there, taking turns with everyone else.
+// lose every time. A large step would be logged twice. So a site can keep a step open, as a visit, and
+// the worker then sends its attempts straight there, taking turns with everyone else. A visit begins
+// when the worker has asked home for it, or when a relayed attempt loses a conflict on a key.
 //
-// For home the step is simply still out. A visit ends with the attempt that applies, or when its time
-// is up, and that same entry sends the outcome home. Without a visit's row nothing is accepted, so
-// no record has to outlive it to fence a late worker.
+// For home the step is simply out. A visit ends with the first attempt that meets no conflict, or when
+// its time is up, and that same entry sends the outcome home. Without a visit's row nothing is
+// accepted, so no record has to outlive it to fence a late worker.
 
 // visitMs is short, since the run can be neither claimed nor ended meanwhile.
 const visitMs = 1500
@@ -21,41 +22,37 @@ func visitKey(tx *state.Tx, step *api.Step, slot uint32) state.Key {
 	return tx.Key(Visits).Name(step.Hold.RunId).Name(step.Place.Branch).Uint(uint64(step.Place.Number)).In(slot)
 }
 
-// beginVisit reports whether a refused request is one to keep open.
-func beginVisit(tx *state.Tx, request *pb.Request, refused *pb.Outcome) bool {
-	current := refused.Refusal.Current
-	if refused.Refusal.Code != api.Code_CODE_CONFLICT || current == nil || len(request.Conditions) == 0 {
-		return false
-	}
-	key := visitKey(tx, request.Step, api.NameSlot(tx.Namespace, current.Key))
+func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
+	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit := &pb.Visit{
-		Step: refused.Step, Origin: tx.Origin, Room: request.Room + uint32(eventBytes(request.Step)), UntilMs: tx.After(visitMs),
+		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin,
+		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs),
 	}
 	tx.Create(key, visit)
 	tx.Reschedule(state.Deadlines, key, 0, visit.UntilMs)
-	return true
 }
 
-// revisit is one more attempt at a step that is open here. The caller undoes a failure.
-func revisit(tx *state.Tx, cmd *api.Command, execute Executor) *api.Error {
+// revisit is an attempt at a step that is open here.
+func revisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step, key := cmd.Step, visitKey(tx, cmd.Step, cmd.Slot)
 	var visit pb.Visit
 	if !tx.Load(key, &visit) || visit.Step.Hold.Epoch != step.Hold.Epoch || visit.UntilMs <= tx.Now {
-		return api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
+		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
-	room := int(visit.Room) - eventBytes(step)
-	if room < 0 {
-		return errHistoryFull(step)
+	step.Place, tx.Origin = plain(tx, step.Place), visit.Origin
+	var outcome *pb.Outcome
+	if room := int(visit.Room) - eventBytes(step); room < 0 {
+		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step)}
+	} else {
+		outcome = attempt(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	}
-	step.Place, step.AtSite, tx.Origin = plain(tx, step.Place), false, visit.Origin
-	records, err := applyAtSite(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
-	if err != nil {
-		return err
+	if outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
+		return nil, outcome.Refusal
 	}
 	tx.Delete(key)
 	tx.Reschedule(state.Deadlines, key, visit.UntilMs, 0)
-	sendHome(tx, &pb.Outcome{Step: step, Records: records}, execute)
-	return nil
+	sendHome(tx, outcome, execute)
+	return &api.StepOutcome{Event: outcome.Event}, nil
 }
 
 func visitDue(tx *state.Tx, key state.Key, at int64, execute Executor) {

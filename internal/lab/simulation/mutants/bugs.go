@@ -30,15 +30,15 @@ var bugs = []bug{
 		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
 	{"effects-in-a-later-entry", []edit{
-		{"internal/view/workflow/step.go", "records, err := applyAtSite(tx, request, execute)", "records, err := applyLater(tx, request, execute)"},
+		{"internal/view/workflow/step.go", "event, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
 		{"internal/view/workflow/remote.go", "func serve(", `
-			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (records []*api.EffectRecord, err *api.Error) {
-				_ = tx.Atomically(func() *api.Error { records, err = applyAtSite(tx, request, execute); return new(api.Error) })
-				for i := range records {
-					effect := request.Effects[i]
+			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (event *api.Event, err *api.Error) {
+				_ = tx.Atomically(func() *api.Error { event, err = applyAtSite(tx, request, execute); return new(api.Error) })
+				for _, effect := range request.Effects {
+					if err != nil { break }
 					relay.Send(tx, api.RouteSlot(tx.Namespace, effect.Route()), api.Encode(&pb.Message{Kind: &pb.Message_Sent{Sent: effect}}))
 				}
-				return records, err
+				return event, err
 			}
 			func serve(`},
 	}},
@@ -75,6 +75,15 @@ var bugs = []bug{
 	}},
 	{"pause-frees-the-run", []edit{
 		{"internal/view/workflow/life.go", "r.Revoked = true", "r.release(true)"},
+	}},
+	{"early-answer-for-another-branch", []edit{
+		{"internal/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},
+	}},
+	{"visit-stays-open", []edit{
+		{"internal/view/workflow/visit.go", "tx.Delete(key)\n\t\trefusal :=", "refusal :="},
+		{"internal/view/workflow/visit.go", " || visit.UntilMs <= tx.Now", ""},
+		{"internal/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
+		{"internal/view/machine.go", `{ panic(fmt.Sprintf("%v\n%s", cause, stack)) }`, "{}"},
 	}},
 	{"claim-during-remote-step", []edit{
 		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},

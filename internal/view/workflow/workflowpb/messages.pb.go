@@ -219,10 +219,12 @@ func (x *Request) GetRoom() uint32 {
 
 // Outcome answers a Request.
 type Outcome struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Step    *api.Step              `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Records []*api.EffectRecord    `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Refusal *api.Error             `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its hold, its place, and after success what it sends.
+	Step *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// Just as home will record it.
+	Event   *api.Event `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	Refusal *api.Error `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Another Outcome will follow.
 	OpenAtSite    bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -266,9 +268,9 @@ func (x *Outcome) GetStep() *api.Step {
 	return nil
 }
 
-func (x *Outcome) GetRecords() []*api.EffectRecord {
+func (x *Outcome) GetEvent() *api.Event {
 	if x != nil {
-		return x.Records
+		return x.Event
 	}
 	return nil
 }
@@ -510,10 +512,10 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04room\x18\x04 \x01(\rR\x04room\"\xb2\x01\n" +
+	"\x04room\x18\x04 \x01(\rR\x04room\"\xa7\x01\n" +
 	"\aOutcome\x12$\n" +
-	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x122\n" +
-	"\arecords\x18\x02 \x03(\v2\x18.keelson.v1.EffectRecordR\arecords\x12+\n" +
+	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
+	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
 	"\fopen_at_site\x18\x04 \x01(\bR\n" +
 	"openAtSite\"t\n" +
@@ -545,20 +547,20 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 
 var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
-	(*Message)(nil),          // 0: keelson.view.workflow.Message
-	(*Request)(nil),          // 1: keelson.view.workflow.Request
-	(*Outcome)(nil),          // 2: keelson.view.workflow.Outcome
-	(*Visit)(nil),            // 3: keelson.view.workflow.Visit
-	(*Notice)(nil),           // 4: keelson.view.workflow.Notice
-	(*api.Effect)(nil),       // 5: keelson.v1.Effect
-	(*api.Step)(nil),         // 6: keelson.v1.Step
-	(*api.Condition)(nil),    // 7: keelson.v1.Condition
-	(*api.EffectRecord)(nil), // 8: keelson.v1.EffectRecord
-	(*api.Error)(nil),        // 9: keelson.v1.Error
-	(*Follower)(nil),         // 10: keelson.view.workflow.Follower
-	(*api.Start)(nil),        // 11: keelson.v1.Start
-	(*api.Failure)(nil),      // 12: keelson.v1.Failure
-	(*Arrival)(nil),          // 13: keelson.view.workflow.Arrival
+	(*Message)(nil),       // 0: keelson.view.workflow.Message
+	(*Request)(nil),       // 1: keelson.view.workflow.Request
+	(*Outcome)(nil),       // 2: keelson.view.workflow.Outcome
+	(*Visit)(nil),         // 3: keelson.view.workflow.Visit
+	(*Notice)(nil),        // 4: keelson.view.workflow.Notice
+	(*api.Effect)(nil),    // 5: keelson.v1.Effect
+	(*api.Step)(nil),      // 6: keelson.v1.Step
+	(*api.Condition)(nil), // 7: keelson.v1.Condition
+	(*api.Event)(nil),     // 8: keelson.v1.Event
+	(*api.Error)(nil),     // 9: keelson.v1.Error
+	(*Follower)(nil),      // 10: keelson.view.workflow.Follower
+	(*api.Start)(nil),     // 11: keelson.v1.Start
+	(*api.Failure)(nil),   // 12: keelson.v1.Failure
+	(*Arrival)(nil),       // 13: keelson.view.workflow.Arrival
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -569,7 +571,7 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	7,  // 5: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
 	5,  // 6: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
 	6,  // 7: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	8,  // 8: keelson.view.workflow.Outcome.records:type_name -> keelson.v1.EffectRecord
+	8,  // 8: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
 	9,  // 9: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
 	6,  // 10: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
 	10, // 11: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower

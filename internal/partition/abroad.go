@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// The reply to a step that was sent to another partition says only that the step is open. So the
+// leader holds it back, and adds the event as soon as that arrives from the site, which has committed
+// it. The worker goes on after two commits and one request, and since the site's batch is already
+// in the queue, its next step is logged behind it.
+//
+// Nothing here is needed for a right answer. After a refusal, after any other news of the run, or
+// after abroadPatience, the reply leaves as it is, and the worker asks the views.
+
+// holdBack reports false if the reply should be sent now.
+func (l *leader) holdBack(r *Request, reply []byte, topic state.Topic) bool {
+	if topic == 0 || l.abroad.len() >= parkedRequests {
+		return false
+	}
+	r.reply, r.topic, r.deadline = reply, topic, l.host.Mono()+abroadPatience
+	l.abroad.park(r)
+	return true
+}
+
+// welcome answers the steps whose outcomes are in a batch that has just been queued.
+func (l *leader) welcome(batch *Request) {
+	var room [1]*Request
+	for _, arrival := range batch.arrivals {
+		for _, r := range l.abroad.take(room[:0], arrival.Topic, func(r *Request) bool { return arrival.Concerns(r.command.Step) }) {
+			l.release(r, arrival.Event)
+		}
+	}
+}
+
+func (l *leader) releaseWoken(topic state.Topic) {
+	for _, r := range l.abroad.take(nil, topic, every) {
+		l.release(r, nil)
+	}
+}
+
+func (l *leader) releaseOverdue() {
+	now := l.host.Mono()
+	for r := l.abroad.overdue(now); r != nil; r = l.abroad.overdue(now) {
+		l.release(r, nil)
+	}
+}
+
+func (l *leader) release(r *Request, event *api.Event) {
+	var reply api.Reply
+	if event != nil && reply.UnmarshalVTUnsafe(r.reply) == nil && reply.GetStep() != nil {
+		reply.GetStep().Event = event
+		r.reply = api.Encode(&reply)
+	}
+	l.out.add(r, &api.Answer{Reply: r.reply, Index: l.Applied()})
+}

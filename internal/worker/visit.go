@@ -1,0 +1,65 @@
+package worker
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// Most steps for another partition go to the run's home, and the relay takes them on. But home can
+// also have the site keep a step open for a moment, and attempts then go straight there.
+
+// bulkyBytes is the size from which a step costs less as a visit, which is one more request, than
+// in the logs of both partitions.
+const bulkyBytes = 4 << 10
+
+// beginVisit opens the step at its site if the relay would serve the attempt badly. It returns nil
+// if the attempt should still be sent.
+func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
+	if !s.readBusyKey && (len(cmd.Effects) == 0 || cmd.SizeVT() < bulkyBytes) {
+		return nil
+	}
+	w := s.run.worker
+	route, _ := cmd.Site() // The driver refuses an attempt with two.
+	layout := w.Driver.Layout()
+	if route == "" || layout.Owner(api.RouteSlot(w.Namespace, route)) == layout.Owner(api.NameSlot(w.Namespace, s.RunID())) {
+		return nil
+	}
+	opening := s.command()
+	opening.Step.OpenAt = route
+	if outcome := s.sendHome(opening); !outcome.OpenAtSite || s.readBusyKey {
+		return outcome
+	}
+	return nil
+}
+
+// sendToSite returns nil once the step has closed at its site with nothing applied. An attempt that
+// does not belong there waits for that.
+func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
+	if route, _ := cmd.Site(); route == s.site {
+		if outcome := s.doAtSite(cmd); outcome.Event != nil || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
+			return outcome
+		}
+	}
+	s.turn.Pass()
+	outcome := s.await(s.run.News, remotePatience)
+	if s.site = ""; outcome.Event == nil {
+		return nil
+	}
+	return outcome
+}
+
+// doAtSite sends an attempt again if it may have overtaken the message that opens the step.
+func (s *step) doAtSite(cmd *api.Command) *api.StepOutcome {
+	cmd.Step.AtSite = true
+	defer func() { cmd.Step.AtSite = false }()
+	for pause := (driver.Backoff{}); ; {
+		outcome := s.do(cmd)
+		if outcome.Refusal.GetCode() != api.Code_CODE_LEASE_LOST {
+			return outcome
+		}
+		_ = pause.Wait(s.run.ctx) // the next request looks at the context
+		if reply, err := s.askOutcome(s.run.ctx, 0, true); err != nil || s.decided(reply.GetStep()) {
+			return outcome
+		}
+	}
+}
