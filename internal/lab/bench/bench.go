@@ -62,9 +62,10 @@ type run struct {
 	crew    *crew
 	audit   *audit.Audit
 
-	costs   []figures.Cost
-	logs    figures.Logs
-	drained time.Time
+	costs      []figures.Cost
+	footprints []figures.Footprint
+	logs       figures.Logs
+	drained    time.Time
 
 	mu     sync.Mutex // for Progress and faults
 	faults []figures.Fault
@@ -160,7 +161,10 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	result := &figures.Result{Audit: r.audit.Verdict(), Faults: r.faults}
 	if result.Audit == "ok" {
 		home := func(truck int) uint32 { return r.homes[truck] }
-		result = figures.Compute(figures.Run{Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Costs: r.costs, Faults: r.faults})
+		result = figures.Compute(figures.Run{
+			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults,
+			Costs: r.costs, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
+		})
 	}
 	result.Logs = r.logs
 	return result, nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/process"
 	"keelson.dev/keelson/internal/lab/workload"
@@ -25,6 +26,8 @@ const (
 	drainLimit = 60 * time.Second
 	// quietTime without a step, once nothing more is due, means that the rest was not observed.
 	quietTime = time.Second
+	// footprintEvery spaces the looks at the nodes' memory and folders.
+	footprintEvery = 10 * time.Second
 	// maxProfile bounds the length of a CPU profile.
 	maxProfile = 30 * time.Second
 )
@@ -47,10 +50,11 @@ func (r *run) play(ctx context.Context) error {
 	drained := make(chan struct{})
 	tasks := []func() error{
 		func() error { return r.meter(ctx) },
+		func() error { return r.watchFootprint(ctx) },
 		func() error { return r.watchLogs(ctx) },
 		func() error { return r.injectFaults(ctx) },
 		func() error { return r.profile(ctx) },
-		func() error { return r.sweep(ctx, drained) },
+		func() error { return r.audit.OutrunRetention(ctx, r.source, drained) },
 		func() error {
 			defer close(drained)
 			return r.drain(ctx, lastDue)
@@ -156,6 +160,29 @@ func (r *run) meter(ctx context.Context) error {
 	return nil
 }
 
+// watchFootprint looks at the nodes until the last phase ends. It also tells what it sees, since a run
+// that fills the disk has no figures.
+func (r *run) watchFootprint(ctx context.Context) error {
+	var before time.Duration
+	for t := time.Duration(0); r.cluster != nil && t <= r.Workload.Length(); t += footprintEvery {
+		if err := r.sleepUntil(ctx, t); err != nil {
+			return err
+		}
+		usage := r.cluster.Usage()
+		f := figures.Footprint{Second: int(t / time.Second), RSS: usage.RSSBytes >> 20}
+		for _, n := range r.cluster.Nodes {
+			f.Folder = max(f.Folder, n.FolderBytes()>>20)
+		}
+		if t > 0 {
+			f.Cores = (usage.CPU - before).Seconds() / footprintEvery.Seconds()
+			r.footprints = append(r.footprints, f)
+			r.say("The nodes use %.1f cores, and each at most %d MB of memory and %d MB of disk.", f.Cores, f.RSS, f.Folder)
+		}
+		before = usage.CPU
+	}
+	return nil
+}
+
 // watchLogs tells whether the measured phases were long enough to pay for cutting the logs.
 func (r *run) watchLogs(ctx context.Context) error {
 	first, last := -1, -1
@@ -195,25 +222,6 @@ func (r *run) logStarts(ctx context.Context, phase int) map[[2]uint32]uint64 {
 		}
 	}
 	return starts
-}
-
-// sweep keeps the audit ahead of retention.
-func (r *run) sweep(ctx context.Context, drained <-chan struct{}) error {
-	if r.Workload.Retention == 0 {
-		return nil
-	}
-	every := time.NewTicker(r.Workload.Retention.Duration()/3 + 1)
-	defer every.Stop()
-	for {
-		select {
-		case <-drained:
-			return r.audit.Sweep(ctx, r.source)
-		case <-every.C:
-			if err := r.audit.Sweep(ctx, r.source); err != nil {
-				return err
-			}
-		}
-	}
 }
 
 // profile has every node and part profile itself. A node that is down has no profile.

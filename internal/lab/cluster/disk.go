@@ -34,6 +34,17 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.Dir)
 }
 
+// FolderBytes adds up the node's files. It misses those that go while it counts.
+func (n *Node) FolderBytes() (sum int64) {
+	_ = filepath.Walk(n.Dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			sum += info.Size()
+		}
+		return nil
+	})
+	return sum
+}
+
 func (n *Node) checkDown() error {
 	if n.Up() {
 		return fmt.Errorf("%s is running: kill it before changing its files", n.Name)

@@ -19,13 +19,14 @@ const logTailBytes = 4 << 10
 // Usage is what a process has used, over all of its lives.
 type Usage struct {
 	CPU          time.Duration
+	RSSBytes     int64 // now
 	PeakRSSBytes int64
 	WrittenBytes int64 // sent to the disk
 }
 
-// Plus is the usage of two processes together. Its peak is the higher of the two.
+// Plus is the usage of two processes together. Its memory is the higher of the two.
 func (u Usage) Plus(v Usage) Usage {
-	return Usage{u.CPU + v.CPU, max(u.PeakRSSBytes, v.PeakRSSBytes), u.WrittenBytes + v.WrittenBytes}
+	return Usage{u.CPU + v.CPU, max(u.RSSBytes, v.RSSBytes), max(u.PeakRSSBytes, v.PeakRSSBytes), u.WrittenBytes + v.WrittenBytes}
 }
 
 // Process is one program through all of its restarts. It is safe for concurrent use.
@@ -104,6 +105,7 @@ func (p *Process) Kill() error {
 		return fmt.Errorf("kill %s: it is not running", p.Name)
 	}
 	p.past, p.life = p.past.Plus(readUsage(l.Pid)), nil
+	p.past.RSSBytes = 0
 	err := l.Kill()
 	<-l.exited
 	return err

@@ -46,6 +46,7 @@ func readUsage(pid int) Usage {
 	const userTime, systemTime = 11, 12
 	return Usage{
 		CPU:          time.Duration(number("stat", ") ", userTime)+number("stat", ") ", systemTime)) * clockTick,
+		RSSBytes:     number("status", "VmRSS:", 0) << 10,
 		PeakRSSBytes: number("status", "VmHWM:", 0) << 10,
 		WrittenBytes: number("io", "\nwrite_bytes:", 0),
 	}

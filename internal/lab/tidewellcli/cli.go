@@ -61,6 +61,7 @@ func benchCommand() *cobra.Command {
 				return err
 			}
 			if result.Figures != nil {
+				result.PrintPhases(opts.Progress)
 				result.PrintHeadlines(opts.Progress)
 			}
 			return errors.Join(save(result, out), verdict(result))

@@ -140,6 +140,12 @@ func (w *Workload) EventsOf(booking int) [][]byte {
 	return events
 }
 
+// PayloadBytes is the mean size of a booking's cargo, and of all its events.
+func (w *Workload) PayloadBytes() (cargo, events float64) {
+	mean := func(r Range) float64 { return (r[0] + r[1]) / 2 }
+	return mean(w.JobBytes), mean(w.Events) * mean(w.EventBytes)
+}
+
 // ParseEvent tells whose event a record claims to be, and which of them.
 func ParseEvent(record []byte) (booking, place int, ok bool) {
 	if len(record) < EventHeaderBytes {

@@ -20,6 +20,10 @@ import (
 const (
 	// readWidth is how many streams are read, or runs awaited, at once.
 	readWidth = 256
+	// gentleWidth is that while bookings are being measured.
+	gentleWidth = 16
+	// retentionSlack is how long before its removal a run is read, at the latest.
+	retentionSlack = 30 * time.Second
 	// createdSlack is how much earlier than its booking's arrival a run's start may be stamped.
 	createdSlack = 5 * time.Second
 )
@@ -34,15 +38,38 @@ type Source struct {
 	Start     time.Time
 }
 
-// Sweep reads the runs and records that are new since the last time. Under a short retention it
-// must be called during the run, before they are removed.
-func (a *Audit) Sweep(ctx context.Context, src Source) error {
-	return errors.Join(a.readRuns(ctx, src), a.readStreams(ctx, src))
+// OutrunRetention reads runs and records before a short retention removes them, until the run has
+// drained. That load is in the figures, so it reads a little at a time, and a run only when it is old
+// enough to have ended.
+func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan struct{}) error {
+	keep := a.schedule.Retention.Duration()
+	if keep == 0 {
+		return nil
+	}
+	every := func(period time.Duration, read func() error) error {
+		for tick := time.Tick(period + 1); ; {
+			select {
+			case <-drained:
+				return nil
+			case <-tick:
+				if err := read(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	period := keep / 10
+	age := max(keep-2*period-retentionSlack, 0)
+	runs := func() error { return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), time.Now().Add(period/2)) }
+	streams := func() error { return a.readStreamsBy(ctx, src, gentleWidth) }
+	err := process.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
+		func(loop func() error) error { return loop() })
+	return errors.Join(err, a.readRuns(ctx, src, 0, time.Time{}), a.readStreams(ctx, src))
 }
 
 // AwaitEnds returns when every booking has ended and every leased job is gone, or at the deadline.
 func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) error {
-	if err := a.readRuns(ctx, src); err != nil {
+	if err := a.readRuns(ctx, src, 0, time.Time{}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -77,14 +104,19 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 	return err
 }
 
-func (a *Audit) readRuns(ctx context.Context, src Source) error {
+// readRuns lists the runs that were created before a time, or with 0 all, from the oldest that has not
+// been seen to end. Until it is time to hurry, it asks for pages that do not hold up a partition.
+func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry time.Time) error {
 	var after int64
 	oldest := slices.IndexFunc(a.bookings, func(e evidence) bool { return e.status == 0 })
 	if oldest > 0 {
 		after = src.Start.Add(a.schedule.Arrival(oldest) - createdSlack).UnixMilli()
 	}
 	return process.Each(src.Driver.Layout().DataPartitions(), func(p *api.Partition) error {
-		for list := (&api.ListRuns{CreatedAfterMs: after, Limit: api.MaxPage}); ; {
+		for list := (&api.ListRuns{CreatedAfterMs: after, CreatedBeforeMs: beforeMs, Limit: api.DefaultPage}); ; {
+			if time.Now().After(hurry) {
+				list.Limit = api.MaxPage
+			}
 			reply, err := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListRuns{ListRuns: list}})
 			if err != nil {
 				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
@@ -100,7 +132,11 @@ func (a *Audit) readRuns(ctx context.Context, src Source) error {
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {
-	return process.Count(len(a.streams), readWidth, func(shipper int) error {
+	return a.readStreamsBy(ctx, src, readWidth)
+}
+
+func (a *Audit) readStreamsBy(ctx context.Context, src Source, width int) error {
+	return process.Count(len(a.streams), width, func(shipper int) error {
 		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next)}
 		for record, err := range tidewell.Events.Read(ctx, src.Client, workload.ShipperName(shipper), from) {
 			switch {

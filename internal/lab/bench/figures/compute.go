@@ -23,7 +23,10 @@ type Run struct {
 	// Costs has one reading at the start of each phase, and one at the end of the last.
 	Costs []Cost
 	// Faults have their times, and nothing yet of what came of them.
-	Faults []Fault
+	Faults     []Fault
+	Footprints []Footprint
+	// Replicas is how many each partition has.
+	Replicas int
 }
 
 // Cost is what has been used so far.
@@ -55,6 +58,9 @@ func Compute(run Run) *Result {
 	for _, job := range run.Timeline.Jobs {
 		expiry := s.LeasedJobs.ExpireAt.Duration()
 		t.sample(leaseLag, expiry, job.FirstPopped)
+	}
+	for _, f := range run.Footprints {
+		t.at(time.Duration(f.Second)*time.Second-grain, func(w *window) { w.folderMB = max(w.folderMB, f.Folder) })
 	}
 	inFlight := 0
 	for i, change := range t.flow {
@@ -101,7 +107,14 @@ func (t *tally) addBooking(i int) {
 	b, seen := t.Schedule.Booking(i), &t.Timeline.Bookings[i]
 	receipt, inGateway := t.Outcome(i)
 	home := t.activity(t.Home(b.Trucks()[0]))
-	t.at(b.Arrival, func(w *window) { w.ended[receipt.Status]++ })
+	payload, events := t.Schedule.PayloadBytes()
+	if receipt.Status != tidewell.Full {
+		payload += events
+	}
+	t.at(b.Arrival, func(w *window) {
+		w.ended[receipt.Status]++
+		w.payloadBytes += payload * float64(t.Replicas)
+	})
 	t.sample(generatorLag, b.Arrival, seen.Sent)
 	t.sample(timeToReserve, b.Arrival, seen.Acked[timeline.Reserve])
 	home.add(b.Arrival, seen.Pushed)
@@ -166,7 +179,7 @@ func (t *tally) activity(partition uint32) *activity {
 }
 
 func (t *tally) result() *Result {
-	r := &Result{Audit: "ok", Faults: t.faults()}
+	r := &Result{Audit: "ok", Faults: t.faults(), Footprints: t.Footprints}
 	for i, p := range t.Schedule.Phases {
 		windows := []*window{&t.phases[i]}
 		if p.Measure {

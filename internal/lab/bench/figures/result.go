@@ -17,10 +17,11 @@ type Result struct {
 	Audit string `json:"audit"`
 	// Figures are over the measured phases.
 	*Figures
-	Logs    Logs     `json:"logs"`
-	Phases  []Phase  `json:"phases,omitempty"`
-	Seconds []Second `json:"seconds,omitempty"`
-	Faults  []Fault  `json:"faults,omitempty"`
+	Logs       Logs        `json:"logs"`
+	Phases     []Phase     `json:"phases,omitempty"`
+	Seconds    []Second    `json:"seconds,omitempty"`
+	Footprints []Footprint `json:"footprints,omitempty"`
+	Faults     []Fault     `json:"faults,omitempty"`
 }
 
 // Logs says how many replicas of data partitions truncated their log within the measured phases.
@@ -57,7 +58,10 @@ type Figures struct {
 		Harness float64 `json:"harness"`
 	} `json:"cpu_s_per_1000_steps"`
 	NodeRSSMax       *float64 `json:"node_rss_mb_max"`
+	NodeFolderMax    *float64 `json:"node_folder_mb_max"`
 	DiskBytesPerStep *float64 `json:"disk_bytes_per_step"`
+	// DiskBytesPerPayloadByte is for each replica. Payloads are the random bytes of jobs and events.
+	DiskBytesPerPayloadByte *float64 `json:"disk_bytes_per_payload_byte"`
 }
 
 // Phase is one of the workload's phases.
@@ -73,6 +77,31 @@ type Phase struct {
 type Second struct {
 	Second int `json:"second"`
 	Load
+}
+
+// Footprint is one look at the nodes.
+type Footprint struct {
+	Second int `json:"second"`
+	// Cores is the CPU of all nodes together, since the look before.
+	Cores  float64 `json:"node_cores"`
+	RSS    int64   `json:"node_rss_mb_max"`
+	Folder int64   `json:"node_folder_mb_max"`
+}
+
+// PrintPhases writes a table that shows whether a run got slower, dearer or larger as it went on.
+func (r *Result) PrintPhases(w io.Writer) {
+	known := func(value *float64) any {
+		if value == nil {
+			return "-"
+		}
+		return *value
+	}
+	const row = "%8v %9v %16v %17v %10v %10v\n"
+	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "CPU s/1000 steps", "memory MB", "folder MB")
+	for _, p := range r.Phases {
+		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
+	}
+	fmt.Fprintln(w)
 }
 
 // PrintHeadlines writes a table of the faults, and then one figure on each line, with the one that matters most last.
@@ -97,7 +126,9 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	line("worker_cpu_s_per_1000_steps", f.CPU.Workers)
 	line("harness_cpu_s_per_1000_steps", f.CPU.Harness)
 	optional("node_rss_mb_max", f.NodeRSSMax)
+	optional("node_folder_mb_max", f.NodeFolderMax)
 	optional("disk_bytes_per_step", f.DiskBytesPerStep)
+	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)
 	if f.LeaseLag.Samples > 0 {

@@ -24,16 +24,17 @@ const (
 
 // window collects what falls into some stretch of time.
 type window struct {
-	length     time.Duration
-	latencies  [measures]Histogram
-	steps      int
-	unobserved int
-	ended      [tidewell.Declined + 1]int
-	inFlight   int
-	gap        time.Duration
+	length       time.Duration
+	latencies    [measures]Histogram
+	steps        int
+	unobserved   int
+	payloadBytes float64 // on all replicas together
+	ended        [tidewell.Declined + 1]int
+	inFlight     int
+	gap          time.Duration
 
 	nodeCPU, workerCPU, harnessCPU time.Duration
-	nodeRSS, written               int64
+	nodeRSS, folderMB, written     int64
 }
 
 func (w *window) load() Load {
@@ -74,6 +75,10 @@ func (w *window) figures() *Figures {
 		f.CPU.Nodes = new(round(w.nodeCPU.Seconds(), thousands))
 		f.NodeRSSMax = new(math.Ceil(float64(w.nodeRSS) / (1 << 20)))
 		f.DiskBytesPerStep = new(math.Round(round(float64(w.written), float64(w.steps))))
+		f.DiskBytesPerPayloadByte = new(round(float64(w.written), w.payloadBytes))
+	}
+	if w.folderMB > 0 {
+		f.NodeFolderMax = new(float64(w.folderMB))
 	}
 	return f
 }
