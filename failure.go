@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"unicode/utf8"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
@@ -74,8 +75,12 @@ func markOf(err error) string {
 	if e, ok := err.(*Error); ok { //nolint:errorlint // each link of a chain has its own mark
 		return "keelson:" + e.Code
 	}
-	text := []rune(err.Error())
-	return string(text[:min(len(text), markRunes)])
+	text := err.Error()
+	if len(text) <= markRunes && utf8.ValidString(text) {
+		return text
+	}
+	runes := []rune(text)
+	return string(runes[:min(len(runes), markRunes)])
 }
 
 func appendMarks(marks []string, err error) []string {
@@ -121,10 +126,12 @@ func decodeFailure(failure *api.Failure) error {
 		return nil
 	}
 	f := &Failure{Message: failure.Message}
-	if failure.Kind != api.Failure_KIND_REFUSED {
+	if failure.Kind == api.Failure_KIND_REFUSED {
+		if refusal := new(api.Error); refusal.UnmarshalVT(failure.Details) == nil {
+			f.marks = append(f.marks, markOf(codeError(refusal.Code, "")))
+		}
+	} else if len(failure.Details) > 0 {
 		_ = json.Unmarshal(failure.Details, &f.marks)
-	} else if refusal := new(api.Error); refusal.UnmarshalVT(failure.Details) == nil {
-		f.marks = append(f.marks, markOf(codeError(refusal.Code, "")))
 	}
 	if kind := failureKinds[failure.Kind]; kind != nil {
 		f.marks = append(f.marks, kind.Error())

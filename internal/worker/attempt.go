@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -120,15 +121,13 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 // try runs the step's code once.
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
-	if r.worker.Observe != nil {
-		s.checked = time.Now()
-	}
+	s.checked = time.Now()
 	if !r.lease.check(r.ctx) {
 		r.leave(nil)
 	}
 	s.observe(Starting, nil)
-	ctx, cancel := context.WithTimeout(r.ctx, policy.Timeout)
-	defer cancel()
+	ctx := &lazyDeadline{parent: r.ctx, deadline: time.Now().Add(policy.Timeout)}
+	defer ctx.end()
 	// A workflow that recovered from this panic would go on past a step that has no record.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -169,15 +168,16 @@ func (s *step) postponed(why string) *api.Command {
 // otherwise nobody would notice before the call has ended.
 func (s *step) watchHold() (stop func()) {
 	r := s.run
-	ctx, cancel := context.WithCancel(r.ctx)
+	var over atomic.Bool
 	timer := time.AfterFunc(holdCheckEvery, func() {
-		for ; ctx.Err() == nil; sleep(ctx, holdCheckEvery) {
-			if _, err := s.askOutcome(ctx, 0, false); driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
+		for ; !over.Load() && r.ctx.Err() == nil; sleep(r.ctx, holdCheckEvery) {
+			_, err := s.askOutcome(r.ctx, 0, false)
+			if !over.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
 				r.stop(r.handBack())
 			}
 		}
 	})
-	return func() { timer.Stop(); cancel() }
+	return func() { over.Store(true); timer.Stop() }
 }
 
 func (r *run) beginCall(name string) bool {

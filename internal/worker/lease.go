@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -153,6 +154,7 @@ func (l *lease) keepClaiming() {
 
 // execute is the goroutine of a run's main line.
 func (l *lease) execute(activation *api.Activation) {
+	growStack()
 	r := newRun(l.ctx, l.worker, l, activation)
 	defer func() {
 		r.caught(recover())
@@ -161,6 +163,14 @@ func (l *lease) execute(activation *api.Activation) {
 		l.runs.add(-1)
 	}()
 	r.play()
+}
+
+// growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
+//
+//go:noinline
+func growStack() {
+	var frame [4 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // release tells the partition how the worker's hold on a run has ended.

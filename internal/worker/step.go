@@ -19,7 +19,7 @@ type step struct {
 	// open is set if an earlier activation left the step open.
 	open  *api.OpenStep
 	ready time.Time
-	// checked is when the last check of the lease began. Only an observer needs it.
+	// checked is when the last check of the lease began.
 	checked time.Time
 	// failures counts failed attempts, also those of earlier activations.
 	failures uint32

@@ -1,0 +1,43 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// lazyDeadline is context.WithDeadline, made only once somebody asks for more than the deadline.
+// Most attempts never do, and a timer for each would cost more than their code.
+type lazyDeadline struct {
+	parent   context.Context // has no deadline
+	deadline time.Time
+
+	mu     sync.Mutex
+	made   context.Context
+	cancel context.CancelFunc
+	ended  bool
+}
+
+func (c *lazyDeadline) Deadline() (time.Time, bool) { return c.deadline, true }
+func (c *lazyDeadline) Done() <-chan struct{}       { return c.context().Done() }
+func (c *lazyDeadline) Err() error                  { return c.context().Err() }
+func (c *lazyDeadline) Value(key any) any           { return c.context().Value(key) }
+
+func (c *lazyDeadline) context() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.made == nil {
+		if c.made, c.cancel = context.WithDeadline(c.parent, c.deadline); c.ended {
+			c.cancel()
+		}
+	}
+	return c.made
+}
+
+func (c *lazyDeadline) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended = true; c.made != nil {
+		c.cancel()
+	}
+}
