@@ -72,6 +72,9 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...St
 // after it has succeeded, but always with the same key. No other step of any run has that key, so
 // pass it on as the idempotency key of the service that you call.
 //
+// The result is recorded before the next step starts, or together with the run's end. Call itself
+// may return before that.
+//
 // ctx ends at the attempt's time-out, and about a second after the worker has lost the run, as to a
 // terminate or a pause. A cancel lets the attempt finish, so that its result can be compensated.
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), opts ...StepOptions) (T, error) {

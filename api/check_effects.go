@@ -89,10 +89,7 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.failure(kind.Yield.GetPause())
 	case *Effect_Finish:
 		k.name("run id", kind.Finish.Hold.GetRunId())
-		k.require(kind.Finish.Outcome != nil, "the finish gives no outcome")
-		k.value("result", kind.Finish.GetResult())
-		k.value("input", kind.Finish.GetContinueAsNew())
-		k.failure(kind.Finish.GetFailure())
+		k.finish(kind.Finish)
 	case *Effect_Retain:
 		k.name("stream", kind.Retain.Stream)
 		k.duration("age", kind.Retain.MaxAgeMs)
@@ -119,6 +116,13 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	default:
 		k.require(false, "an effect is empty, or of a kind that this node does not know")
 	}
+}
+
+func (k *checker) finish(f *Finish) {
+	k.require(f.Outcome != nil, "the finish gives no outcome")
+	k.value("result", f.GetResult())
+	k.value("input", f.GetContinueAsNew())
+	k.failure(f.GetFailure())
 }
 
 func (k *checker) push(namespace string, p *Push) {
@@ -177,6 +181,11 @@ func (k *checker) step(c *Command) {
 		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN, "a wait or a join cannot be retried")
 		k.text("error", s.Retry.Error)
 		k.duration("back-off", s.Retry.AfterMs)
+	}
+	if s.Finish != nil {
+		k.require(s.Kind == StepKind_STEP_KIND_CALL && s.Retry == nil && s.Place.GetBranch() == "",
+			"only the outcome of a call in the main line can finish its run")
+		k.finish(s.Finish)
 	}
 	k.require(s.Kind == StepKind_STEP_KIND_COMMIT || len(c.Conditions)+len(c.Effects) == 0,
 		"only a commit step has conditions or effects")

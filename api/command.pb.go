@@ -1072,7 +1072,10 @@ type Step struct {
 	// has closed with nothing applied, and LEASE_LOST that it is not open, or not yet.
 	AtSite bool `protobuf:"varint,12,opt,name=at_site,json=atSite,proto3" json:"at_site,omitempty"`
 	// The command is no attempt. It asks home to open the step at this route, for attempts at_site.
-	OpenAt        string `protobuf:"bytes,13,opt,name=open_at,json=openAt,proto3" json:"open_at,omitempty"`
+	OpenAt string `protobuf:"bytes,13,opt,name=open_at,json=openAt,proto3" json:"open_at,omitempty"`
+	// Ends the run in the entry that records this step, which must be a call of the main line. The
+	// outcome then says "yielded". Its hold is not read.
+	Finish        *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1199,13 @@ func (x *Step) GetOpenAt() string {
 		return x.OpenAt
 	}
 	return ""
+}
+
+func (x *Step) GetFinish() *Finish {
+	if x != nil {
+		return x.Finish
+	}
+	return nil
 }
 
 // Query is every read.
@@ -2072,7 +2082,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
-	"\x04kind\"\xbd\x03\n" +
+	"\x04kind\"\xe9\x03\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2087,7 +2097,8 @@ const file_api_command_proto_rawDesc = "" +
 	" \x01(\bR\x05yield\x12\"\n" +
 	"\fcompensating\x18\v \x01(\bR\fcompensating\x12\x17\n" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
-	"\aopen_at\x18\r \x01(\tR\x06openAt\"\xda\a\n" +
+	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
+	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\"\xda\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2303,42 +2314,43 @@ var file_api_command_proto_depIdxs = []int32{
 	5,  // 44: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
 	52, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
 	53, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	0,  // 47: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 48: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	54, // 49: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	55, // 50: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	56, // 51: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	57, // 52: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	58, // 53: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	59, // 54: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	60, // 55: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	61, // 56: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	62, // 57: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	63, // 58: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	64, // 59: keelson.v1.Query.history:type_name -> keelson.v1.History
-	65, // 60: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	66, // 61: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	67, // 62: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 63: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	68, // 64: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	69, // 65: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	70, // 66: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	71, // 67: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	72, // 68: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	73, // 69: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	74, // 70: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	75, // 71: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	76, // 72: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	77, // 73: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	78, // 74: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	79, // 75: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	80, // 76: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	81, // 77: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	29, // 47: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,  // 48: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,  // 49: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	54, // 50: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	55, // 51: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	56, // 52: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	57, // 53: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	58, // 54: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	59, // 55: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	60, // 56: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	61, // 57: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	62, // 58: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	63, // 59: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	64, // 60: keelson.v1.Query.history:type_name -> keelson.v1.History
+	65, // 61: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	66, // 62: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	67, // 63: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 64: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	68, // 65: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	69, // 66: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	70, // 67: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	71, // 68: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	72, // 69: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	73, // 70: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	74, // 71: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	75, // 72: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	76, // 73: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	77, // 74: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	78, // 75: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	79, // 76: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	80, // 77: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	81, // 78: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

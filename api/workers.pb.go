@@ -768,7 +768,7 @@ type StepOutcome struct {
 	Refusal *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The back-off is over.
 	RetryNow bool `protobuf:"varint,3,opt,name=retry_now,json=retryNow,proto3" json:"retry_now,omitempty"`
-	// The step is open, and the worker no longer holds the run, as it asked.
+	// The worker no longer holds the run, as it asked: the step is open, or the run has finished.
 	Yielded         bool   `protobuf:"varint,4,opt,name=yielded,proto3" json:"yielded,omitempty"`
 	CancelRequested bool   `protobuf:"varint,5,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	News            uint64 `protobuf:"varint,6,opt,name=news,proto3" json:"news,omitempty"`

@@ -92,7 +92,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	})
 }
 
-// persist sends attempts until one is recorded.
+// persist sends attempts until one is recorded, or is sure to be.
 func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Event {
 	var outcome *api.StepOutcome
 	switch {
@@ -114,6 +114,9 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 		}
 		cmd := attempt(refusal)
 		s.run.crashPoint(s, beforeRecord)
+		if event := s.runAhead(cmd); event != nil {
+			return event
+		}
 		outcome = s.send(cmd)
 	}
 }

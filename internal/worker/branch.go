@@ -31,6 +31,8 @@ type Branch struct {
 	lastMs int64
 	// busy is the step in progress, or ended.
 	busy atomic.Pointer[step]
+	// ahead is atomic only for code that misuses its Run from another goroutine.
+	ahead atomic.Pointer[unrecorded]
 }
 
 var ended = new(step)
@@ -46,6 +48,7 @@ func (b *Branch) BeginCompensating() { b.compensating = true }
 
 // Mismatch pauses the run, because its code does not fit its history. It does not return.
 func (b *Branch) Mismatch(what string) {
+	b.catchUp()
 	b.run.leave(b.run.mismatch(what))
 }
 
@@ -89,6 +92,7 @@ func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 		}
 	}
 	s.Branch = b
+	b.catchUp()
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.busy.Store(nil)

@@ -38,9 +38,11 @@ const (
 	afterRecord  moment = true
 )
 
+func (r *run) crashes() bool { return r.worker.Harness != nil && r.worker.Harness.CrashAtEveryStep }
+
 func (r *run) crashPoint(s *step, when moment) {
-	if h := r.worker.Harness; h != nil && h.CrashAtEveryStep {
-		if _, again := h.crashed.LoadOrStore([2]any{s.idempotencyKey(), when}, nil); !again {
+	if r.crashes() {
+		if _, again := r.worker.Harness.crashed.LoadOrStore([2]any{s.idempotencyKey(), when}, nil); !again {
 			r.leave(r.handBack())
 		}
 	}

@@ -62,13 +62,18 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 
 // play runs the workflow's code. Its caller must defer r.caught(recover()).
 func (r *run) play() {
+	defer r.main.catchUp() // The code may panic, and that must not make it repeat a call.
 	r.observeTake()
 	finish := r.worker.Handlers[r.Workflow](&r.main, r.Input)
 	r.main.end()
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	r.finish(finish)
+	if r.main.catchUpAndFinish(finish) {
+		r.stop(nil)
+	} else {
+		r.finish(finish)
+	}
 }
 
 // stop ends the activation, unless it has already ended.

@@ -11,7 +11,7 @@ import (
 )
 
 // step is a step in progress. Its place is written once, so whatever happens to the worker, the
-// step either has one recorded outcome or none, and only a recorded outcome reaches the code.
+// step either has one recorded outcome or none, and no further step starts until it has one.
 type step struct {
 	*Branch
 	identity

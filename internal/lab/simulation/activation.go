@@ -16,6 +16,8 @@ type activation struct {
 	run   *run
 	lease *lease
 	left  bool
+	// ending is set once the main line has come to its last step.
+	ending *api.Finish
 }
 
 func (t *task) activate(l *lease, claimed *api.Activation) {
@@ -33,6 +35,9 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 		steps, finish.Outcome = r.prologue, &api.Finish_ContinueAsNew{ContinueAsNew: []byte(r.id)}
 	}
 	for i, s := range steps {
+		if i == len(steps)-1 {
+			a.ending = finish
+		}
 		event := a.take(t, s, &api.Place{Number: uint32(i)})
 		if event.GetFailure().GetKind() == api.Failure_KIND_CANCELED {
 			finish.Outcome = &api.Finish_Failure{Failure: event.Failure}

@@ -49,6 +49,9 @@ func (s *liveStep) attempt() *api.Command {
 		step.Kind, step.Result = api.StepKind_STEP_KIND_CALL, []byte(s.execute().token)
 		if s.sleep(c.upTo(300 * time.Millisecond)); c.Chance(0.5) {
 			step.Result, step.Retry = nil, &api.Retry{Error: "try again", AfterMs: c.upTo(time.Second).Milliseconds()}
+		} else if s.ending != nil && s.place.Branch == "" {
+			step.Finish = s.ending
+			c.counts["calls that finish their run"]++
 		}
 	case sleep:
 		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ForMs: new(s.delay.Milliseconds())}

@@ -66,6 +66,12 @@ func Finish(tx *state.Tx, f *api.Finish) *api.Error {
 	if err != nil {
 		return err
 	}
+	r.finish(f)
+	r.save()
+	return nil
+}
+
+func (r *run) finish(f *api.Finish) {
 	switch outcome := f.Outcome.(type) {
 	case *api.Finish_Result:
 		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: outcome.Result})
@@ -77,8 +83,6 @@ func Finish(tx *state.Tx, f *api.Finish) *api.Error {
 	case *api.Finish_ContinueAsNew:
 		r.end(&pb.Ending{Result: outcome.ContinueAsNew})
 	}
-	r.save()
-	return nil
 }
 
 // end decides how the run ends. Save concludes it, now or when its last remote step is back.

@@ -62,6 +62,8 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		}
 	case step.Wait != nil && step.Failure == nil:
 		event = r.wait(step)
+	case step.Finish != nil:
+		return r.recordLast(step), nil
 	default:
 		return r.commit(cmd, execute)
 	}
@@ -70,6 +72,16 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	}
 	r.save()
 	return r.outcome(event), nil
+}
+
+// recordLast records a call, and finishes the run.
+func (r *run) recordLast(step *api.Step) *api.StepOutcome {
+	outcome := r.outcome(newEvent(r.tx, step))
+	outcome.Yielded = true
+	r.record(outcome.Event)
+	r.finish(step.Finish)
+	r.save()
+	return outcome
 }
 
 // repeats tells whether a step only says again what is already open at its place.

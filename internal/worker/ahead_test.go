@@ -1,0 +1,90 @@
+package worker_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+)
+
+// charge is a call that counts its executions.
+func charge(run *keelson.Run, calls *atomic.Int32, result string) (string, error) {
+	return keelson.Call(run, "charge", func(context.Context, string) (string, error) {
+		calls.Add(1)
+		return result, nil
+	})
+}
+
+func (s site) steps(id string) int {
+	history, err := s.client.History(s.t.Context(), id)
+	check(s.t, err)
+	return len(history.Steps)
+}
+
+func TestLastCallIsRecordedWithTheRunsEnd(t *testing.T) {
+	t.Parallel()
+	s, status := newSite(t), make(chan keelson.RunStatus, 1)
+	observe := func(e keelson.StepEvent) {
+		if e.Phase == keelson.StepAcknowledged && e.Kind == keelson.StepCall {
+			info, _ := s.client.DescribeRun(t.Context(), e.RunID)
+			status <- info.Status
+		}
+	}
+	s.serve(keelson.WorkerOptions{Observe: observe}, func(run *keelson.Run, input string) (string, error) {
+		return charge(run, new(atomic.Int32), input)
+	})
+	s.start("run", "paid")
+	want(t, "the run, when its call is acknowledged", <-status, keelson.RunCompleted)
+	want(t, "result and steps", fmt.Sprint(s.await("run"), s.steps("run")), "paid1")
+}
+
+func TestCallIsRecordedBeforeTheNextStepStarts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		_, _ = charge(run, new(atomic.Int32), "")
+		return keelson.Call(run, "look", func(context.Context, string) (string, error) { return fmt.Sprint(s.steps("run")), nil })
+	})
+	s.start("run", "")
+	want(t, "steps that the second found recorded", s.await("run"), "1")
+}
+
+type unreadable struct{}
+
+func (*unreadable) EncodeKeelson() ([]byte, error) { return nil, nil }
+func (*unreadable) DecodeKeelson([]byte) error     { return errors.New("it cannot be read") }
+
+func TestCallIsRecordedThoughTheCodeAfterItBreaks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		if run.ID() == "mismatch" {
+			_, _ = keelson.Call(run, "charge", func(context.Context, string) (unreadable, error) { return unreadable{}, nil })
+		}
+		_, _ = charge(run, new(atomic.Int32), "")
+		panic("boom")
+	})
+	for id, trouble := range map[string]error{"panic": keelson.ErrPanic, "mismatch": keelson.ErrMismatch} {
+		s.start(id, "")
+		s.until(id, func(info keelson.RunInfo) bool { return errors.Is(info.Err, trouble) })
+		want(t, "steps after the "+id, s.steps(id), 1)
+	}
+}
+
+func TestLastCallThatIsRefusedDoesNotEndTheRunAsIfItWereNot(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	var calls atomic.Int32
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		_, err := charge(run, &calls, strings.Repeat("x", api.MaxValueBytes+1))
+		return fmt.Sprint(errors.Is(err, keelson.ErrTooLarge)), nil
+	})
+	s.start("run", "")
+	want(t, "the code saw the refusal", s.await("run"), "true")
+	want(t, "calls", calls.Load(), 1)
+}
