@@ -166,7 +166,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 			Costs: r.costs, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}
-	result.Logs = r.logs
+	result.Partitions, result.Logs = len(r.source.Driver.Layout().DataPartitions()), r.logs
 	return result, nil
 }
 

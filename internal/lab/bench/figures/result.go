@@ -17,6 +17,7 @@ type Result struct {
 	Audit string `json:"audit"`
 	// Figures are over the measured phases.
 	*Figures
+	Partitions int         `json:"partitions"`
 	Logs       Logs        `json:"logs"`
 	Phases     []Phase     `json:"phases,omitempty"`
 	Seconds    []Second    `json:"seconds,omitempty"`
