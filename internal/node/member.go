@@ -23,8 +23,12 @@ import (
 	"keelson.dev/keelson/internal/witness"
 )
 
-// blockCacheBytes is shared by all of a node's replicas. It is allocated as it fills.
-const blockCacheBytes = 128 << 20
+// A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
+// that have gone to sleep in the last minutes, so that waking one needs no read from disk.
+const (
+	blockCacheBytes = 64 << 20
+	rowCacheBytes   = 384 << 20
+)
 
 // member is a node that belongs to a cluster.
 type member struct {
@@ -36,6 +40,7 @@ type member struct {
 	replicas   map[uint32]*hosting.Hosted
 	witnesses  []io.Closer
 	blockCache *pebble.Cache
+	rowCache   *store.RowCache
 	// started is closed once replicas is complete.
 	started chan struct{}
 
@@ -49,7 +54,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 	layout := identity.Layout
 	m := &member{
 		node: n, id: identity.Node, replicas: map[uint32]*hosting.Hosted{},
-		blockCache: pebble.NewCache(blockCacheBytes), started: make(chan struct{}),
+		blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes), started: make(chan struct{}),
 	}
 	m.layout.Store(layout)
 	m.gateway = gateway.New(layout, m.dialLink)
@@ -76,7 +81,7 @@ func (m *member) host(p *api.Partition, layout *api.Layout) *hosting.Hosted {
 	cfg := m.node.cfg
 	replicaCfg := replica.Config{
 		Group: p.Id, Node: m.id, Peers: p.Nodes, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, p.Id),
-		Logger: m.node.logger, Store: store.Options{BlockCache: m.blockCache, Logger: m.node.logger},
+		Logger: m.node.logger, Store: store.Options{BlockCache: m.blockCache, RowCache: m.rowCache, Logger: m.node.logger},
 	}
 	if cfg.WitnessDir != "" {
 		file, err := witness.Open(filepath.Join(cfg.WitnessDir, fmt.Sprintf("%s-%d-%d", layout.ClusterId, m.id, p.Id)))

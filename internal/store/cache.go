@@ -3,52 +3,144 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
+	"sync/atomic"
 )
 
 const (
-	maxCachedRow = 256      // bytes of key and value; larger rows would push out many small, busy ones
-	chunkBytes   = 16 << 10 // the most that holding on to one cached value can pin
-	bytesPerSlot = 64       // of the cache's budget
-	slotsPerSet  = 4
+	// A row that was read from disk is cached if its key and value are this small: larger ones would
+	// push out many that are busy. One that its writer said to keep may be larger.
+	maxReadRow = 256
+	maxKeptRow = 8 << 10
 
-	recordHeader = 4      // the lengths of the key and the value
+	maxShards     = 16
+	minChunkBytes = 2 * maxKeptRow
+	chunksInShard = 64
+	bytesPerSlot  = 256 // of the cache's budget
+	slotsPerSet   = 8
+
+	recordHeader = 8      // the store's number, and the lengths of the key and the value
 	absent       = 0xFFFF // in place of a value's length
 
 	positionBits = 48
 	positionMask = 1<<positionBits - 1
 )
 
-// rowCache remembers the present values of small rows that were read from disk, and which keys were
-// absent. Writes keep it up to date, so a busy row is read from disk once, not once after each flush.
+// RowCache remembers rows of stores' files, and which keys they lack. Flushes keep it up to date, so
+// a write costs it nothing, and a busy row is read from disk once and not after each flush.
 //
-// It is a log of records in chunks, which hold no pointers for the collector to follow. The oldest
-// chunk is dropped, never reused, so values stay valid. A slot holds the top of a key's hash and its
-// latest record's position in the log. No two slots of a set have the same top.
-type rowCache struct {
-	chunks [][]byte // a ring
-	slots  []uint64
-	end    uint64 // the next record's position
+// A loop never waits for it: if a shard is in use, the row is read from disk.
+type RowCache struct {
+	shards []shard
+	stores atomic.Uint32
 }
 
-func newRowCache(budget int) rowCache {
-	return rowCache{chunks: make([][]byte, max(budget/chunkBytes, 2))}
+// NewRowCache takes memory as it fills, up to about budget bytes.
+func NewRowCache(budget int) *RowCache {
+	c := &RowCache{shards: make([]shard, min(1+budget/(chunksInShard*minChunkBytes), maxShards))}
+	chunkBytes := max(budget/len(c.shards)/chunksInShard, minChunkBytes)
+	for i := range c.shards {
+		c.shards[i].chunkBytes, c.shards[i].chunks = uint64(chunkBytes), make([][]byte, max(budget/len(c.shards)/chunkBytes, 2))
+	}
+	return c
 }
 
-func cacheable(key, value []byte) bool { return len(key)+len(value) <= maxCachedRow }
+// cacheShare is one store's use of a RowCache. What an earlier store left there is never found.
+type cacheShare struct {
+	*RowCache
+	store uint32
+}
 
-func (c *rowCache) capacity() uint64 { return uint64(len(c.chunks)) * chunkBytes }
+func (c *RowCache) share() cacheShare { return cacheShare{c, c.stores.Add(1)} }
 
-func (c *rowCache) set(hash uint64) []uint64 {
-	first := hash & positionMask % uint64(len(c.slots)/slotsPerSet) * slotsPerSet
-	return c.slots[first : first+slotsPerSet]
+// record is what the cache knows of a key.
+type record struct {
+	store      uint32
+	key, value []byte
+	exists     bool
+}
+
+func (r *record) size() int { return len(r.key) + len(r.value) }
+
+func (c cacheShare) shard(keyHash uint64) (s *shard, hash uint64) {
+	hash = keyHash + uint64(c.store)*0x9E3779B97F4A7C15
+	return &c.shards[uint16(hash>>32)%uint16(len(c.shards))], hash
+}
+
+func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known bool) {
+	s, hash := c.shard(keyHash)
+	if !s.TryLock() {
+		return nil, false, false
+	}
+	defer s.Unlock()
+	slot := s.find(hash)
+	if slot == nil {
+		return nil, false, false
+	}
+	age := s.end - *slot&positionMask
+	if age > s.capacity() {
+		return nil, false, false
+	}
+	r := s.read(*slot & positionMask)
+	if r.store != c.store || !bytes.Equal(r.key, key) {
+		return nil, false, false
+	}
+	if r.key, r.value = key, bytes.Clone(r.value); age > s.capacity()/2 && r.size() <= maxReadRow {
+		s.write(slot, hash, r)
+	}
+	return r.value, r.exists, true
+}
+
+// offer is given what was just read from disk.
+func (c cacheShare) offer(keyHash uint64, key, value []byte, ok bool) {
+	r := record{c.store, key, value, ok}
+	if s, hash := c.shard(keyHash); r.size() <= maxReadRow && s.TryLock() {
+		s.write(s.choose(hash), hash, r)
+		s.Unlock()
+	}
+}
+
+// follow is given a row that has been flushed.
+func (c cacheShare) follow(keyHash uint64, flushed *row) {
+	r := record{c.store, flushed.key(), flushed.value(), flushed.exists()}
+	s, hash := c.shard(keyHash)
+	s.Lock()
+	defer s.Unlock()
+	switch slot := s.find(hash); {
+	case flushed.keep && r.size() <= maxKeptRow:
+		s.write(s.choose(hash), hash, r)
+	case slot == nil:
+	case r.size() <= maxReadRow:
+		s.write(slot, hash, r)
+	default:
+		*slot = 0
+	}
+}
+
+// shard is a log of records, in a ring of chunks that hold no pointers for the collector to follow.
+// A slot holds the top of a key's hash and its latest record's position in the log. No two slots of a
+// set have the same top.
+type shard struct {
+	sync.Mutex
+	chunkBytes uint64
+	chunks     [][]byte
+	slots      []uint64
+	end        uint64 // the next record's position
+}
+
+func (s *shard) capacity() uint64 { return uint64(len(s.chunks)) * s.chunkBytes }
+
+func (s *shard) set(hash uint64) []uint64 {
+	first := uint32(hash) % uint32(len(s.slots)/slotsPerSet) * slotsPerSet
+	return s.slots[first : first+slotsPerSet]
 }
 
 // find returns the slot that may be the key's, or nil.
-func (c *rowCache) find(hash uint64) *uint64 {
-	if c.slots == nil {
+func (s *shard) find(hash uint64) *uint64 {
+	if s.slots == nil {
 		return nil
 	}
-	set := c.set(hash)
+	set := s.set(hash)
 	for i, slot := range set {
 		if slot != 0 && slot&^positionMask == hash&^positionMask {
 			return &set[i]
@@ -57,92 +149,57 @@ func (c *rowCache) find(hash uint64) *uint64 {
 	return nil
 }
 
-func (c *rowCache) get(hash uint64, key []byte) (value []byte, ok, known bool) {
-	slot := c.find(hash)
-	if slot == nil {
-		return nil, false, false
+// choose is find, or else the oldest slot of the set.
+func (s *shard) choose(hash uint64) *uint64 {
+	if s.slots == nil {
+		s.slots, s.end = make([]uint64, s.capacity()/bytesPerSlot), 1 // an empty slot is zero
 	}
-	position := *slot & positionMask
-	age := c.end - position
-	if age > c.capacity()-chunkBytes {
-		return nil, false, false
+	if slot := s.find(hash); slot != nil {
+		return slot
 	}
-	record := c.at(position)
-	keyEnd, valueLen := recordHeader+int(binary.LittleEndian.Uint16(record)), int(binary.LittleEndian.Uint16(record[2:]))
-	if !bytes.Equal(record[recordHeader:keyEnd], key) {
-		return nil, false, false
-	}
-	if ok = valueLen != absent; ok {
-		value = record[keyEnd : keyEnd+valueLen : keyEnd+valueLen]
-	}
-	if age > c.capacity()/2 {
-		c.fill(slot, hash, key, value, ok)
-	}
-	return value, ok, true
-}
-
-// add caches a row, in place of the oldest of its set.
-func (c *rowCache) add(hash uint64, key, value []byte, ok bool) {
-	if !cacheable(key, value) {
-		return
-	}
-	if c.slots == nil {
-		c.slots = make([]uint64, c.capacity()/bytesPerSlot)
-		c.end = 1 // an empty slot is zero
-	}
-	slot := c.find(hash)
-	if slot == nil {
-		set := c.set(hash)
-		slot = &set[0]
-		for i := range set {
-			if set[i]&positionMask < *slot&positionMask {
-				slot = &set[i]
-			}
+	set := s.set(hash)
+	oldest := &set[0]
+	for i := range set {
+		if set[i]&positionMask < *oldest&positionMask {
+			oldest = &set[i]
 		}
 	}
-	c.fill(slot, hash, key, value, ok)
+	return oldest
 }
 
-// update follows a write, if the row may be cached.
-func (c *rowCache) update(hash uint64, key, value []byte, ok bool) {
-	if slot := c.find(hash); slot != nil {
-		c.fill(slot, hash, key, value, ok)
+func (s *shard) read(position uint64) record {
+	data := s.at(position)
+	keyEnd, valueLen := recordHeader+int(binary.LittleEndian.Uint16(data[4:])), int(binary.LittleEndian.Uint16(data[6:]))
+	r := record{store: binary.LittleEndian.Uint32(data), key: data[recordHeader:keyEnd], exists: valueLen != absent}
+	if r.exists {
+		r.value = data[keyEnd : keyEnd+valueLen]
 	}
+	return r
 }
 
-func (c *rowCache) drop(hash uint64) {
-	if slot := c.find(hash); slot != nil {
-		*slot = 0
-	}
-}
-
-func (c *rowCache) fill(slot *uint64, hash uint64, key, value []byte, ok bool) {
-	if !cacheable(key, value) {
-		*slot = 0
-		return
-	}
-	size := uint64(recordHeader + len(key) + len(value))
-	if room := chunkBytes - c.end%chunkBytes; size > room {
-		c.end += room
-	}
-	if chunk := c.chunk(c.end); *chunk == nil || c.end%chunkBytes == 0 {
-		*chunk = make([]byte, chunkBytes)
+func (s *shard) write(slot *uint64, hash uint64, r record) {
+	size := uint64(recordHeader + r.size())
+	if room := s.chunkBytes - s.end%s.chunkBytes; size > room {
+		s.end += room
 	}
 	valueLen := uint16(absent)
-	if ok {
-		valueLen = uint16(len(value))
+	if r.exists {
+		valueLen = uint16(len(r.value))
 	}
-	record := c.at(c.end)
-	binary.LittleEndian.PutUint16(record, uint16(len(key)))
-	binary.LittleEndian.PutUint16(record[2:], valueLen)
-	copy(record[recordHeader:], key)
-	copy(record[recordHeader+len(key):], value)
-	*slot = hash&^positionMask | c.end
-	c.end += size
+	data := s.at(s.end)
+	binary.LittleEndian.PutUint32(data, r.store)
+	binary.LittleEndian.PutUint16(data[4:], uint16(len(r.key)))
+	binary.LittleEndian.PutUint16(data[6:], valueLen)
+	copy(data[recordHeader:], r.key)
+	copy(data[recordHeader+len(r.key):], r.value)
+	*slot = hash&^positionMask | s.end
+	s.end += size
 }
 
-func (c *rowCache) chunk(position uint64) *[]byte {
-	return &c.chunks[position/chunkBytes%uint64(len(c.chunks))]
+func (s *shard) at(position uint64) []byte {
+	chunk := &s.chunks[position/s.chunkBytes%uint64(len(s.chunks))]
+	if *chunk == nil {
+		*chunk = make([]byte, s.chunkBytes)
+	}
+	return (*chunk)[position%s.chunkBytes:]
 }
-
-func (c *rowCache) at(position uint64) []byte { return (*c.chunk(position))[position%chunkBytes:] }

@@ -11,17 +11,15 @@ func (s *Store) Digest() uint64 { return s.digest }
 func (s *Store) ContentHash() uint64 {
 	var hash uint64
 	for key, value := range s.Scan(tableStart(localTable+1), tableStart(ownTable)) {
-		hash = fold(hash, xxhash.Sum64(key), value, true)
+		hash = fold(hash, len(key), newRow(inserted, key, value).body())
 	}
 	return hash
 }
 
 // fold is one-to-one in digest, so two digests that differ go on differing under the same writes.
-func fold(digest, keyHash uint64, value []byte, exists bool) uint64 {
+//
+// A write is its key's length, and its key and value together. A deletion has a length of 0.
+func fold(digest uint64, keyLen int, body []byte) uint64 {
 	const odd = 0x9E3779B97F4A7C15
-	digest = (digest ^ digest>>32 ^ keyHash) * odd
-	if exists {
-		digest += xxhash.Sum64(value)
-	}
-	return digest
+	return (digest^digest>>32^uint64(keyLen))*odd + xxhash.Sum64(body)
 }

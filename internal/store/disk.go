@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -116,8 +117,8 @@ func (d *disk) write(f *Flush) error {
 	d.flushes++
 	b := d.db.NewBatchWithSize(f.size)
 	defer b.Close()
-	for _, l := range f.layers {
-		if err := errors.Join(l.writeTo(b), d.anchor(b, l)); err != nil {
+	for _, p := range f.parts {
+		if err := errors.Join(addRows(b, p.rows), d.anchor(b, p)); err != nil {
 			return err
 		}
 	}
@@ -136,21 +137,35 @@ func (d *disk) write(f *Flush) error {
 	if err := d.guard.err(); err != nil {
 		return err
 	}
-	if err := d.warm(f.sought); err != nil {
+	if err := d.warm(f.parts); err != nil {
 		return err
 	}
 	d.settle()
 	return d.mark(d.dir)
 }
 
+// addRows is given them in order, which spares Pebble from sorting.
+func addRows(b *pebble.Batch, rows []*row) (err error) {
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if r := rows[i]; r.exists() {
+			err = b.Set(r.key(), r.value(), nil)
+		} else {
+			err = b.Delete(r.key(), nil)
+		}
+	}
+	return err
+}
+
 // warm looks up some keys, so that the loop finds their new files open, and their filters and indexes cached.
-func (d *disk) warm(keys [][]byte) error {
+func (d *disk) warm(parts []*part) error {
 	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(keys) && it.Error() == nil; i++ {
-		it.SeekPrefixGE(keys[i])
+	for _, p := range parts {
+		if p.cached && it.Error() == nil {
+			it.SeekPrefixGE(p.rows[0].key())
+		}
 	}
 	return it.Close()
 }
@@ -162,14 +177,14 @@ func (d *disk) settle() {
 	}
 }
 
-// anchor restates one key at the far end of the layer's table, without changing it.
+// anchor restates one key at the far end of the part's table, without changing it.
 //
 // Pebble compacts flushed files where they overlap most. Those of a table that only grows at its end
 // would never overlap, and would pile up by the hundred, slowing every read. The anchor makes them
 // overlap each other, and none of the table's older files but the last.
-func (d *disk) anchor(b *pebble.Batch, l *layer) error {
-	key := []byte{l.table, 0xFF, 0xFF, 0xFF, 0xFF}
-	if l.rows.reaches(key) || l.dead.reaches(key) {
+func (d *disk) anchor(b *pebble.Batch, p *part) error {
+	key := []byte{p.table, 0xFF, 0xFF, 0xFF, 0xFF}
+	if bytes.Compare(p.rows[len(p.rows)-1].key(), key) >= 0 {
 		return nil
 	}
 	value, closer, err := d.db.Get(key)

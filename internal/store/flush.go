@@ -3,18 +3,27 @@ package store
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cespare/xxhash/v2"
 )
 
 // Flush carries frozen writes to disk while the loop goes on. The order is Freeze, Write,
 // Checkpoint if one is wanted, then Finish. Only then may the next one start.
 type Flush struct {
 	disk    *disk
-	layers  []*layer // in table order; nobody changes them
-	sought  [][]byte // a key from each of the layers whose table is read by key
-	size    int      // bytes, rounded up
+	cache   cacheShare
+	parts   []*part // in table order
+	size    int     // bytes, rounded up
 	digest  uint64
 	written bool
+}
+
+// part is one table's share of a flush.
+type part struct {
+	table  byte
+	frozen *hashed // nobody changes it
+	rows   []*row  // those of frozen, once Write has sorted them
+	cached bool
+	sieve  *sieve
 }
 
 // Freeze ends all savepoints and starts a flush of everything written so far, which must
@@ -24,16 +33,16 @@ func (s *Store) Freeze() *Flush {
 		panic("store: Freeze before the last flush has finished")
 	}
 	s.Forget()
-	clear(s.handy[:])
-	s.flush, s.dirty = &Flush{disk: s.disk, size: s.dirty, digest: s.digest}, 0
-	for _, t := range s.tables {
-		if t != nil && !t.active.empty() {
-			t.freeze()
-			s.flush.layers = append(s.flush.layers, t.frozen)
-			if first := (&cursor{in: &t.frozen.rows}).row(); first != nil && t.cached {
-				s.flush.sought = append(s.flush.sought, first.key)
-			}
+	s.flush, s.dirty = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}, 0
+	for id, t := range s.tables {
+		if t == nil || t.active.empty() {
+			continue
 		}
+		if t.sieve == nil && t.vainReads >= vainReadsForFilter {
+			t.sieve = new(sieve)
+		}
+		t.freeze()
+		s.flush.parts = append(s.flush.parts, &part{table: byte(id), frozen: &t.frozen.hashed, cached: t.cached, sieve: t.sieve})
 	}
 	return s.flush
 }
@@ -41,10 +50,32 @@ func (s *Store) Freeze() *Flush {
 // Write is atomic, and durable when it returns. Any goroutine may call it. If it fails, the disk
 // holds all of the flush or none of it.
 func (f *Flush) Write() error {
-	if err := f.disk.write(f); err != nil {
+	if err := f.write(); err != nil {
 		return fmt.Errorf("flush store %s: %w", f.disk.dir, err)
 	}
 	f.written = true
+	return nil
+}
+
+// write brings the cache and the filters up to date too. Until Finish, the frozen layers hide all
+// that it changes in them.
+func (f *Flush) write() error {
+	for _, p := range f.parts {
+		p.rows = p.frozen.rows()
+	}
+	if err := f.disk.write(f); err != nil {
+		return err
+	}
+	for _, p := range f.parts {
+		for i := 0; p.cached && i < len(p.rows); i++ {
+			f.cache.follow(xxhash.Sum64(p.rows[i].key()), p.rows[i])
+		}
+		if p.sieve != nil {
+			if err := p.sieve.follow(f.disk.db, p); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -66,30 +97,11 @@ func (s *Store) Finish(f *Flush) {
 		panic("store: Finish of a flush that is not written, or has finished")
 	}
 	s.closeIterators()
-	for _, t := range s.tables {
-		if t != nil && !t.frozen.empty() {
-			t.frozen = newLayer(t.active.table)
+	for _, p := range f.parts {
+		t := s.tables[p.table]
+		if t.frozen = new(layer); p.sieve != nil {
+			t.filter = p.sieve.ready
 		}
 	}
-	s.flush, f.layers, f.sought = nil, nil, nil
-}
-
-// writeTo adds all of the layer's changes to b in order, which spares Pebble from sorting them.
-func (l *layer) writeTo(b *pebble.Batch) (err error) {
-	set := func(key, value []byte) bool {
-		err = b.Set(key, value, nil)
-		return err == nil
-	}
-	rows, dead := cursor{in: &l.rows}, cursor{in: &l.dead}
-	dead.until(tableStart(ownTable), func(key, _ []byte) bool {
-		if rows.until(key, set) {
-			err = b.Delete(key, nil)
-		}
-		return err == nil
-	})
-	if err != nil {
-		return err
-	}
-	rows.until(tableStart(ownTable), set)
-	return err
+	s.flush, f.parts = nil, nil
 }

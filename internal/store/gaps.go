@@ -89,8 +89,8 @@ func (g *gaps) reopen(first, last []byte) {
 func (g *gaps) reopenAround(l *layer) {
 	for _, old := range slices.Clone(g.list) {
 		at := l.from(old.start)
-		if first := at.row(); first != nil && bytes.Compare(first.key, old.end) < 0 {
-			g.reopen(first.key, l.from(old.end).previous().key)
+		if first := at.row(); first != nil && bytes.Compare(first.key(), old.end) < 0 {
+			g.reopen(first.key(), l.from(old.end).previous().key())
 		}
 	}
 }

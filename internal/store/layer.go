@@ -1,113 +1,57 @@
 package store
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
-// rowOverhead is about what a row in a layer takes besides its bytes.
-const rowOverhead = 96
-
-// change is what a layer says about a key.
-type change struct {
-	value []byte
-	kind  changeKind
-}
-
-type changeKind uint8
-
-const (
-	untouched changeKind = iota
-	inserted             // and nothing below this layer has the key
-	replaced
-	deleted
-)
-
-func (c change) exists() bool { return c.kind == inserted || c.kind == replaced }
-
-func (c change) size(key []byte) int {
-	if c.kind == untouched {
-		return 0
-	}
-	return len(key) + len(c.value) + rowOverhead
-}
-
-// layer holds one table's writes between two flushes. A key is in at most one of rows and dead.
-// Deleted keys are kept apart so that a scan never steps over them.
+// layer holds one table's writes between two flushes.
+//
+// Keeping rows in order costs several times as much as finding them by hash, and most tables are
+// seldom scanned, or never. So a layer has an order only from its first scan on.
 type layer struct {
-	table      byte
-	rows, dead sorted
+	hashed
+	order *sorted // has no deleted rows, so that a scan never steps over them
 }
 
-func newLayer(table byte) *layer { return &layer{table: table} }
-
-func (l *layer) empty() bool { return l.rows.count+l.dead.count == 0 }
+func (l *layer) empty() bool { return l.count == 0 }
 
 func (l *layer) deletes(key []byte) bool {
-	_, r := l.dead.find(key)
-	return r != nil
+	r := l.get(hashOf(key), key)
+	return r != nil && r.kind == deleted
 }
 
-func (l *layer) get(key []byte) change {
-	if _, r := l.rows.find(key); r != nil {
-		return r.change
-	}
-	if l.deletes(key) {
-		return change{kind: deleted}
-	}
-	return change{}
-}
-
-// apply makes a write, and returns what the layer said about the key before it and after it, and
-// its row if it exists now. Only the first write of a key can tell whether something below has it.
-func (l *layer) apply(key []byte, c change) (before, after change, written *row) {
-	at, r := l.rows.find(key)
-	if r != nil {
-		if c.exists() {
-			before, after = r.replace(c.value)
-			return before, after, r
-		}
-		before = r.change
-		if at.remove(); before.kind == inserted {
-			return before, change{}, nil
-		}
-	}
-	grave, dead := l.dead.find(key)
-	switch {
-	case dead != nil && c.exists():
-		grave.remove()
-		before.kind, c.kind = deleted, replaced
-		written = at.insert(key, c)
-	case dead != nil:
-		before = c
-	case c.exists():
-		written = at.insert(key, c)
+// apply makes a write, and returns the key's row before it and after it. Only the first write of a
+// key can tell whether something below has it.
+func (l *layer) apply(k kind, key, value []byte) (before, after *row) {
+	hash := hashOf(key)
+	i := l.reserve(hash, key)
+	before = l.slots[i].row
+	switch isNew := before != nil && before.kind == inserted; {
+	case k == deleted && isNew:
+	case k == deleted || before == nil:
+		after = newRow(k, key, value)
+	case isNew:
+		after = newRow(inserted, key, value)
 	default:
-		grave.insert(key, c)
+		after = newRow(replaced, key, value)
 	}
-	return before, c, written
+	l.fill(i, hash, key, after)
+	return before, after
 }
 
-func (r *row) replace(value []byte) (before, after change) {
-	before, r.value = r.change, value
-	return before, r.change
+// restore makes r the key's row, whatever it had before.
+func (l *layer) restore(key []byte, r *row) {
+	hash := hashOf(key)
+	l.fill(l.reserve(hash, key), hash, key, r)
 }
 
-// set makes c what the layer says about key, whatever it said before.
-func (l *layer) set(key []byte, c change) {
-	for _, s := range [...]*sorted{&l.rows, &l.dead} {
-		at, r := s.find(key)
-		if r != nil {
-			at.remove()
-		}
+func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
+	switch {
+	case l.order == nil:
+	case r.exists():
+		l.order.put(r)
+	case l.slots[i].row.exists():
+		l.order.remove(key)
 	}
-	if c.exists() {
-		at, _ := l.rows.find(key)
-		at.insert(key, c)
-	} else if c.kind == deleted {
-		at, _ := l.dead.find(key)
-		at.insert(key, c)
-	}
+	l.set(i, hash, r)
 }
 
 // A visitor is shown rows in order, and returns false to stop. So does a function that takes one,
@@ -116,14 +60,22 @@ type visitor = func(key, value []byte) bool
 
 // from returns a cursor at the layer's first row from key on.
 func (l *layer) from(key []byte) cursor {
-	at, _ := l.rows.find(key)
+	if l.order == nil {
+		l.order = new(sorted)
+		for _, r := range l.rows() {
+			if r.exists() {
+				l.order.put(r)
+			}
+		}
+	}
+	at, _ := l.order.find(key)
 	return at
 }
 
 // until visits the cursor's rows before key.
 func (at *cursor) until(key []byte, visit visitor) bool {
-	for r := at.row(); r != nil && bytes.Compare(r.key, key) < 0; r = at.row() {
-		if at.index++; !visit(slices.Clip(r.key), r.value) {
+	for r := at.row(); r != nil && bytes.Compare(r.key(), key) < 0; r = at.row() {
+		if at.index++; !visit(r.key(), r.value()) {
 			return false
 		}
 	}
@@ -136,7 +88,7 @@ func (at *cursor) through(key, value []byte, visit visitor) bool {
 		return false
 	}
 	r := at.row()
-	return r != nil && bytes.Equal(r.key, key) || visit(key, value)
+	return r != nil && bytes.Equal(r.key(), key) || visit(key, value)
 }
 
 func earlier(a, b []byte) []byte {

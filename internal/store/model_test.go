@@ -73,13 +73,13 @@ var (
 		return append([]byte{table}, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 0xFF}), 0, 2).Draw(t, "name")...)
 	})
 	anyValue = rapid.Custom(func(t *rapid.T) []byte {
-		size := rapid.SampledFrom([]int{0, 1, 200, 240, maxCachedRow, 5000}).Draw(t, "size")
+		size := rapid.SampledFrom([]int{0, 1, 200, 240, maxReadRow, 5000}).Draw(t, "size")
 		return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, size)
 	})
 )
 
 func (m *model) open(t *rapid.T) {
-	s, err := Open(m.fs, m.dir, Options{RowCacheBytes: 1})
+	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +115,11 @@ func (m *model) put(t *rapid.T, key, value []byte) {
 	} else {
 		m.store.Put(key, value)
 	}
+	if rapid.Bool().Draw(t, "keep") {
+		m.store.Keep(key)
+	}
 	clear(key)
+	clear(value)
 }
 
 func (m *model) Check(*rapid.T) {}
@@ -191,6 +195,23 @@ func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
 	}
 	if want = want[:min(limit, len(want))]; !slices.Equal(got, want) {
 		t.Fatalf("Scan(%q, %q) gave %q, want %q", from, to, got, want)
+	}
+}
+
+// Miss looks for so many absent keys that their table gets a filter.
+func (m *model) Miss(t *rapid.T) {
+	prefix := anyKey.Draw(t, "prefix")
+	for i := range byte(vainReadsForFilter) {
+		m.get(t, append(bytes.Clone(prefix), 'm', i))
+	}
+}
+
+// Rest has the tables forget that they were scanned, as they would after many flushes.
+func (m *model) Rest(*rapid.T) {
+	for _, t := range m.store.tables {
+		if t != nil {
+			t.orderedFor = 0
+		}
 	}
 }
 

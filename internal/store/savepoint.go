@@ -1,6 +1,6 @@
 package store
 
-import "github.com/cespare/xxhash/v2"
+import "cmp"
 
 // Savepoint is a state that RollBack can return to, until Forget or Freeze.
 type Savepoint struct {
@@ -9,11 +9,8 @@ type Savepoint struct {
 	digest uint64
 }
 
-// undo is what the active layer said about a key before a write.
-type undo struct {
-	keyAt  int // in undoKeys
-	before change
-}
+// undo is a key's row in the active layer before a write and after it. One of them may be nil.
+type undo struct{ before, after *row }
 
 // Savepoint marks the present state. Savepoints nest.
 func (s *Store) Savepoint() Savepoint {
@@ -28,10 +25,8 @@ func (s *Store) RollBack(p Savepoint) {
 	}
 	for i := len(s.undos) - 1; i >= p.undos; i-- {
 		u := s.undos[i]
-		key := s.undoKeys[u.keyAt:]
+		key := cmp.Or(u.before, u.after).key()
 		s.tables[key[0]].restore(key, u.before)
-		s.cache.drop(xxhash.Sum64(key))
-		s.undoKeys = s.undoKeys[:u.keyAt]
 	}
 	clear(s.undos[p.undos:])
 	s.undos, s.dirty, s.digest = s.undos[:p.undos], p.dirty, p.digest
@@ -40,5 +35,5 @@ func (s *Store) RollBack(p Savepoint) {
 // Forget ends all savepoints and keeps the writes.
 func (s *Store) Forget() {
 	clear(s.undos)
-	s.undos, s.undoKeys, s.saving = s.undos[:0], s.undoKeys[:0], false
+	s.undos, s.saving = s.undos[:0], false
 }

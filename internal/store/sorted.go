@@ -10,23 +10,19 @@ const (
 	leafRows = 64
 	// A mark is seven bytes of a key, and in its last byte the slot of the key's row.
 	slotMask = 0xFF
-	// keyChunkBytes is how much memory is taken for keys at a time.
-	keyChunkBytes = 1 << 10
 )
 
-// sorted is a map from keys to changes, in order: a list of leaves, found by binary search. Two
+// sorted is rows in the order of their keys: a list of leaves, found by binary search. Two
 // levels are enough, because a layer's size is bounded.
 //
 // It stands in for a general B-tree, which spent most of its time waiting for keys that it had to
 // fetch from memory only to compare them. Here a search reads marks, and then only keys
-// that the marks cannot tell apart. A removed row leaves its key's memory to the next one.
+// that the marks cannot tell apart.
 //
 // Any two neighbours were over half a leaf together when one of them last shrank.
 type sorted struct {
 	bounds bounds
 	leaves []*leaf
-	count  int
-	spare  []byte // for new keys
 }
 
 type leaf struct {
@@ -35,12 +31,7 @@ type leaf struct {
 	shared int
 	// marks are in the order of their keys. Those from count on name the free slots.
 	marks [leafRows]uint64
-	slots [leafRows]row
-}
-
-type row struct {
-	key []byte
-	change
+	slots [leafRows]*row
 }
 
 // cursor is a place in a sorted, until that changes.
@@ -49,7 +40,9 @@ type cursor struct {
 	leaf, index int
 }
 
-func (l *leaf) row(i int) *row { return &l.slots[l.marks[i]&slotMask%leafRows] }
+func (l *leaf) slot(i int) **row { return &l.slots[l.marks[i]&slotMask%leafRows] }
+
+func (l *leaf) row(i int) *row { return *l.slot(i) }
 
 // markOf abbreviates a key, from which the bytes that it shares with all the others have been cut.
 func markOf(rest []byte) uint64 {
@@ -75,7 +68,7 @@ func (s *sorted) find(key []byte) (cursor, *row) {
 	for end > 0 && l.marks[end-1] > mark|slotMask {
 		end--
 	}
-	i, found := breakTie(l.marks[:end], mark, key, func(i int) []byte { return l.row(i).key })
+	i, found := breakTie(l.marks[:end], mark, key, func(i int) []byte { return l.row(i).key() })
 	if !found {
 		return cursor{s, at, i}, nil
 	}
@@ -106,44 +99,31 @@ func breakTie(marks []uint64, mark uint64, key []byte, keyAt func(int) []byte) (
 	return low, false
 }
 
-// insert adds a row, with a copy of its key, where find said that it would go.
-func (at cursor) insert(key []byte, c change) *row {
-	s := at.in
+// put adds a row, in place of any with its key.
+func (s *sorted) put(r *row) {
 	if len(s.leaves) == 0 {
 		s.leaves = []*leaf{newLeaf()}
 	}
-	if s.leaves[at.leaf].count == leafRows {
-		s.split(at)
-		at, _ = s.find(key)
+	at, old := s.find(r.key())
+	if old == nil {
+		if s.leaves[at.leaf].count == leafRows {
+			s.split(at)
+			at, _ = s.find(r.key())
+		}
+		s.leaves[at.leaf].open(at.index, r.key())
 	}
-	r := s.leaves[at.leaf].open(at.index, key)
-	if cap(r.key) < len(key) {
-		r.key = s.room(len(key))
-	}
-	r.key, r.change = append(r.key[:0], key...), c
-	s.count++
-	return r
+	*s.leaves[at.leaf].slot(at.index) = r
 }
 
-// room is memory for a key, rounded up so that it will also fit the next ones in its slot.
-func (s *sorted) room(size int) []byte {
-	if size = (size + 15) &^ 15; size > len(s.spare) {
-		s.spare = make([]byte, max(size, keyChunkBytes))
-	}
-	room := s.spare[:0:size]
-	s.spare = s.spare[size:]
-	return room
-}
-
-// remove takes out the row that find found.
-func (at cursor) remove() {
-	s, l := at.in, at.in.leaves[at.leaf]
-	l.row(at.index).change = change{}
+// remove takes out a key's row, which must be there.
+func (s *sorted) remove(key []byte) {
+	at, _ := s.find(key)
+	l := s.leaves[at.leaf]
+	*l.slot(at.index) = nil
 	freed := l.marks[at.index]
 	copy(l.marks[at.index:], l.marks[at.index+1:l.count])
 	l.count--
 	l.marks[l.count] = freed
-	s.count--
 	for _, left := range [...]int{at.leaf, at.leaf - 1} {
 		if left >= 0 && left+1 < len(s.leaves) && s.leaves[left].count+s.leaves[left+1].count <= leafRows/2 {
 			s.join(left)
@@ -159,13 +139,12 @@ func newLeaf() *leaf {
 	return l
 }
 
-// open makes room for a key at index i, and returns its slot.
-func (l *leaf) open(i int, key []byte) *row {
+// open makes room for a key at index i.
+func (l *leaf) open(i int, key []byte) {
 	slot := l.marks[l.count] & slotMask
 	copy(l.marks[i+1:], l.marks[i:l.count])
 	l.marks[i] = l.mark(key) | slot
 	l.count++
-	return l.row(i)
 }
 
 // split halves a full leaf, unless rows are arriving in order, and would leave every leaf half empty.
@@ -174,7 +153,7 @@ func (s *sorted) split(at cursor) {
 	if at.index == leafRows && at.leaf == len(s.leaves)-1 {
 		kept = leafRows - 1
 	}
-	s.bounds.insert(at.leaf, left.row(kept).key)
+	s.bounds.insert(at.leaf, left.row(kept).key())
 	s.leaves = slices.Insert(s.leaves, at.leaf+1, right)
 	left.moveTo(right, kept)
 	s.remark(at.leaf)
@@ -192,8 +171,7 @@ func (s *sorted) join(left int) {
 // moveTo appends the rows from an index on to another leaf, whose marks must then be made anew.
 func (l *leaf) moveTo(other *leaf, from int) {
 	for i := from; i < l.count; i++ {
-		mine, theirs := l.row(i), other.row(other.count)
-		*mine, *theirs = *theirs, *mine
+		*other.slot(other.count), *l.slot(i) = l.row(i), nil
 		other.count++
 	}
 	l.count = from
@@ -206,7 +184,7 @@ func (s *sorted) remark(at int) {
 		l.shared = sharedBytes(s.bounds.keys[at-1], s.bounds.keys[at])
 	}
 	for i := range l.count {
-		l.marks[i] = l.mark(l.row(i).key) | l.marks[i]&slotMask
+		l.marks[i] = l.mark(l.row(i).key()) | l.marks[i]&slotMask
 	}
 }
 
@@ -227,9 +205,4 @@ func (at cursor) previous() *row {
 		at.index = at.in.leaves[at.leaf].count
 	}
 	return at.in.leaves[at.leaf].row(at.index - 1)
-}
-
-// reaches tells whether any key is at or beyond this one.
-func (s *sorted) reaches(key []byte) bool {
-	return s.count > 0 && bytes.Compare(cursor{s, len(s.leaves), 0}.previous().key, key) >= 0
 }

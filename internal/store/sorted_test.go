@@ -24,16 +24,16 @@ func TestSortedAgainstMap(t *testing.T) {
 				name.WriteString(parts[random.IntN(len(parts))])
 			}
 			key, growing := name.String(), step/10_000%2 == 0
-			at, r := s.find([]byte(key))
-			if value, ok := want[key]; ok != (r != nil) || ok && string(r.value) != value {
+			_, r := s.find([]byte(key))
+			if value, ok := want[key]; ok != (r != nil) || ok && string(r.value()) != value {
 				t.Fatalf("seed %d: found %v for %q, want %q, %v", seed, r, key, value, ok)
 			}
 			if r == nil && growing {
 				want[key] = key + "'s value"
-				at.insert([]byte(key), change{value: []byte(want[key])})
+				s.put(newRow(inserted, []byte(key), []byte(want[key])))
 			} else if r != nil && (!growing || step%4 == 0) {
 				delete(want, key)
-				at.remove()
+				s.remove([]byte(key))
 			}
 			if step%500 == 0 {
 				checkSorted(t, s, slices.Sorted(maps.Keys(want)))
@@ -46,13 +46,13 @@ func checkSorted(t *testing.T, s *sorted, want []string) {
 	t.Helper()
 	var got []string
 	for at := (cursor{in: s}); at.row() != nil; at.index++ {
-		if len(got) > 0 && string(at.previous().key) != got[len(got)-1] {
-			t.Fatalf("the row before %q is not %q", at.row().key, got[len(got)-1])
+		if len(got) > 0 && string(at.previous().key()) != got[len(got)-1] {
+			t.Fatalf("the row before %q is not %q", at.row().key(), got[len(got)-1])
 		}
-		got = append(got, string(at.row().key))
+		got = append(got, string(at.row().key()))
 	}
-	if !slices.Equal(got, want) || s.count != len(want) {
-		t.Fatalf("%d keys %q, want %q", s.count, got, want)
+	if !slices.Equal(got, want) {
+		t.Fatalf("keys %q, want %q", got, want)
 	}
 	if len(s.leaves) > 2+len(want)/(leafRows/8) {
 		t.Fatalf("%d leaves for %d keys", len(s.leaves), len(want))

@@ -9,11 +9,9 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"iter"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,8 +31,8 @@ const (
 type Options struct {
 	// BlockCache holds blocks of Pebble's files. A node's stores should share one.
 	BlockCache *pebble.Cache
-	// RowCacheBytes bounds the cache of small rows.
-	RowCacheBytes int
+	// RowCache holds rows from those files, and should be shared too.
+	RowCache *RowCache
 	// CheckInserts makes Insert panic if its key exists, at the cost of a read.
 	CheckInserts bool
 	// Repeatable lets Pebble do nothing in the background, not even compact, so that a simulation can be replayed.
@@ -45,16 +43,14 @@ type Options struct {
 // Store is used from one goroutine, the replica's loop. Only a Flush leaves it.
 //
 // A row is looked for in the active layer, which takes all writes; then in the frozen layer, which
-// a Flush is writing; then on disk. Three shortcuts never change an answer: the handy rows of the
-// active layer; the row cache, which always agrees with the topmost layer; and each table's gaps,
-// in which nothing below the active layer needs reading.
+// a Flush is writing; then on disk. Three shortcuts spare most reads from disk, and never change an
+// answer: a table's gaps, its filter, and the row cache.
 //
 // A read that fails panics with a Failure. After that, or a failed Flush, only Close may be called.
 type Store struct {
 	disk   *disk
 	tables [ownTable]*table
-	handy  *handy
-	cache  rowCache
+	cache  cacheShare
 	flush  *Flush // between Freeze and Finish
 
 	closing sync.WaitGroup // of old iterators
@@ -62,9 +58,8 @@ type Store struct {
 	dirty  int
 	digest uint64
 
-	undos    []undo
-	undoKeys []byte
-	saving   bool // there is a savepoint
+	undos  []undo
+	saving bool // there is a savepoint
 
 	checkInserts bool
 	scanning     bool
@@ -76,18 +71,15 @@ func Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
-	return &Store{
-		disk:         d,
-		digest:       digest,
-		handy:        new(handy),
-		cache:        newRowCache(cmp.Or(opts.RowCacheBytes, defaultRowCacheBytes)),
-		checkInserts: opts.CheckInserts,
-	}, nil
+	if opts.RowCache == nil {
+		opts.RowCache = NewRowCache(defaultRowCacheBytes)
+	}
+	return &Store{disk: d, digest: digest, cache: opts.RowCache.share(), checkInserts: opts.CheckInserts}, nil
 }
 
 // NewMemory returns an empty store on an in-memory file system, which checks its inserts.
 func NewMemory() *Store {
-	s, err := Open(vfs.NewMem(), "store", Options{RowCacheBytes: 256 << 10, CheckInserts: true})
+	s, err := Open(vfs.NewMem(), "store", Options{RowCache: NewRowCache(256 << 10), CheckInserts: true})
 	must(err)
 	return s
 }
@@ -101,32 +93,36 @@ func (s *Store) Close() error {
 
 // Get returns the key's value, which must not be changed and stays valid for ever.
 func (s *Store) Get(key []byte) (value []byte, ok bool) {
-	t, hash := s.table(key), xxhash.Sum64(key)
-	t.sought = true
-	if r := s.handy.find(hash, key); r != nil {
-		return slices.Clip(r.value), true
+	t, hash := s.table(key), hashOf(key)
+	r := t.active.get(hash, key)
+	if r == nil {
+		r = t.frozen.get(hash, key)
+	}
+	if r == nil {
+		return s.read(t, key)
+	}
+	return r.value(), r.exists()
+}
+
+// read is Get for a key that is in neither layer.
+func (s *Store) read(t *table, key []byte) (value []byte, ok bool) {
+	hash := xxhash.Sum64(key)
+	if t.filter.lacks(hash) || t.gaps.cover(key) {
+		return nil, false
 	}
 	if value, ok, known := s.cache.get(hash, key); known {
 		return value, ok
 	}
-	if _, r := t.active.rows.find(key); r != nil {
-		s.handy.keep(hash, r)
-		return slices.Clip(r.value), true
+	if value, ok = t.files.get(key); !ok {
+		t.vainReads++
 	}
-	if t.gaps.cover(key) || t.active.deletes(key) {
-		return nil, false
-	}
-	if c := t.frozen.get(key); c.kind != untouched {
-		return slices.Clip(c.value), c.exists()
-	}
-	value, ok = t.files.get(key)
-	s.cache.add(hash, key, value, ok)
+	s.cache.offer(hash, key, value, ok)
 	t.cached = true
 	return value, ok
 }
 
-// Put copies key and takes ownership of value, which it holds until the next flush has finished.
-func (s *Store) Put(key, value []byte) { s.write(key, change{kind: replaced, value: value}) }
+// Put writes a copy of the key and the value.
+func (s *Store) Put(key, value []byte) { s.write(replaced, key, value) }
 
 // Insert is Put for a key that does not exist, so that a Delete before the next flush leaves no trace.
 func (s *Store) Insert(key, value []byte) {
@@ -135,42 +131,35 @@ func (s *Store) Insert(key, value []byte) {
 			panic(fmt.Sprintf("store: Insert of key %q, which exists: use Put", key))
 		}
 	}
-	s.write(key, change{kind: inserted, value: value})
+	s.write(inserted, key, value)
 }
 
 // Delete removes the key, if it exists.
-func (s *Store) Delete(key []byte) { s.write(key, change{kind: deleted}) }
+func (s *Store) Delete(key []byte) { s.write(deleted, key, nil) }
 
-func (s *Store) write(key []byte, c change) {
+// Keep says that what was just written under the key will be read again, perhaps after many
+// flushes. It then goes to the row cache as well as to disk.
+func (s *Store) Keep(key []byte) {
+	t := s.table(key)
+	t.active.get(hashOf(key), key).keep, t.cached = true, true
+}
+
+func (s *Store) write(k kind, key, value []byte) {
 	if s.scanning {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
-	t, hash := s.table(key), xxhash.Sum64(key)
-	before, after := s.apply(t, hash, key, c)
-	s.dirty += after.size(key) - before.size(key)
-	if t.cached && cacheable(key, before.value) {
-		s.cache.update(hash, key, c.value, c.exists())
-	}
-	if key[0] != localTable {
-		s.digest = fold(s.digest, hash, c.value, c.exists())
+	before, after := s.table(key).active.apply(k, key, value)
+	s.dirty += after.size() - before.size()
+	switch {
+	case key[0] == localTable:
+	case k == deleted:
+		s.digest = fold(s.digest, 0, key)
+	default:
+		s.digest = fold(s.digest, len(key), after.body())
 	}
 	if s.saving {
-		s.undos, s.undoKeys = append(s.undos, undo{len(s.undoKeys), before}), append(s.undoKeys, key...)
+		s.undos = append(s.undos, undo{before, after})
 	}
-}
-
-// apply is layer.apply by way of the handy rows. Those of a table that is only scanned are not worth keeping.
-func (s *Store) apply(t *table, hash uint64, key []byte, c change) (before, after change) {
-	if c.kind == replaced {
-		if r := s.handy.find(hash, key); r != nil {
-			return r.replace(c.value)
-		}
-	}
-	before, after, r := t.active.apply(key, c)
-	if r != nil && t.sought {
-		s.handy.keep(hash, r)
-	}
-	return before, after
 }
 
 // Scan yields the rows in [from, to), in order. The key and value are valid only during the step.

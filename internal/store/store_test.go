@@ -41,8 +41,8 @@ func TestShortLivedRowLeavesNothingToFlush(t *testing.T) {
 		t.Error("a write left nothing dirty")
 	}
 	s.Delete(numbered(1))
-	if dirty, f := s.Dirty(), s.Freeze(); dirty != 0 || len(f.layers) != 0 {
-		t.Errorf("%d dirty bytes in %d layers, want none", dirty, len(f.layers))
+	if dirty, f := s.Dirty(), s.Freeze(); dirty != 0 || len(f.parts) != 0 {
+		t.Errorf("%d dirty bytes in %d tables, want none", dirty, len(f.parts))
 	}
 }
 
@@ -169,22 +169,27 @@ func TestGapsAreBounded(t *testing.T) {
 	}
 }
 
-// Hashes are cut to a few values here, so that keys collide, while the log wraps many times.
+// Hashes are cut to a few values here, so that keys collide, while two stores share the cache and
+// the log wraps many times.
 func TestRowCacheIsNeverWrong(t *testing.T) {
 	for _, mask := range []uint64{1<<64 - 1, 7<<positionBits | 3} {
-		c, want, hits := newRowCache(4*chunkBytes), map[string]string{}, 0
+		c, hits := NewRowCache(1), 0
+		shares, wants := []cacheShare{c.share(), c.share()}, []map[string]string{{}, {}}
 		for i := range uint64(200_000) {
 			r := xxhash.Sum64(numbered(int(i)))
 			key := numbered(int(r % 600))
 			hash := xxhash.Sum64(key) & mask
+			c, want := shares[r>>20%2], wants[r>>20%2]
 			if r>>32%4 == 0 {
 				want[string(key)] = fmt.Sprintf("%*d", r>>40%300, i)
-				c.update(hash, key, []byte(want[string(key)]), true)
+				flushed := newRow(replaced, key, []byte(want[string(key)]))
+				flushed.keep = r>>24%2 == 0
+				c.follow(hash, flushed)
 				continue
 			}
 			value, exists := want[string(key)]
 			if got, ok, known := c.get(hash, key); !known {
-				c.add(hash, key, []byte(value), exists)
+				c.offer(hash, key, []byte(value), exists)
 			} else if hits++; ok != exists || string(got) != value {
 				t.Fatalf("cached %q = %q, want %q", key, got, value)
 			}
@@ -192,6 +197,51 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 		if hits == 0 {
 			t.Error("the cache never hit")
 		}
+	}
+}
+
+func TestKeptRowIsNotReadFromDisk(t *testing.T) {
+	s, value := memory(t), make([]byte, 2*maxReadRow)
+	s.Put(numbered(1), value)
+	s.Keep(numbered(1))
+	s.Put(numbered(2), value)
+	mustFlush(t, s)
+	if got, _ := s.Get(numbered(1)); len(got) != len(value) || s.tables[1].files.points != nil {
+		t.Errorf("the kept row has %d bytes, or was read from disk", len(got))
+	}
+	if s.Get(numbered(2)); s.tables[1].files.points == nil {
+		t.Error("the other row was not read from disk")
+	}
+}
+
+// The table grows, then levels off, and outgrows several filters. The first rows are older than any.
+func TestFilterSparesVainReadsAndHidesNoRow(t *testing.T) {
+	const older, rounds, perRound, kept = 5000, 60, 500, 20
+	s := memory(t)
+	for n := range older {
+		s.Put(numbered(-n-2), nil)
+	}
+	mustFlush(t, s)
+	var vainAtHalf int
+	for round := range rounds {
+		for n := round * perRound; n < (round+1)*perRound; n++ {
+			s.Insert(numbered(n), nil) // which looks for it first
+			if round >= kept {
+				s.Delete(numbered(n - kept*perRound))
+			}
+		}
+		mustFlush(t, s)
+		for key := range s.Scan(tableStart(1), tableStart(2)) {
+			if s.tables[1].filter.lacks(xxhash.Sum64(key)) {
+				t.Fatalf("round %d: the filter lacks %q", round, key)
+			}
+		}
+		if s.tables[1].gaps = (gaps{}); round == rounds/2 {
+			vainAtHalf = s.tables[1].vainReads
+		}
+	}
+	if vain := s.tables[1].vainReads - vainAtHalf; vain > rounds/2*perRound/20 {
+		t.Errorf("%d of %d absent keys were looked for on disk", vain, rounds/2*perRound)
 	}
 }
 

@@ -6,8 +6,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
-const longWalk = 8
+const (
+	// longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
+	longWalk = 8
+	// orderedLayers is for how many flushes a table is kept in order after a scan. Without that, the
+	// first scan after each flush would have to sort a whole layer.
+	orderedLayers = 16
+)
 
 var tableStarts = func() (starts [ownTable + 1]byte) {
 	for i := range starts {
@@ -19,13 +24,19 @@ var tableStarts = func() (starts [ownTable + 1]byte) {
 func tableStart(id int) []byte { return tableStarts[id : id+1 : id+1] }
 
 // table is all the rows whose keys start with one byte. Tables share nothing in memory, so a busy
-// index stays a small tree, and one table's scans cannot push out another's gaps.
+// index stays small, and one table's scans cannot push out another's gaps.
 type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
-	sought         bool // it is read by key, not only scanned
-	cached         bool // the row cache may hold some of its rows
+	// orderedFor is how many more active layers keep their order from the start.
+	orderedFor int
+
+	cached bool // the row cache may hold some of its rows
+	// filter has every key in the files, once vainReads have made one worth having. sieve makes it.
+	filter    *filter
+	sieve     *sieve
+	vainReads int
 
 	// The state of the one scan in progress, kept here to spare it allocations.
 	hidden     int    // rows of the base that scans found deleted in a layer
@@ -33,24 +44,32 @@ type table struct {
 }
 
 func newTable(db *pebble.DB, id int) *table {
-	return &table{active: newLayer(byte(id)), frozen: newLayer(byte(id)), files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
+	return &table{active: new(layer), frozen: new(layer), files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
 }
 
 // restore undoes a write, which may uncover a row of the base.
-func (t *table) restore(key []byte, before change) {
-	t.active.set(key, before)
-	if before.kind == untouched {
+func (t *table) restore(key []byte, before *row) {
+	if t.active.restore(key, before); before == nil {
 		t.gaps.reopen(key, key)
 	}
 }
 
 // freeze moves the active layer into the base, so its rows must leave the gaps.
 func (t *table) freeze() {
-	t.gaps.reopenAround(t.active)
-	t.active, t.frozen = newLayer(t.active.table), t.active
+	if t.active.order != nil {
+		t.gaps.reopenAround(t.active)
+	} else {
+		t.gaps = gaps{}
+	}
+	t.active, t.frozen = new(layer), t.active
+	if t.orderedFor > 0 {
+		t.active.order = new(sorted)
+		t.orderedFor--
+	}
 }
 
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
+	t.orderedFor = orderedLayers
 	m := t.active.from(from)
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(to, visit)

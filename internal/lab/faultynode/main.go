@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/internal/lab/fault"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/store"
 )
 
 func main() {
@@ -37,7 +38,7 @@ func main() {
 // shortenLog also shrinks the caches, so that reads reach the disk.
 func shortenLog(cfg *replica.Config) {
 	cfg.FlushBytes, cfg.KeepLogBytes = 256<<10, 64<<10
-	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCacheBytes = 128<<10, 32<<10, 64<<10
+	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCache = 128<<10, 32<<10, store.NewRowCache(64<<10)
 }
 
 func makeFaulty(cfg *node.Config, control, conditions string) error {

@@ -129,7 +129,7 @@ func (h *hosted) open() {
 		Group: h.Group, Node: h.s.id, FS: h.FS, Dir: folderOf(h.Group), Peers: h.place.Nodes, Witness: h.Host,
 		FlushBytes: c.flushBytes, KeepLogBytes: c.keepLogBytes, Logger: slog.New(tracer{h}),
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
-		Store: store.Options{RowCacheBytes: 64 << 10, CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
+		Store: store.Options{RowCache: store.NewRowCache(64 << 10), CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
 	}, h, c.layout)
 	if h.partition, h.answered = p, false; err != nil {
 		h.note("cannot open: %v", err)

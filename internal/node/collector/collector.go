@@ -24,7 +24,8 @@ const (
 	lookEvery = 50 * time.Millisecond
 )
 
-// Run collects whenever there is as much garbage as live data, until ctx ends. If $GOGC is set, it
+// Run collects whenever there is a third as much garbage as live data, most of which is caches that cost
+// nothing to mark, until ctx ends. If $GOGC is set, it
 // leaves the pace to the runtime. $GOMEMLIMIT holds either way, and counts the ballast.
 func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
@@ -40,7 +41,7 @@ func Run(ctx context.Context) {
 	for {
 		metrics.Read(samples)
 		live, heap := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-		if heap-live > max(live-minGarbage, minGarbage) {
+		if heap-live > max((live-minGarbage)/3, minGarbage) {
 			runtime.GC()
 		}
 		select {

@@ -49,7 +49,7 @@ func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.D
 	write := state.Borrow[viewpb.KeyWrite](tx)
 	write.Version, write.TimeMs, write.ExpiresAtMs, write.Value = tx.Next(), tx.Now, expiresAt, value
 	write.Doubt = doubt
-	data := api.Encode(write)
+	data := tx.Encode(write)
 	if e.row.Version == 0 {
 		tx.Insert(e.key, data)
 	} else {
@@ -64,7 +64,7 @@ func (e *entry) remove(tx *state.Tx) {
 	write := viewpb.KeyWrite{Version: tx.Next(), TimeMs: tx.Now, Deleted: true}
 	tx.Delete(e.key)
 	tx.Reschedule(state.Deadlines, e.key, e.row.ExpiresAtMs, 0)
-	logChange(tx, e, write.Version, api.Encode(&write))
+	logChange(tx, e, write.Version, tx.Encode(&write))
 	e.row.Reset()
 }
 

@@ -51,14 +51,24 @@ func mustLoad(tx *state.Tx, number uint64, slot uint32) *job {
 	return j
 }
 
-func (j *job) save(tx *state.Tx) { tx.Save(j.key(tx, Jobs), &j.JobRow) }
+func (j *job) create(tx *state.Tx) {
+	key := j.key(tx, Jobs)
+	tx.Create(key, &j.JobRow)
+	tx.Keep(key)
+}
+
+func (j *job) save(tx *state.Tx) {
+	key := j.key(tx, Jobs)
+	tx.Save(key, &j.JobRow)
+	tx.Keep(key)
+}
 
 func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 	j.State = s
 	switch s {
 	case isReady:
 		// With the size in the line, a pop knows what fits in its answer before it takes anything.
-		subject := state.Key(make([]byte, 0, 16)).Uint(j.number).Uint(uint64(j.size()))
+		subject := state.Key(tx.Scratch(16)).Uint(j.number).Uint(uint64(j.size()))
 		item := ready.Item{Subject: subject, Slot: j.slot}
 		j.Ticket = line(j.Queue, "").Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		if j.ByRoute {

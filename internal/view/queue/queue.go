@@ -35,7 +35,7 @@ func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, nam
 func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 	j := newJob(tx, push)
 	j.admit(tx)
-	tx.Create(j.key(tx, Jobs), &j.JobRow)
+	j.create(tx)
 	return &api.PushResult{JobId: api.JobID(j.number, j.Route)}
 }
 
@@ -44,7 +44,7 @@ func PushDead(tx *state.Tx, push *api.Push, why string) {
 	j := newJob(tx, push)
 	j.LastError = why
 	j.enter(tx, dead)
-	tx.Create(j.key(tx, Jobs), &j.JobRow)
+	j.create(tx)
 }
 
 func newJob(tx *state.Tx, push *api.Push) *job {
@@ -59,8 +59,7 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	if j.PayloadBytes <= inlineBytes {
 		j.Payload = push.Payload
 	} else {
-		// A copy, so that the row does not keep its whole entry in memory.
-		tx.Insert(j.key(tx, payloads), append([]byte(nil), push.Payload...))
+		tx.Insert(j.key(tx, payloads), push.Payload)
 	}
 	return j
 }

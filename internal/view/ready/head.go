@@ -24,8 +24,11 @@ type level struct {
 // packed by hand, which needs no allocation to decode.
 type head []level
 
-// usualLevels fit on the stack.
-const usualLevels = 4
+const (
+	// usualLevels fit on the stack.
+	usualLevels    = 4
+	usualHeadBytes = 64
+)
 
 func (h head) decode(data []byte) head {
 	for r := numbers(data); len(r) > 0; {
@@ -35,7 +38,7 @@ func (h head) decode(data []byte) head {
 }
 
 // encode leaves out empty levels.
-func (h head) encode() (data []byte) {
+func (h head) encode(data []byte) []byte {
 	for _, l := range h {
 		if l.count > 0 {
 			data = pack(data, l.priority, l.count, l.served.turn, l.served.arrival, l.unkeyed.count, l.unkeyed.lastTurn)

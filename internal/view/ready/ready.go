@@ -66,10 +66,10 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	share.count, share.lastTurn = share.count+1, max(share.lastTurn, level.served.turn)+1
 	l.setShare(tx, level, fairnessKey, share, share.count > 1)
 	level.count++
-	write(tx, l.headKey(tx), h.encode(), existed)
+	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), existed)
 
 	ticket := append(make(state.Key, 0, ticketBytes), priority).Uint(share.lastTurn).Uint(arrival).In(item.Slot)
-	value := make(state.Key, 0, len(fairnessKey)+1+len(item.Subject)).Name(fairnessKey).Bytes(item.Subject...)
+	value := state.Key(tx.Scratch(len(fairnessKey) + 1 + len(item.Subject))).Name(fairnessKey).Bytes(item.Subject...)
 	tx.Insert(l.key(tx, items).Bytes(ticket...), value)
 	return Ticket(ticket)
 }
@@ -84,7 +84,7 @@ func (l Line) Remove(tx *state.Tx, ticket Ticket) {
 	h := l.load(tx, make(head, 0, usualLevels))
 	i, _ := h.find(uint64(ticket[0]))
 	l.drop(tx, &h[i], key, value)
-	write(tx, l.headKey(tx), h.encode(), true)
+	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 }
 
 // TakeWhile removes and returns the next items, up to limit or to the first that accept refuses.
@@ -106,7 +106,7 @@ func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item 
 		}
 	}
 	if len(taken) > 0 {
-		write(tx, l.headKey(tx), h.encode(), true)
+		write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 	}
 	return taken
 }

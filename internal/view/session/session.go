@@ -27,8 +27,6 @@ const (
 	aheadMs = int64(2 * time.Hour / time.Millisecond)
 	// freeAtOnce bounds the replies that one command deletes. Later commands delete the rest.
 	freeAtOnce = 8 * state.StepRows
-	// usualBatch is how many of their keys fit on the stack.
-	usualBatch = 32
 )
 
 // Ledger keeps the row of one session at hand, since a client's commands come in runs. The store is
@@ -69,10 +67,10 @@ func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte 
 	if reply == nil {
 		return nil
 	}
-	tx.Insert(replyKey(tx, id.Session, id.Number).In(cmd.Slot), reply)
+	tx.Insert(replyKey(tx, id.Session, id.Number), reply)
 
 	if id.DoneBelow > session.DoneBelow {
-		session.DoneBelow = free(tx, id.Session, session.DoneBelow, id.DoneBelow)
+		session.DoneBelow = free(tx, id.Session, session, id.DoneBelow)
 	}
 	session.Highest = max(session.Highest, id.Number)
 	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
@@ -105,7 +103,7 @@ func judged(tx *state.Tx, cmd *api.Command, session *viewpb.Session) []byte {
 		return tooOld(tx, "the client has already finished with this request")
 	}
 	if id.Number <= session.Highest {
-		if reply, ok := tx.Get(replyKey(tx, id.Session, id.Number).In(cmd.Slot)); ok {
+		if reply, ok := tx.Get(replyKey(tx, id.Session, id.Number)); ok {
 			return reply
 		}
 	}
@@ -120,15 +118,23 @@ func tooOld(tx *state.Tx, message string) []byte {
 	return (&api.Error{Code: api.Code_CODE_TOO_OLD, Message: message, OutcomeUnknown: true, TimeMs: tx.Now}).Encoded()
 }
 
-// free deletes replies from one number up to another, and returns how far it came.
-func free(tx *state.Tx, session []byte, from, to uint64) uint64 {
-	keys := make([]state.Key, 0, usualBatch)
-	for key := range tx.Scan(replyKey(tx, session, from), replyKey(tx, session, to)) {
+// free deletes a session's replies below a number, and returns how far it came.
+func free(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) uint64 {
+	from := session.DoneBelow
+	// Clients use every number, so the rows need not be looked for unless there could be very many.
+	if last := min(to-1, session.Highest); last < from || last-from < freeAtOnce {
+		for number := max(from, 1); number <= last; number++ {
+			tx.Delete(replyKey(tx, id, number))
+		}
+		return to
+	}
+	var keys []state.Key
+	for key := range tx.Scan(replyKey(tx, id, from), replyKey(tx, id, to)) {
 		if len(keys) == freeAtOnce {
 			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])
 			break
 		}
-		keys = append(keys, tx.BareKey(state.Replies).Bytes(key[1:]...))
+		keys = append(keys, tx.Copy(key))
 	}
 	for _, key := range keys {
 		tx.Delete(key)
@@ -145,7 +151,7 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 	rows := 1
 	if session.KeepUntilMs <= tx.Now {
 		id := bytes.Clone(key.Parts())
-		if session.DoneBelow = free(tx, id, session.DoneBelow, maxNumber); session.DoneBelow == maxNumber {
+		if session.DoneBelow = free(tx, id, &session, maxNumber); session.DoneBelow == maxNumber {
 			tx.Delete(key)
 			return rows
 		}
@@ -164,5 +170,5 @@ func sessionKey(tx *state.Tx, id *api.RequestId) state.Key {
 }
 
 func replyKey(tx *state.Tx, session []byte, number uint64) state.Key {
-	return tx.Key(state.Replies).Bytes(session...).Uint(number)
+	return tx.Key(state.Replies).Bytes(session...).Uint(number).In(state.WholePartition)
 }

@@ -3,12 +3,13 @@ package state
 const (
 	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
 	maxLent    = 64
-	arenaBytes = 16 << 10
+	arenaBytes = 64 << 10
+	maxScratch = arenaBytes / 4
 )
 
 // Scratch gives an empty slice with room for size bytes, which is valid until the next Enter.
 func (tx *Tx) Scratch(size int) []byte {
-	if size > arenaBytes/4 {
+	if size > maxScratch {
 		return make([]byte, 0, size)
 	}
 	n := len(tx.arena)
@@ -31,6 +32,15 @@ func (tx *Tx) Encode(m Message) []byte {
 	data := tx.Scratch(size)[:size]
 	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
 		panic(err)
+	}
+	return data
+}
+
+// briefly is Encode for bytes that are copied at once, so that the next ones can take their place.
+func (tx *Tx) briefly(m Message) []byte {
+	data := tx.Encode(m)
+	if len(data) <= maxScratch {
+		tx.arena = tx.arena[:len(tx.arena)-len(data)]
 	}
 	return data
 }

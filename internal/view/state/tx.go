@@ -172,7 +172,7 @@ func (tx *Tx) Copy(key Key) Key { return tx.BareKey(key.Table()).Bytes(key[1:]..
 // Get reads a row. The value never changes, and may be kept.
 func (tx *Tx) Get(key Key) ([]byte, bool) { return tx.store.Get(key) }
 
-// Put writes a row, and keeps value.
+// Put writes a row. It copies the value.
 func (tx *Tx) Put(key Key, value []byte) { tx.store.Put(key, value) }
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
@@ -180,6 +180,9 @@ func (tx *Tx) Insert(key Key, value []byte) {
 	tx.inserted++
 	tx.store.Insert(key, value)
 }
+
+// Keep says that the row just written will be read again, perhaps minutes from now.
+func (tx *Tx) Keep(key Key) { tx.store.Keep(key) }
 
 // Inserted counts this entry's Inserts.
 func (tx *Tx) Inserted() int { return tx.inserted }
@@ -201,7 +204,7 @@ func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 
 // Row is a generated message.
 type Row interface {
-	MarshalVT() ([]byte, error)
+	Message
 	UnmarshalVTUnsafe([]byte) error
 }
 
@@ -216,10 +219,10 @@ func (tx *Tx) Load(key Key, row Row) bool {
 }
 
 // Save writes a row.
-func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, api.Encode(row)) }
+func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, tx.briefly(row)) }
 
 // Create is Save for a row that is known not to exist.
-func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, api.Encode(row)) }
+func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, tx.briefly(row)) }
 
 // Decode is Load for a value at hand. A value from Scan must be cloned if the row outlives its step.
 func Decode(value []byte, row Row) {

@@ -3,6 +3,7 @@ package stream
 
 import (
 	"bytes"
+	"iter"
 	"sort"
 
 	"keelson.dev/keelson/api"
@@ -73,9 +74,10 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 		s.FirstTimeMs, s.FirstBytesBefore = tx.Now, s.TotalBytes
 	}
 	first := s.End
+	record := state.Borrow[viewpb.StreamRecord](tx)
 	for _, data := range a.Records {
-		record := viewpb.StreamRecord{TimeMs: tx.Now, BytesBefore: s.TotalBytes, Data: data}
-		tx.Insert(s.recordKey(tx, s.End), api.Encode(&record))
+		record.TimeMs, record.BytesBefore, record.Data = tx.Now, s.TotalBytes, data
+		tx.Create(s.recordKey(tx, s.End), record)
 		s.End, s.TotalBytes = s.End+1, s.TotalBytes+uint64(len(data))
 	}
 	s.save(tx)
@@ -95,16 +97,37 @@ func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) 
 		return result, s.topic(tx), nil
 	}
 	page := state.NewPage(api.PageLimit(q.Limit))
-	for _, value := range tx.Scan(s.recordKey(tx, from), s.recordKey(tx, s.End)) {
+	for value := range s.recordsFrom(tx, from) {
 		if !page.Fits(len(value)) {
 			break
 		}
 		var record viewpb.StreamRecord
-		state.Decode(bytes.Clone(value), &record)
+		state.Decode(value, &record)
 		result.Records = append(result.Records, &api.Record{Offset: result.NextOffset, TimeMs: record.TimeMs, Data: record.Data})
 		result.NextOffset++
 	}
 	return result, 0, nil
+}
+
+// recordsFrom yields stored records, which may be kept. A reader at the end of the stream finds its
+// few in memory by key, where a scan would have to look on disk as well.
+func (s *stream) recordsFrom(tx *state.Tx, from uint64) iter.Seq[[]byte] {
+	const few = 32
+	return func(yield func([]byte) bool) {
+		if s.End-from > few {
+			for _, value := range tx.Scan(s.recordKey(tx, from), s.recordKey(tx, s.End)) {
+				if !yield(bytes.Clone(value)) {
+					return
+				}
+			}
+			return
+		}
+		for offset := from; offset < s.End; offset++ {
+			if value, _ := tx.Get(s.recordKey(tx, offset)); !yield(value) {
+				return
+			}
+		}
+	}
 }
 
 // start is the offset at which a read begins.

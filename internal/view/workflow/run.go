@@ -142,6 +142,9 @@ func (r *run) save() {
 	} else {
 		r.tx.Create(r.key, &r.Run)
 	}
+	if !r.ended() {
+		r.tx.Keep(r.key)
+	}
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}

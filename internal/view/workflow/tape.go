@@ -2,7 +2,6 @@ package workflow
 
 import (
 	"iter"
-	"slices"
 
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -32,7 +31,7 @@ func (r *run) setTail(t *pb.Tape, tail []byte) {
 	if t.Number == 0 {
 		t.Number = r.tx.Next()
 	}
-	r.tx.Insert(r.chunkKey(t, t.End), slices.Clone(tail))
+	r.tx.Insert(r.chunkKey(t, t.End), tail)
 	t.Tail, t.End, t.ChunkBytes = nil, t.End+1, t.ChunkBytes+uint64(len(tail))
 }
 
