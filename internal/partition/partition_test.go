@@ -29,14 +29,18 @@ type desk struct {
 	leading bool
 	tags    uint64
 	answers map[uint64]*api.Answer
+	// relayed are the batches that it has sent, none of which is ever answered.
+	relayed [][]byte
 }
 
-func newDesk(t *testing.T) *desk {
+func newDesk(t *testing.T) *desk { return newDeskOf(t, 1, &api.Partition{Id: 1, SlotEnd: api.Slots}) }
+
+func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
-	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}}
+	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1})
 	if err == nil {
-		d.p, err = partition.Open(replica.Config{Group: 1, Node: 1, FS: fs, Dir: "p", Peers: []uint32{1}}, d, layout)
+		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Peers: []uint32{1}}, d, layout)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -54,12 +58,15 @@ func newDesk(t *testing.T) *desk {
 	return d
 }
 
-func (d *desk) Wall() time.Time                        { return time.Unix(1_800_000_000, 0).Add(d.now) }
-func (d *desk) Mono() time.Duration                    { return d.now }
-func (d *desk) Send(uint32, *replicapb.Message)        {}
-func (d *desk) Relay(uint32, []byte, func(*api.Error)) {}
-func (d *desk) Leading(leading bool)                   { d.leading = leading }
-func (d *desk) Go(work, done func())                   { d.work = append(d.work, work, done) }
+func (d *desk) Wall() time.Time                 { return time.Unix(1_800_000_000, 0).Add(d.now) }
+func (d *desk) Mono() time.Duration             { return d.now }
+func (d *desk) Send(uint32, *replicapb.Message) {}
+func (d *desk) Leading(leading bool)            { d.leading = leading }
+func (d *desk) Go(work, done func())            { d.work = append(d.work, work, done) }
+
+func (d *desk) Relay(_ uint32, batch []byte, _ func(*api.Error)) {
+	d.relayed = append(d.relayed, batch)
+}
 
 func (d *desk) Answer(answers []*api.Answer) {
 	for _, answer := range answers {
@@ -219,7 +226,10 @@ func (d *desk) appendTo(read uint64, letter byte) (tag uint64) {
 func TestSwapsInTurnNeedNotWaitForEachOthersCommits(t *testing.T) {
 	d := newDesk(t)
 	want(t, "turn on a key that is not busy", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
+	want(t, "busy", d.reply(d.read(api.Turn_TURN_NOT_YET)).Busy, false)
 	a, b, c := d.read(api.Turn_TURN_AFTER_CONFLICT), d.read(api.Turn_TURN_IF_BUSY), d.read(api.Turn_TURN_IF_BUSY)
+	asked := d.reply(d.read(api.Turn_TURN_NOT_YET))
+	want(t, "busy, for one who only asks", asked.GetBusy() && asked.Turn == 0, true)
 	want(t, "answered out of turn", d.reply(b) != nil, false)
 	swaps := []uint64{d.appendTo(a, 'a'), d.appendTo(b, 'b'), d.appendTo(c, 'c')}
 	want(t, "a plain read before the commit", string(d.reply(d.read(0)).GetKey().Value), "")

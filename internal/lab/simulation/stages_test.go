@@ -10,14 +10,26 @@ import (
 	"keelson.dev/keelson/api"
 )
 
+// way is how a step comes to apply at its site.
+type way string
+
+const (
+	relayed   way = "through the relay"
+	contested way = "after losing its first attempt"
+	visiting  way = "in a visit that it asked for"
+)
+
+// attemptsOf says how many attempts each way takes, and how many of them go straight to the site.
+var attemptsOf = map[way][2]int{relayed: {1, 0}, contested: {2, 1}, visiting: {1, 1}}
+
 // A step between partitions is struck once at each of its stages. A stage is a message that the
 // victim receives, or a log write that it finishes, between the run's start and its end.
 func TestALeaderDiesAtEveryStageOfAStepBetweenPartitions(t *testing.T) {
 	for _, victim := range []string{"home", "site"} {
-		for _, contested := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, contested %v", victim, contested), func(t *testing.T) {
+		for _, way := range []way{relayed, contested, visiting} {
+			t.Run(fmt.Sprintf("%s, %s", victim, way), func(t *testing.T) {
 				stage := 0
-				for ; strikeAt(t, victim, contested, stage); stage++ {
+				for ; strikeAt(t, victim, way, stage); stage++ {
 				}
 				if t.Logf("%d stages", stage); stage < 10 {
 					t.Error("the step has hardly begun")
@@ -28,19 +40,19 @@ func TestALeaderDiesAtEveryStageOfAStepBetweenPartitions(t *testing.T) {
 }
 
 // strikeAt reports whether the step had that many stages.
-func strikeAt(t *testing.T, victim string, contested bool, stage int) (struck bool) {
+func strikeAt(t *testing.T, victim string, way way, stage int) (struck bool) {
 	const seed = 1
 	cryptotest.SetGlobalRandom(t, seed)
 	c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3}, io.Discard)
 	err := c.play(func() {
-		s := c.beginRemoteStep(contested)
+		s := c.beginRemoteStep(way)
 		leader := c.leader(map[string]uint32{"home": 1, "site": 2}[victim]).s
 		struck = c.runToStage(leader, stage)
 		if struck {
 			c.Node(leader.id).PowerCut()
 		} else {
-			c.require(len(s.attempts) == 1+c.counts["attempts at the site"] && contested == (len(s.attempts) == 2), protocol,
-				"undisturbed, the step took %d attempts", len(s.attempts))
+			took := [2]int{len(s.attempts), c.counts["attempts at the site"]}
+			c.require(took == attemptsOf[way], protocol, "undisturbed, the step took %d attempts, %d of them at its site", took[0], took[1])
 		}
 		c.await(c.unfinished)
 		c.require(s.event.Failure == nil, stepsOnce, "the step failed: %v", s.event.Failure)
@@ -55,11 +67,11 @@ func strikeAt(t *testing.T, victim string, contested bool, stage int) (struck bo
 }
 
 // beginRemoteStep has the auditor start a run of one step, whose home is partition 1 and whose site
-// is partition 2. If the step is contested, its first attempt loses.
-func (c *cluster) beginRemoteStep(contested bool) *step {
+// is partition 2.
+func (c *cluster) beginRemoteStep(way way) *step {
 	home, site := c.routes[0], c.routes[2]
-	s := &step{kind: reserve, site: site, sendTo: site}
-	if contested {
+	s := &step{kind: reserve, site: site, sendTo: site, bulky: way == visiting}
+	if way == contested {
 		s.meanwhile = func(t *task) { // the same number, with a new version
 			t.do(command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: counterOf(site)}}}))
 		}

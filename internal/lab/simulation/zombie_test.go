@@ -18,7 +18,7 @@ func TestADeposedLeaderDoesNotRepeatAnOldRefusal(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, seed)
 		c := newCluster(newWorld(seed), shape{nodes: 6, partitions: 2, replicas: 3, wander: 1}, io.Discard)
 		err := c.play(func() {
-			s := c.beginRemoteStep(true)
+			s := c.beginRemoteStep(contested)
 			c.RunUntil(patience, func() bool { return len(s.attempts) == 2 })
 			zombie, site := c.leader(1).s, c.leader(2).s.id
 			zombie.Pause()

@@ -175,6 +175,21 @@ func TestARemoteStepIsSentOnceAndCannotBeJoinedOver(t *testing.T) {
 	want(t, "key", c.value(key), "1")
 }
 
+func TestAStepThatOvertakesTheLastOnesOutcomeIsTooEarly(t *testing.T) {
+	c, _, h := story(t)
+	key := in(home, "n")
+	h.step("0", commit("remote", add(in(site, "n"))))
+	c.carry(home, site)
+	for _, at := range []string{"1", "1.0/0"} {
+		want(t, "too early at "+at, h.step(at, commit("next", add(key))).TooEarly, true)
+	}
+	c.carry(site, home)
+	c.refused(h.try("2", commit("skipping", add(key))), api.Code_CODE_INVALID)
+	h.step("1", commit("next", add(key)))
+	c.wantHistory(h.id(), "0:remote 1:next")
+	want(t, "key", c.value(key), "1")
+}
+
 func TestARefusedRemoteStepSendsNothingAndFreesItsPlace(t *testing.T) {
 	c, w, h := story(t)
 	key, sent, absent := in(site, "k"), in(third, "n"), uint64(0)

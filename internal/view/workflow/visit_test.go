@@ -1,7 +1,11 @@
 package workflow_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -71,4 +75,70 @@ func TestTerminateWaitsForAVisit(t *testing.T) {
 	c.wantHistory(h.id(), "0:swap")
 	c.pass(retention + 1)
 	c.wantNoRows()
+}
+
+func openAt(p int) *api.Command {
+	cmd := commit("swap")
+	cmd.Step.OpenAt = routes[p]
+	return cmd
+}
+
+// A visit may be asked for while anything happens to its run. The attempt applies exactly if it is
+// recorded, and the worker is told just what is recorded.
+func TestEverythingRacesAVisitThatWasAskedFor(t *testing.T) {
+	disturbances := map[string]func(*cluster, *worker, *held){
+		"cancel": controlling(cancel), "pause": controlling(pause), "terminate": controlling(terminate),
+		"finish":     func(_ *cluster, _ *worker, h *held) { h.finish("") },
+		"lease ends": func(_ *cluster, w *worker, _ *held) { w.giveUp() },
+		"time is up": func(c *cluster, _ *worker, _ *held) { c.pass(2 * second) },
+	}
+	for name, disturb := range disturbances {
+		for stage := range 5 {
+			t.Run(fmt.Sprint(name, " at stage ", stage), func(t *testing.T) {
+				c, w, h := story(t)
+				key, sent := in(site, "n"), in(third, "n")
+				var told *api.Event
+				stages := []func(){
+					func() { h.try("0", openAt(site)) },
+					func() { c.carry(home, site) },
+					func() { told = h.try("0", atSite(sending(commit("swap", add(key)), add(sent)))).GetStep().GetEvent() },
+					c.settle,
+				}
+				for _, next := range slices.Insert(stages, stage, func() { disturb(c, w, h) }) {
+					next()
+				}
+				c.settle()
+				applies := stage > 0
+				if name == "time is up" {
+					applies = stage != 2
+				}
+				want(t, "the worker was told of an event", told != nil, applies)
+				want(t, "effects", c.value(key)+c.value(sent), map[bool]string{true: "11"}[applies])
+				recorded := slices.DeleteFunc(c.events(h.id()), func(e *api.Event) bool { return e.Failure != nil })
+				want(t, "recorded", len(recorded) == 1 && proto.Equal(recorded[0], told), applies)
+			})
+		}
+	}
+}
+
+func TestAnAttemptThatOvertakesItsVisitCanComeAgain(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	want(t, "open at its site", h.step("0", openAt(site)).OpenAtSite, true)
+	wantStillOpen(c, h.id())
+	c.refused(h.try("0", atSite(commit("swap", add(key)))), api.Code_CODE_LEASE_LOST)
+	c.settle()
+	want(t, "event", show(h.step("0", atSite(commit("swap", add(key)))).Event), "0:swap")
+	want(t, "key", c.value(key), "1")
+}
+
+func TestARefusalThatIsNoConflictEndsAVisitAtOnce(t *testing.T) {
+	c, _, h, key := visiting(t)
+	bounded := add(key)
+	bounded.Max = new(int64)
+	want(t, "event", h.step("0", atSite(commit("swap", add(in(site, "other")), bounded))).Event, nil)
+	c.refused(h.try("0", atSite(swap(key, "2", "late"))), api.Code_CODE_LEASE_LOST)
+	c.settle()
+	want(t, "refusal", h.await("0").GetStep().Refusal.Code, api.Code_CODE_OUT_OF_BOUNDS)
+	want(t, "keys", c.value(key)+c.value(in(site, "other")), "2")
 }

@@ -1,0 +1,125 @@
+package partition_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+// trip is a held run in one partition, and a key in another.
+type trip struct {
+	home, site *desk
+	hold       *api.Hold
+	key        string
+}
+
+func newTrip(t *testing.T) *trip {
+	halves := []*api.Partition{{Id: 1, SlotEnd: api.Slots / 2}, {Id: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}}
+	var names [2]string
+	for i := range 20 {
+		names[api.NameSlot("test", strconv.Itoa(i))/(api.Slots/2)] = strconv.Itoa(i)
+	}
+	p := &trip{home: newDeskOf(t, 1, halves...), site: newDeskOf(t, 2, halves...), key: names[1]}
+	p.home.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: names[0], Workflow: "w"}}})
+	lease := p.home.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}).GetRenew().Lease
+	claim := &api.Claim{Lease: lease, Sources: []*api.Claim_Source{{Workflow: "w"}}}
+	p.hold = p.home.do(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}}).GetClaim().Runs[0].Hold
+	return p
+}
+
+func (d *desk) do(effect *api.Effect) *api.Result {
+	tag := d.send(&api.Command{Effects: []*api.Effect{effect}})
+	d.commit()
+	return d.reply(tag).Results[0]
+}
+
+// add is a step that adds to the key, unless that would take it over a bound.
+func (p *trip) add(branch string, number uint32, bound int64) *api.Command {
+	return &api.Command{
+		Step:    &api.Step{Hold: p.hold, Place: &api.Place{Branch: branch, Number: number}, Name: "add", Kind: api.StepKind_STEP_KIND_COMMIT},
+		Effects: []*api.Effect{{Kind: &api.Effect_Add{Add: &api.Add{Key: p.key, Delta: 1, Max: &bound}}}},
+	}
+}
+
+// leave has a step committed at home and at its site, and gives the batch that is on its way back.
+func (p *trip) leave(cmd *api.Command) (tag uint64, back *api.Call) {
+	tag = p.home.send(cmd)
+	p.home.commit()
+	p.site.submit(p.home.lastBatch())
+	p.site.commit()
+	return tag, p.site.lastBatch()
+}
+
+func (d *desk) lastBatch() *api.Call { return &api.Call{Relay: d.relayed[len(d.relayed)-1]} }
+
+func (p *trip) wantOpen(what string, tag uint64) {
+	p.home.t.Helper()
+	outcome := p.home.reply(tag).GetStep()
+	want(p.home.t, what, outcome != nil && outcome.Event == nil && outcome.Refusal == nil, true)
+}
+
+func TestAStepIsAnsweredWhenItsEventArrivesAndTheNextIsLoggedBehindThat(t *testing.T) {
+	p := newTrip(t)
+	first, back := p.leave(p.add("", 0, 9))
+	want(t, "answered before the outcome came", p.home.reply(first) != nil, false)
+	applied := p.home.p.Applied()
+	p.site.pass(time.Second) // The two clocks differ.
+	p.home.submit(back)
+	told := p.home.reply(first).GetStep().GetEvent()
+	want(t, "answered before home has logged it", told != nil && p.home.p.Applied() == applied, true)
+
+	second, back := p.leave(p.add("", 1, 9))
+	p.home.submit(back)
+	p.home.commit()
+	q := &api.Query{Namespace: "test", Kind: &api.Query_History{History: &api.History{RunId: p.hold.RunId}}}
+	q.Address()
+	history := p.home.submit(&api.Call{Query: api.Encode(q)})
+	p.home.commit()
+	for i, tag := range []uint64{first, second} {
+		want(t, "recorded as it was told", proto.Equal(p.home.reply(history).GetHistory().Events[i], p.home.reply(tag).GetStep().Event), true)
+	}
+}
+
+func TestAnEventAnswersOnlyItsOwnStep(t *testing.T) {
+	p := newTrip(t)
+	first, back := p.leave(p.add("0.0/", 0, 9))
+	sibling := p.home.send(p.add("0.1/", 0, 9))
+	p.home.commit()
+	p.home.submit(back)
+	want(t, "the step has its event", p.home.reply(first).GetStep().GetEvent() != nil, true)
+	p.home.commit()
+	p.wantOpen("the other branch's step", sibling)
+
+	next := p.home.send(p.add("0.0/", 1, 9))
+	p.home.commit()
+	p.home.submit(back)
+	want(t, "answered by a batch that came again", p.home.reply(next) != nil, false)
+}
+
+func TestARefusalIsLeftForTheViewsToTell(t *testing.T) {
+	p := newTrip(t)
+	refused, back := p.leave(p.add("", 0, 0))
+	p.home.submit(back)
+	p.wantOpen("the refused step", refused)
+}
+
+func TestAStepIsNotHeldBackPastNewsOrForLongOrTwice(t *testing.T) {
+	p := newTrip(t)
+	cmd := p.add("0.0/", 0, 9)
+	slow, _ := p.leave(cmd)
+	p.home.pass(time.Second)
+	p.wantOpen("a step whose outcome is slow", slow)
+
+	again := p.home.send(cmd)
+	p.home.commit()
+	p.wantOpen("a copy of it", again)
+
+	ended, back := p.leave(p.add("0.1/", 0, 9))
+	p.home.do(&api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: p.hold.RunId, Action: api.Control_ACTION_TERMINATE}}})
+	p.home.submit(back)
+	p.wantOpen("a step of a run that was terminated", ended)
+}
