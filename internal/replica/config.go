@@ -121,6 +121,12 @@ const (
 	maxApplyBytes = 1 << 20
 	maxApplyTime  = 5 * time.Millisecond
 
+	// A lagging follower gets the log in appends of this size, at 16 MiB/s and more (catchUp).
+	catchUpAppendBytes  = 256 << 10
+	catchUpBytesPerTick = int(16 << 20 / second)
+	// A replica with this much more left to apply than a peer leaves the lead to that peer.
+	behindBytes = 2 << 20
+
 	chunkBytes = 512 << 10
 	// fetchBytesPerTick throttles a snapshot to 100 MiB/s.
 	fetchBytesPerTick = 100 << 20 / second

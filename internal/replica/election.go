@@ -33,7 +33,28 @@ func (r *Replica) Unreachable(node NodeID) {
 	if lead := r.raft.BasicStatus().Lead; lead != raft.None && nodeOf(lead) == node && node != r.cfg.Node {
 		_ = r.raft.ForgetLeader() // never fails
 		r.soft.Lead = raft.None
+		if r.isBehind(r.commit) {
+			rank += len(r.peers)
+		}
 		r.hurry(rank)
+	}
+}
+
+// isBehind reports whether applying up to index would keep a new leader from serving for long.
+func (r *Replica) isBehind(index uint64) bool {
+	return r.log.BytesAfter(r.applied.index)-r.log.BytesAfter(index) > behindBytes
+}
+
+// yieldIfBehind is for a replica that was elected, for its longer log say, while it was still catching up.
+func (r *Replica) yieldIfBehind() {
+	if r.leader.leading {
+		return
+	}
+	for _, p := range r.peers {
+		if !p.learner && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
+			r.raft.TransferLeader(p.id)
+			return
+		}
 	}
 }
 

@@ -55,6 +55,7 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	}
 	if err == nil {
 		l.proposed++
+		r.catchUp.allow(2 * len(l.scratch))
 		return l.proposed, nil
 	}
 	if s := r.raft.BasicStatus(); s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None {
@@ -166,6 +167,7 @@ func (r *Replica) tickLeader() {
 		r.sendAppends(p, true)
 	}
 	r.tickClock()
+	r.yieldIfBehind()
 	if r.ticks%retryTicks != 0 {
 		return
 	}

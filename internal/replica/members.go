@@ -50,7 +50,8 @@ func confState(members *replicapb.Members) *raftpb.ConfState {
 // peer is another member, as its leader sees it.
 type peer struct {
 	id       uint64
-	heard    int64 // the tick of its last sign of life
+	heard    int64  // the tick of its last sign of life
+	applied  uint64 // as of its last message
 	learner  bool
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
 	snapshot *outgoing

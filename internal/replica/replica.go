@@ -63,6 +63,7 @@ type Replica struct {
 	writer   writer
 	flusher  flusher
 	leader   leader
+	catchUp  catchUp
 	election election
 	clock    clock
 	digests  digests
@@ -140,6 +141,7 @@ func (r *Replica) Tick() {
 		return
 	}
 	r.tickOutgoing()
+	r.tickCatchUp()
 	r.tickWatchdog()
 	r.removeLeftovers()
 	if r.standsAside() {

@@ -19,7 +19,7 @@ func (r *Replica) startRaft() {
 	r.stopRaft()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.home.member,
-		Storage:                   storage{r.log, r.members},
+		Storage:                   storage{r.log, r},
 		Applied:                   r.applied.index,
 		Logger:                    raftLogger{r.logger},
 		HeartbeatTick:             int(heartbeatTicks),
@@ -84,7 +84,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		r.election.leaderSeen = r.ticks
 	}
 	if p := r.peer(w.From); p != nil {
-		p.heard = r.ticks
+		p.heard, p.applied = r.ticks, w.Applied
 	}
 	r.step(fromWire(w))
 }
@@ -98,6 +98,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		return
 	}
 	w := toWire(m)
+	w.Applied = r.applied.index
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.mayCampaign() {
@@ -193,15 +194,19 @@ func fromWire(w *replicapb.Raft) *raftpb.Message {
 // storage is the log as Raft wants it.
 type storage struct {
 	*raftlog.Log
-	members *replicapb.Members
+	replica *Replica
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.HardState(), confState(s.members), nil
+	return s.HardState(), confState(s.replica.members), nil
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	entries, err := s.Log.Entries(lo, hi, maxSize)
+	read := s.Log.Entries
+	if s.replica.forFollower(lo) {
+		read = s.replica.oldEntries
+	}
+	entries, err := read(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
 		panic(store.Failure{Err: err})
 	}

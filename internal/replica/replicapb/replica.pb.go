@@ -139,7 +139,9 @@ type Raft struct {
 	RejectHint uint64 `protobuf:"varint,9,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte `protobuf:"bytes,10,opt,name=context,proto3" json:"context,omitempty"`
 	// Numbered from index + 1.
-	Entries       []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	// How far the sender has applied.
+	Applied       uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Raft) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Raft) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1112,7 +1121,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xa0\x02\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xba\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1126,7 +1135,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x120\n" +
-	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\"X\n" +
+	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\x12\x18\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +

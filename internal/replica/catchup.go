@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// catchUp hands Raft the applied entries that a lagging follower needs, at no cost to the others.
+//
+// Raft would read them on the loop, as many as the follower's window takes, and again for each
+// heartbeat that is answered while it probes. Instead it is told that there are none unless they
+// are in memory and the pace allows. It asks again with every proposal and acknowledgment.
+//
+// The pace is catchUpBytesPerTick on top of twice what is being proposed, so a follower gains at
+// any load. It holds only while the group commits: otherwise the group is idle, or waits for them.
+type catchUp struct {
+	// runs were read off the loop: one for each peer, and the newest. Being applied, they stay true.
+	runs    [][]*raftpb.Entry
+	reading bool
+	usedAt  int64 // tick
+
+	debt    int    // bytes that were handed out ahead of the pace
+	commit  uint64 // at the last tick
+	unpaced bool
+}
+
+// forFollower tells the reads for a follower from those for applying and campaigning, which cannot wait.
+func (r *Replica) forFollower(lo uint64) bool {
+	return lo <= r.applied.index && lo >= r.first() && r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader
+}
+
+// oldEntries is as raft.Storage's Entries, but may give none.
+func (r *Replica) oldEntries(lo, hi, maxSize uint64) (entries []*raftpb.Entry, err error) {
+	c := &r.catchUp
+	if c.debt > 0 {
+		return nil, nil
+	}
+	c.usedAt, maxSize = r.ticks, min(maxSize, catchUpAppendBytes)
+	if r.log.InMemory(lo) {
+		entries, err = r.log.Entries(lo, hi, maxSize)
+	} else if entries = c.take(lo, hi, maxSize); entries == nil && !c.reading {
+		r.readAhead(lo)
+	}
+	for i := 0; i < len(entries) && !c.unpaced; i++ {
+		c.debt += len(entries[i].Data)
+	}
+	return entries, err
+}
+
+func (c *catchUp) take(lo, hi, maxSize uint64) []*raftpb.Entry {
+	for _, run := range c.runs {
+		if skip := lo - run[0].GetIndex(); skip < uint64(len(run)) {
+			run = run[skip:]
+			n, size := 1, uint64(len(run[0].Data))
+			for ; n < len(run) && run[n].GetIndex() < hi && size+uint64(len(run[n].Data)) <= maxSize; n++ {
+				size += uint64(len(run[n].Data))
+			}
+			return run[:n:n]
+		}
+	}
+	return nil
+}
+
+func (r *Replica) readAhead(lo uint64) {
+	c, read := &r.catchUp, r.log.ReadLater(lo, r.applied.index)
+	c.reading = true
+	var run []*raftpb.Entry
+	r.background(func() error {
+		run, _ = read() // an error means something only if the entries are still in the log
+		return nil
+	}, func() {
+		if c.reading = false; !r.forFollower(lo) {
+			return
+		}
+		if run == nil {
+			var err error
+			if run, err = r.log.Entries(lo, r.applied.index+1, catchUpAppendBytes); err != nil {
+				r.Fail(err)
+				return
+			}
+		}
+		c.runs = slices.DeleteFunc(c.runs, func(old []*raftpb.Entry) bool { return old[len(old)-1].GetIndex() == lo-1 })
+		c.runs = append(c.runs[max(len(c.runs)-len(r.peers), 0):], run)
+		r.prodFollowers()
+	})
+}
+
+// prodFollowers has Raft ask for entries again in an idle group, as it does for a heartbeat's answer.
+func (r *Replica) prodFollowers() {
+	term := r.raft.BasicStatus().GetTerm()
+	for _, p := range r.progress() {
+		if p.next <= r.applied.index {
+			r.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &r.home.member, To: &p.id, Term: &term})
+		}
+	}
+}
+
+// allow lets that many more bytes go.
+func (c *catchUp) allow(bytes int) { c.debt = max(c.debt-bytes, -catchUpAppendBytes) }
+
+func (r *Replica) tickCatchUp() {
+	c := &r.catchUp
+	c.unpaced, c.commit = c.commit == r.commit, r.commit
+	if c.allow(catchUpBytesPerTick); c.unpaced {
+		c.debt = 0
+	}
+	if r.ticks-c.usedAt > second {
+		c.runs = nil
+	}
+}
