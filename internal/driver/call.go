@@ -156,6 +156,9 @@ func (d *Driver) note(on *link, lane *lane, worked bool) {
 	if worked {
 		d.trouble.end()
 		lane.trouble.end()
+		if lane.worksOn.Load() != on && lane.worksOn.Swap(on) != on {
+			lane.abort(func(c *call) bool { return c.link != d.link.Load() })
+		}
 	} else {
 		d.trouble.begin()
 		lane.trouble.begin()

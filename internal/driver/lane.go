@@ -28,6 +28,7 @@ type lane struct {
 	room, waitingRoom *semaphore.Weighted
 	index             atomic.Uint64 // the highest in any answer
 	trouble           streak
+	worksOn           atomic.Pointer[link] // that of the last success
 
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock
@@ -143,8 +144,8 @@ func (l *lane) abort(match func(*call) bool) {
 }
 
 // sweep advances the lane's clock. Time is counted in sweeps so that a pause of this process is
-// not blamed on the node.
-func (l *lane) sweep() {
+// not blamed on the node. It reports whether an attempt is under way that a leader should answer at once.
+func (l *lane) sweep() (awaited bool) {
 	l.mu.Lock()
 	l.sweeps++
 	now := l.sweeps
@@ -154,7 +155,11 @@ func (l *lane) sweep() {
 		}
 	}
 	l.mu.Unlock()
-	l.abort(func(c *call) bool { return c.dueAt <= now })
+	l.abort(func(c *call) bool {
+		awaited = awaited || c.wait == 0 && !c.wire.Stale
+		return c.dueAt <= now
+	})
+	return awaited
 }
 
 // saw raises the index below which stale reads must not go.

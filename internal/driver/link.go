@@ -20,8 +20,8 @@ const (
 	dialStagger = 200 * time.Millisecond
 	// The Driver moves on from a node through which nothing has worked for nodePatience, or one
 	// partition has not for partitionPatience. The fault may lie elsewhere, and a move sends every
-	// outstanding request again, so the second is long.
-	nodePatience      = time.Second
+	// outstanding request again, so the second is long, and the first doubles while moves don't help.
+	nodePatience      = 750 * time.Millisecond
 	partitionPatience = 10 * time.Second
 )
 
@@ -37,8 +37,8 @@ type link struct {
 
 // tend keeps the Driver connected until it is closed.
 func (d *Driver) tend(current *link) {
-	for current != nil {
-		d.watch(current)
+	for patience := nodePatience; current != nil; {
+		patience = d.watch(current, patience)
 		next, _ := d.dial(d.life, d.candidates(current.addr)) // fails only at Close
 		if next != nil {
 			d.use(next)
@@ -54,7 +54,8 @@ func (d *Driver) tend(current *link) {
 }
 
 // retire ends a link's attempts, so that they are made again on the next. If the link still works,
-// they first get time for their refusals to arrive, which keeps their outcomes known.
+// they first get time for their refusals to arrive, which keeps their outcomes known, unless their
+// partition proves to work on the next (note).
 func (d *Driver) retire(l *link) {
 	select {
 	case <-l.broken:
@@ -76,27 +77,33 @@ func (d *Driver) use(l *link) {
 	go d.receive(l)
 }
 
-// watch times attempts out, and returns when the link should be replaced.
-func (d *Driver) watch(l *link) {
+// watch times attempts out, and returns when the link should be replaced, with the patience for the next.
+func (d *Driver) watch(l *link, patience time.Duration) time.Duration {
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-d.life.Done():
-			return
+			return 0
 		case <-l.broken:
-			return
+			return nodePatience
 		case <-ticker.C:
 		}
 		d.lookouts.sweep()
 		routes := d.routes.Load()
-		stuck := d.trouble.lasted() > nodePatience
+		var stuck bool
 		for _, lane := range routes.lanes {
-			lane.sweep()
+			// A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
+			if awaited := lane.sweep(); awaited {
+				d.trouble.begin()
+			}
+			if lane.worksOn.Load() == l {
+				patience = nodePatience
+			}
 			stuck = lane.trouble.lasted() > partitionPatience || stuck
 		}
-		if stuck && len(routes.layout.Nodes) > 1 {
-			return
+		if stuck = d.trouble.lasted() > patience || stuck; stuck && len(routes.layout.Nodes) > 1 {
+			return min(2*patience, partitionPatience)
 		}
 	}
 }
@@ -225,7 +232,7 @@ func (d *Driver) accept(layout *api.Layout) error {
 	return nil
 }
 
-// streak measures, in sweeps, for how long requests have done nothing but fail.
+// streak measures, in sweeps, for how long requests have done nothing but fail or wait.
 type streak struct{ sweeps atomic.Int64 }
 
 func (s *streak) begin() { s.sweeps.CompareAndSwap(0, 1) }

@@ -278,3 +278,27 @@ func TestARefusalFromOutsideTheLogCannotSpeakForAnUnansweredCopy(t *testing.T) {
 		t.Errorf("the add applied, and its caller heard: %v", err)
 	}
 }
+
+// The node takes calls and answers none, as one does that is cut off from the others. Each attempt
+// would time out by itself, but then the next would go to the same node.
+func TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	var cutOff string
+	var swallowed int
+	p := &tap{onAnswer: func(r *request, _ *api.Answer) bool {
+		if r.addr == cutOff {
+			swallowed++
+		}
+		return r.addr != cutOff
+	}}
+	c := connect(t, p, cluster.Addrs[0])
+	c.do(increment("a"))
+	p.locked(func() { cutOff = c.Addr() })
+	sum := c.do(increment("a")).GetAdd().GetNumber()
+	p.locked(func() {
+		if sum != 2 || swallowed > 1 {
+			t.Errorf("the sum is %d, after %d attempts on the node that is cut off", sum, swallowed)
+		}
+	})
+}

@@ -22,9 +22,11 @@ const (
 	MaxQueuedBytes = 32 << 20
 
 	// beat is how often an idle side pings, and a waiting side counts silence.
-	beat = 250 * time.Millisecond
-	// maxSilentBeats is how long a peer may send nothing before it counts as gone.
-	maxSilentBeats = 5
+	beat = 200 * time.Millisecond
+	// A peer that sends nothing for this many beats counts as gone. The side that dialed has
+	// somewhere else to go, and gives up in the time of an election. The other only tidies up.
+	dialerPatience   = 3
+	acceptorPatience = 7
 	// linger is how long Close waits for queued messages to be written.
 	linger = 100 * time.Millisecond
 )
@@ -47,8 +49,9 @@ var (
 // and will look at it again before it stops. So batches grow with load, a
 // message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
-	socket eagerSocket
-	in     reader // belongs to the goroutine that calls Receive
+	socket   eagerSocket
+	in       reader // belongs to the goroutine that calls Receive
+	patience int    // in beats
 
 	mu        sync.Mutex
 	out       []byte        // encoded, and not yet claimed
@@ -88,7 +91,8 @@ func newConn(socket net.Conn, early []byte) *Conn {
 }
 
 // watch starts the pings, and the count of the peer's silence.
-func (c *Conn) watch() *Conn {
+func (c *Conn) watch(patience int) *Conn {
+	c.patience = patience
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pinger = time.AfterFunc(beat, c.ping)

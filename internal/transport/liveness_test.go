@@ -12,7 +12,7 @@ import (
 // watched returns a Conn that pings and counts silence, and the bare other end.
 func watched(t *testing.T) (*Conn, net.Conn) {
 	near, far := net.Pipe()
-	c := newConn(near, nil).watch()
+	c := newConn(near, nil).watch(dialerPatience)
 	t.Cleanup(func() { wantErr(t, c.Close(), nil) })
 	return c, far
 }
@@ -23,7 +23,7 @@ func TestSilentPeerIsNoticed(t *testing.T) {
 		fill(t, c)
 		start, waiting := time.Now(), sendWaiting(t, t.Context(), c)
 		wantErr(t, <-receiving(c), ErrSilent)
-		if took := time.Since(start); took < maxSilentBeats*beat || took > (maxSilentBeats+1)*beat {
+		if took := time.Since(start); took < dialerPatience*beat || took > (dialerPatience+1)*beat {
 			t.Fatalf("noticed after %v", took)
 		}
 		wantErr(t, <-waiting, ErrSilent)
@@ -34,7 +34,7 @@ func TestSilentPeerIsNoticed(t *testing.T) {
 func TestIdleConnectionStaysUpAndSmall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, far := watched(t)
-		b, _ := closeLater(t, newConn(far, nil).watch(), a)
+		b, _ := closeLater(t, newConn(far, nil).watch(dialerPatience), a)
 		wantErr(t, a.Send(make(blob, maxReadBytes/2)), nil)
 		receiveN(t, b, 1)
 		atA, atB := receiving(a), receiving(b)
@@ -53,7 +53,7 @@ func TestIdleConnectionStaysUpAndSmall(t *testing.T) {
 func TestBackPressureIsNotFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, far := watched(t)
-		b, _ := closeLater(t, newConn(far, nil).watch(), a)
+		b, _ := closeLater(t, newConn(far, nil).watch(dialerPatience), a)
 		sent, atA := fill(t, a), receiving(a)
 		time.Sleep(time.Minute)
 		receiveN(t, b, sent)
@@ -67,7 +67,7 @@ func TestTricklingMessageIsNotSilence(t *testing.T) {
 		c, far := watched(t)
 		received := receiving(c)
 		for _, b := range []byte("\x0bone by one.") {
-			time.Sleep((maxSilentBeats - 1) * beat)
+			time.Sleep((dialerPatience - 1) * beat)
 			_, err := far.Write([]byte{b})
 			wantErr(t, err, nil)
 		}
@@ -91,7 +91,7 @@ func (p *pausing) Read(buf []byte) (int, error) {
 func TestOurOwnPauseIsNotThePeersSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		c := newConn(&pausing{near, time.Minute}, nil).watch()
+		c := newConn(&pausing{near, time.Minute}, nil).watch(dialerPatience)
 		defer c.Close()
 		received := receiving(c)
 		time.Sleep(time.Minute + 2*beat)

@@ -65,7 +65,7 @@ func (c *Conn) read() error {
 			return err
 		case n > 0:
 			return nil
-		case silent == maxSilentBeats:
+		case silent == c.patience:
 			return ErrSilent
 		}
 		_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read

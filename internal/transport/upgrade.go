@@ -58,7 +58,7 @@ func (n Network) Dial(ctx context.Context, addr, path string, header http.Header
 		_ = socket.Close()
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return newConn(socket, early).watch(), nil
+	return newConn(socket, early).watch(dialerPatience), nil
 }
 
 // upgrade is the client's half of the handshake. It returns what it read past the end.
@@ -107,5 +107,5 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 		_ = socket.Close()
 		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
 	}
-	return newConn(socket, early).watch(), nil
+	return newConn(socket, early).watch(acceptorPatience), nil
 }
