@@ -27,6 +27,8 @@ type call struct {
 	patience time.Duration
 	// doubt is set once any copy of a command may have been applied without our hearing of it.
 	doubt bool
+	// bounded is set if its caller has a deadline, and may then need to hear that it was not applied.
+	bounded bool
 	// orphan, if set, is given the reply to an attempt whose caller has gone.
 	orphan func(*api.Reply)
 	// sent, if set, is called whenever the call has its place on a connection.
@@ -70,6 +72,7 @@ func (c *call) encode(m transport.Message) []byte {
 func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, error) {
 	var pause Backoff
 	var last *api.Error
+	_, c.bounded = ctx.Deadline()
 	for {
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)

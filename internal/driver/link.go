@@ -54,9 +54,12 @@ func (d *Driver) tend(current *link) {
 }
 
 // retire ends a link's attempts, so that they are made again on the next. If the link still works,
-// they first get time for their refusals to arrive, which keeps their outcomes known, unless their
-// partition proves to work on the next (note).
+// commands with a deadline first get time for their refusals to arrive, which keeps their outcomes
+// known, unless their partition proves to work on the next (note).
 func (d *Driver) retire(l *link) {
+	for _, lane := range d.routes.Load().lanes {
+		lane.abort(func(c *call) bool { return c.link == l && (!c.bounded || c.wire.Command == nil) })
+	}
 	select {
 	case <-l.broken:
 	case <-d.life.Done():

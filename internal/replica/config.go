@@ -128,6 +128,7 @@ const (
 	behindBytes = 2 << 20
 
 	chunkBytes = 512 << 10
-	// fetchBytesPerTick throttles a snapshot to 100 MiB/s.
-	fetchBytesPerTick = 100 << 20 / second
+	// A snapshot comes as this many files at a time, and at 150 MiB/s at most.
+	fetchStreams      = 4
+	fetchBytesPerTick = 150 << 20 / second
 )

@@ -20,12 +20,14 @@ import (
 //	member-ID-DISK/log/      the Raft log
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
-//	scratch/                 snapshots on their way; emptied at each start
+//	incoming/                a snapshot on its way here, or what came of the last
+//	scratch/                 snapshots for others, and drafts; emptied at each start
 const (
 	homeFormat    = "member-%016x-%016x"
 	stateFormat   = "state-%020d"
 	damagedPrefix = "damaged-"
 	logName       = "log"
+	incomingName  = "incoming"
 	scratchName   = "scratch"
 )
 
@@ -195,6 +197,9 @@ func (r *Replica) openDisk() error {
 		return err
 	}
 	r.leftover = damaged
+	if _, err := r.cfg.FS.Stat(r.folder().path(incomingName)); err == nil {
+		r.partial.removeAt = partialTicks
+	}
 	if len(homes) == 0 {
 		return r.openEmpty()
 	}

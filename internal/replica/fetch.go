@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -10,47 +9,48 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/store"
 )
 
 const (
 	refetchTicks = second / 2 // before a chunk is asked for again
 	abandonTicks = 4 * second // without a chunk, before the snapshot is given up
+	// What a transfer has left behind waits this long for the next offer.
+	partialTicks = 30 * second
 )
 
-// incoming is a snapshot being pulled, one chunk at a time, into the scratch folder.
+// incoming is a snapshot being pulled, a few files at a time and each chunk by chunk.
 //
-// Once it is whole and synced, Raft is stopped, the disk is left to go quiet,
-// and one rename makes it the newest state. From there on it is like any start
-// (run), so a crash on either side of the rename needs no handling of its own.
+// Its folder outlives a transfer that is cut short. The store's files never change, so the next
+// snapshot from that sender has most of them again, and those whose sums match are not fetched twice.
 type incoming struct {
-	offer *replicapb.Offer
-	dir   string
-	file  int
-	at    int64 // the offset in that file
+	offer   *replicapb.Offer
+	busy    bool  // work off the loop is using the whole folder
+	missing []int // the files that no stream has begun
+	streams []*stream
 
-	busy      bool  // work off the loop is using dir
-	asked     bool  // the next chunk is on its way
-	askedAt   int64 // tick
 	heardAt   int64 // tick
-	allowance int64 // bytes that the throttle still allows in this tick
+	allowance int64 // bytes that the throttle still allows
 
 	opened files // by the install, and not yet in use
 }
 
-func (in *incoming) whole() bool { return in.file == len(in.offer.Files) }
+// stream fetches one file. Its next chunk is either being written, or asked for, or yet to be.
+type stream struct {
+	file    int
+	at      int64
+	writing bool
+	askAt   int64 // the tick from which it may be asked for, or again
+}
+
+func (in *incoming) left() int { return len(in.missing) + len(in.streams) }
 
 func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
-	if r.incoming != nil || nodeOf(offer.From) != from || !wellFormedOffer(offer) {
+	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) {
 		return
 	}
 	if r.wants(offer) {
-		r.logger.Info("fetching a snapshot", "from", from, "index", offer.State.Applied.Index)
-		dir := r.folder().path(scratchName, fmt.Sprintf("in-%016x", r.rand.Uint64()))
-		r.incoming = &incoming{offer: offer, dir: dir, heardAt: r.ticks, allowance: fetchBytesPerTick}
-		r.fetch()
+		r.startIncoming(offer)
 	} else if offer.To == r.home.member {
 		// We have it all. To an append from below its commit index, Raft answers by
 		// acknowledging that index, which is what the leader is waiting to hear.
@@ -73,63 +73,134 @@ func (r *Replica) wants(offer *replicapb.Offer) bool {
 	return offer.To == r.home.member && offer.State.Applied.Index > r.raft.BasicStatus().GetCommit()
 }
 
+func (r *Replica) startIncoming(offer *replicapb.Offer) {
+	in, f := &incoming{offer: offer, busy: true}, r.folder()
+	r.incoming, r.partial = in, partial{}
+	var missing []int
+	r.background(func() (err error) {
+		missing, err = f.sift(offer.Files)
+		return err
+	}, func() {
+		in.busy, in.missing, in.heardAt, in.allowance = false, missing, r.ticks, fetchBytesPerTick
+		r.logger.Info("fetching a snapshot", "from", nodeOf(offer.From), "index", offer.State.Applied.Index,
+			"bytes", totalSize(offer.Files), "files", len(offer.Files), "missing", len(missing))
+		r.fetch()
+	})
+}
+
+// sift leaves in the incoming folder only whole and synced copies of the files, and returns which it lacks.
+func (f folder) sift(files []*replicapb.File) (missing []int, err error) {
+	if err := makeDir(f.fs, f.path(incomingName)); err != nil {
+		return nil, err
+	}
+	names, err := f.fs.List(f.path(incomingName))
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	kept := map[string]bool{}
+	for _, name := range names {
+		i := slices.IndexFunc(files, func(file *replicapb.File) bool { return file.Name == name })
+		if i >= 0 {
+			// A copy that cannot be read is only one more to fetch.
+			have, err := describeFile(f.fs, f.path(incomingName), name)
+			kept[name] = err == nil && have.Size == files[i].Size && have.Sum == files[i].Sum
+		}
+		if kept[name] {
+			err = writeAt(f.fs, f.path(incomingName, name), nil, 0) // a kill may have come before its last sync
+		} else {
+			err = f.fs.Remove(f.path(incomingName, name))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for i, file := range files {
+		if !kept[file.Name] {
+			missing = append(missing, i)
+		}
+	}
+	return missing, nil
+}
+
+// fetch asks for each chunk whose time has come.
 func (r *Replica) fetch() {
 	in := r.incoming
-	if in.allowance > 0 && !in.whole() {
-		in.asked, in.askedAt = true, r.ticks
-		fetch := &replicapb.Fetch{Offer: in.offer.Id, File: uint32(in.file), Offset: in.at}
-		r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: fetch})
+	for len(in.streams) < fetchStreams && len(in.missing) > 0 {
+		in.streams, in.missing = append(in.streams, &stream{file: in.missing[0]}), in.missing[1:]
+	}
+	for _, s := range in.streams {
+		if !s.writing && r.ticks >= s.askAt && in.allowance > 0 {
+			s.askAt = r.ticks + refetchTicks
+			in.allowance -= min(chunkBytes, in.offer.Files[s.file].Size-s.at)
+			fetch := &replicapb.Fetch{Offer: in.offer.Id, File: uint32(s.file), Offset: s.at}
+			r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: fetch})
+		}
 	}
 }
 
 func (r *Replica) tickIncoming() {
 	in := r.incoming
-	if in == nil {
+	if in == nil || in.busy || in.left() == 0 {
 		return
 	}
-	if in.allowance = fetchBytesPerTick; in.busy || in.whole() {
-		return
-	}
-	if r.ticks-in.heardAt > abandonTicks || !r.wants(in.offer) {
+	in.allowance = min(in.allowance, 0) + fetchBytesPerTick
+	if r.ticks-in.heardAt <= abandonTicks && r.wants(in.offer) {
+		r.fetch()
+	} else if !slices.ContainsFunc(in.streams, func(s *stream) bool { return s.writing }) {
 		r.logger.Warn("gave up on a snapshot", "from", nodeOf(in.offer.From))
 		r.dropIncoming()
-	} else if !in.asked || r.ticks-in.askedAt >= refetchTicks {
-		r.fetch()
 	}
 }
 
 func (r *Replica) dropIncoming() {
-	r.remove(r.incoming.dir)
-	r.incoming = nil
+	r.incoming, r.partial = nil, partial{removeAt: r.ticks + partialTicks}
+}
+
+// partial is the incoming folder while no transfer is using it.
+type partial struct {
+	removeAt int64 // a tick, or 0 if there is no such folder
+	removing bool
+}
+
+func (r *Replica) tickPartial() {
+	if r.partial.removeAt == r.ticks {
+		r.partial = partial{removing: true}
+		r.background(func() error { return r.cfg.FS.RemoveAll(r.folder().path(incomingName)) }, func() { r.partial = partial{} })
+	}
 }
 
 func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	in, fetch := r.incoming, chunk.Fetch
-	if in == nil || in.busy || in.whole() || fetch.GetOffer() != in.offer.Id || int(fetch.GetFile()) != in.file || fetch.GetOffset() != in.at {
+	if in == nil || fetch.GetOffer() != in.offer.Id {
 		return
 	}
-	file, size := in.offer.Files[in.file], int64(len(chunk.Data))
-	if size > file.Size-in.at || crc32.Checksum(chunk.Data, castagnoli) != chunk.Crc32C {
-		r.logger.Warn("a chunk of a snapshot arrived damaged", "file", file.Name, "offset", in.at)
+	i := slices.IndexFunc(in.streams, func(s *stream) bool {
+		return s.file == int(fetch.GetFile()) && s.at == fetch.GetOffset() && !s.writing
+	})
+	if i < 0 {
 		return
 	}
-	in.busy, in.asked = true, false
-	r.background(func() error { return writeAt(r.cfg.FS, in.dir, file.Name, chunk.Data, fetch.Offset) }, func() {
-		in.busy, in.heardAt = false, r.ticks
-		in.allowance -= size
-		if in.at += size; in.at == file.Size {
-			in.file, in.at = in.file+1, 0
+	s := in.streams[i]
+	file, size := in.offer.Files[s.file], int64(len(chunk.Data))
+	if size > file.Size-s.at || crc32.Checksum(chunk.Data, castagnoli) != chunk.Crc32C {
+		r.logger.Warn("a chunk of a snapshot arrived damaged", "file", file.Name, "offset", s.at)
+		return
+	}
+	s.writing = true
+	path := r.folder().path(incomingName, file.Name)
+	r.background(func() error { return writeAt(r.cfg.FS, path, chunk.Data, fetch.GetOffset()) }, func() {
+		s.writing, s.askAt, in.heardAt = false, 0, r.ticks
+		if s.at += size; s.at == file.Size {
+			in.streams = slices.DeleteFunc(in.streams, func(other *stream) bool { return other == s })
 		}
 		r.fetch()
 	})
 }
 
 // writeAt syncs each chunk, so that the log's syncs never queue behind a mass of dirty pages.
-func writeAt(fs vfs.FS, dir, name string, data []byte, offset int64) error {
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	f, err := fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+func writeAt(fs vfs.FS, path string, data []byte, offset int64) error {
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -137,68 +208,4 @@ func writeAt(fs vfs.FS, dir, name string, data []byte, offset int64) error {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
-}
-
-func (r *Replica) startInstall() {
-	in := r.incoming
-	if in == nil || in.busy || !in.whole() || r.err != nil {
-		return
-	}
-	if r.raft != nil {
-		if !r.wants(in.offer) { // things have moved on during the transfer
-			r.dropIncoming()
-			return
-		}
-		r.stopRaft()
-	}
-	if !r.logIsSynced() || r.flusher.running {
-		return
-	}
-	f, h, at := r.folder(), r.home, positionOf(in.offer.State.Applied)
-	if in.offer.To != h.member {
-		h = home{in.offer.To, r.rand.Uint64()}
-	}
-	in.busy = true
-	joining, stateDir := h != r.home, f.path(h.name(), stateName(at.index))
-	r.background(func() (err error) {
-		if err = syncDir(f.fs, in.dir); err != nil {
-			return err
-		}
-		if !joining {
-			err = f.move(in.dir, stateDir)
-		} else if err = f.makeHome(h, in.dir, at, r.cfg.Log); err == nil {
-			in.opened.log, err = raftlog.Open(f.fs, f.path(h.name(), logName), r.cfg.Log)
-		}
-		if err == nil {
-			in.opened.store, err = store.Open(f.fs, stateDir, r.cfg.Store)
-		}
-		return err
-	}, func() { r.finishInstall(h, stateDir) })
-}
-
-func (r *Replica) finishInstall(h home, stateDir string) {
-	in, oldDir := r.incoming, r.stateDir
-	// Close sees to the old files until the Machine has let go of them.
-	r.store, in.opened.store, r.stateDir = in.opened.store, r.store, stateDir
-	if h != r.home {
-		if r.log != nil {
-			r.leftover = append(r.leftover, r.home.name())
-		}
-		r.log, in.opened.log = in.opened.log, r.log
-		r.home, r.doubt, oldDir = h, nil, "" // a new member has promised nothing
-	}
-	if err := r.loadState(); err != nil {
-		r.Fail(err)
-		return
-	}
-	r.run()
-	r.incoming = nil
-	r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)
-	r.background(func() error {
-		_ = in.opened.close() // nothing in them is needed any more
-		if oldDir == "" {
-			return nil
-		}
-		return r.cfg.FS.RemoveAll(oldDir)
-	}, func() {})
 }

@@ -76,7 +76,7 @@ func (r *Replica) truncate() {
 			return // its size will be known soon
 		default:
 			if p.snapshot != nil {
-				p.snapshotBytes = p.snapshot.bytes()
+				p.snapshotBytes = totalSize(p.snapshot.files)
 			}
 			extra := r.cfg.ExtraLogBytes + extraLogPerSnapshot*p.snapshotBytes
 			upTo = min(upTo, max(p.match, r.indexLeaving(r.cfg.KeepLogBytes+extra)))

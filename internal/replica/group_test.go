@@ -232,7 +232,8 @@ type proc struct {
 	r   *replica.Replica
 	err error // why it last stopped, or failed to open
 
-	working int // Host.Go work that has not finished
+	working int  // Host.Go work that has not finished
+	offLoop bool // some of it is running
 	store   *store.Store
 	count   int // rows
 	loads   int
@@ -270,7 +271,9 @@ func (h host) Go(work, done func()) {
 			})
 			defer p.OnDisk(nil)
 		}
+		p.offLoop = true
 		work()
+		p.offLoop = false
 		p.working--
 	}, finish)
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -21,7 +23,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type outgoing struct {
 	id    uint64
 	dir   string
-	busy  bool // work off the loop is using dir
+	users int // pieces of work off the loop that are using dir
 	taken bool
 	gone  bool // withdrawn
 
@@ -30,8 +32,8 @@ type outgoing struct {
 	used  int64 // the tick at which it was last fetched from
 }
 
-func (s *outgoing) bytes() (sum int64) {
-	for _, file := range s.files {
+func totalSize(files []*replicapb.File) (sum int64) {
+	for _, file := range files {
 		sum += file.Size
 	}
 	return sum
@@ -48,7 +50,7 @@ func (r *Replica) wantSnapshot(p *peer) {
 func (r *Replica) unmadeSnapshots() (unmade []*outgoing) {
 	for _, p := range r.peers {
 		if s := p.snapshot; s != nil && !s.taken {
-			s.taken, s.busy = true, true
+			s.taken, s.users = true, 1
 			unmade = append(unmade, s)
 		}
 	}
@@ -85,13 +87,23 @@ func listFiles(fs vfs.FS, dir string) (files []*replicapb.File, err error) {
 	names, err := fs.List(dir)
 	slices.Sort(names)
 	for _, name := range names {
-		info, err := fs.Stat(fs.PathJoin(dir, name))
+		file, err := describeFile(fs, dir, name)
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, &replicapb.File{Name: name, Size: info.Size()})
+		files = append(files, file)
 	}
 	return files, err
+}
+
+func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
+	f, err := fs.Open(fs.PathJoin(dir, name))
+	if err != nil {
+		return nil, err
+	}
+	sum := xxhash.New()
+	size, err := io.Copy(sum, f)
+	return &replicapb.File{Name: name, Size: size, Sum: sum.Sum64()}, errors.Join(err, f.Close())
 }
 
 func (r *Replica) offerSnapshots(progress []progress) {
@@ -116,10 +128,10 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		return
 	}
 	s := r.peers[i].snapshot
-	if s.busy || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
+	if s.users >= fetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}
-	r.peers[i].heard, s.busy = r.ticks, true
+	r.peers[i].heard, s.users = r.ticks, s.users+1
 	to, file := nodeOf(r.peers[i].id), s.files[fetch.File]
 	chunk := &replicapb.Chunk{Fetch: fetch}
 	r.background(func() (err error) {
@@ -159,16 +171,16 @@ func (r *Replica) tickOutgoing() {
 func (r *Replica) withdrawSnapshot(p *peer) {
 	if s := p.snapshot; s != nil {
 		p.snapshot, s.gone = nil, true
-		if !s.busy {
-			r.releaseSnapshot(s)
+		if s.users == 0 {
+			r.remove(s.dir)
 		}
 	}
 }
 
 // releaseSnapshot ends a piece of work on s.
 func (r *Replica) releaseSnapshot(s *outgoing) {
-	s.busy, s.used = false, r.ticks
-	if s.gone {
+	s.users, s.used = s.users-1, r.ticks
+	if s.gone && s.users == 0 {
 		r.remove(s.dir)
 	}
 }

@@ -71,7 +71,8 @@ type Replica struct {
 	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven
 	incoming *incoming // the snapshot being fetched
-	leftover []string  // folders set aside, to delete once this replica is whole
+	partial  partial
+	leftover []string // folders set aside, to delete once this replica is whole
 }
 
 // Open starts the replica whose data is in cfg.Dir. If that is empty or
@@ -137,6 +138,7 @@ func (r *Replica) Tick() {
 	r.ticks++
 	r.tickRollCall()
 	r.tickIncoming()
+	r.tickPartial()
 	if r.raft == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,7 +77,7 @@ func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	g.padding = 4 << 10
 	g.leaveBehind(400)
 	g.padding = 200
-	g.Node(3).WorkTime = sim.Span{Min: 10 * time.Millisecond, Max: 20 * time.Millisecond}
+	g.Node(3).WorkTime = sim.Span{Min: 40 * time.Millisecond, Max: 80 * time.Millisecond}
 	stop := g.load(5 * time.Millisecond)
 	g.start(3)
 	before := g.acked
@@ -110,6 +111,57 @@ func TestSnapshotSurvivesAKillOfEitherEnd(t *testing.T) {
 		g.settle()
 		g.requireFounder(g.ids...)
 	}
+}
+
+// Node 3 is killed when it has every file but one.
+func TestSnapshotGoesOnFromTheFilesThatArrived(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		g := newGroup(t, 1, 3, smallLog, repeatable)
+		g.leaveBehind(300)
+		g.Node(3).SwapDisk(nil) // so that each start gets a new snapshot
+		var offer *replicapb.Offer
+		fetched, hold := map[string]int{}, true
+		g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+			if offer = cmp.Or(m.Offer, offer); m.Chunk == nil {
+				return false
+			}
+			if name := offer.Files[m.Chunk.Fetch.File].Name; strings.HasSuffix(name, ".sst") {
+				fetched[name]++
+			}
+			return hold && int(m.Chunk.Fetch.File) == len(offer.Files)-1
+		})
+		g.start(3)
+		g.await("all files but one", func() bool { return strings.Contains(g.status(3).Waiting, ": 1 of") })
+		g.kill(3)
+		want := 0
+		if damaged {
+			if err := g.Node(3).FlipBit(g.files(3, ".sst")[0], 0); err != nil {
+				t.Fatal(err)
+			}
+			want = 1
+		}
+		hold = false
+		g.start(3)
+		g.settle()
+		twice := 0
+		for _, times := range fetched {
+			twice += times - 1
+		}
+		if twice != want || len(fetched) < 3 {
+			t.Errorf("with %d damaged, files were fetched this often: %v", want, fetched)
+		}
+	}
+}
+
+func TestASnapshotThatNeverEndsIsRemoved(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(300)
+	g.start(3)
+	g.await("a file", func() bool { return len(g.files(3, "incoming/")) > 0 })
+	g.Net.Isolate(3)
+	g.await("it to go", func() bool { return len(g.files(3, "incoming")) == 0 })
+	g.Net.Heal()
+	g.settle()
 }
 
 // Node 3 crashes before its nth sync or rename, for every n, until it gets through unharmed.

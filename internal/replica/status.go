@@ -105,7 +105,7 @@ func (r *Replica) waiting() string {
 		return "waiting for the disk, which has stalled"
 	case r.incoming != nil:
 		in := r.incoming
-		return fmt.Sprintf("waiting for a snapshot from node %d: has %d of %d files", nodeOf(in.offer.From), in.file, len(in.offer.Files))
+		return fmt.Sprintf("waiting for a snapshot from node %d: %d of %d files to go", nodeOf(in.offer.From), in.left(), len(in.offer.Files))
 	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:

@@ -621,6 +621,7 @@ type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Sum           uint64                 `protobuf:"fixed64,3,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +666,13 @@ func (x *File) GetName() string {
 func (x *File) GetSize() int64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *File) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
 	}
 	return 0
 }
@@ -1162,10 +1170,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12,\n" +
 	"\x05state\x18\x05 \x01(\v2\x16.keelson.replica.StateR\x05state\x12+\n" +
-	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\".\n" +
+	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\"@\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"I\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"I\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\x06R\x05offer\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\x16\n" +
