@@ -22,10 +22,17 @@ func renewal() *api.Command {
 	return only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Worker: "w", Workflows: []string{"f"}, LeaseMs: 3000}}})
 }
 
+// jam fills the entries that may be in flight while the disk stands still, and returns a push that has to wait.
+func (d *desk) jam() (waiting uint64) {
+	for last := uint64(0); last != d.p.Status().LastIndex; d.now += 10 * time.Millisecond {
+		last, waiting = d.p.Status().LastIndex, d.send(push())
+	}
+	return waiting
+}
+
 func TestASlowQueueRefusesNewWorkFirstAndRenewalsNever(t *testing.T) {
 	d := newDesk(t)
-	d.send(push()) // It is in flight until the disk works, and the next one waits.
-	waiting := d.send(push())
+	waiting := d.jam()
 
 	d.now += 500 * time.Millisecond
 	if !d.overloaded(d.send(push())) || d.overloaded(d.send(signal())) {

@@ -14,10 +14,10 @@ import (
 
 // leader is the commit path, for one term.
 //
-// Cost is paid for each entry and hardly for each command, so requests queue while an entry is in
-// flight and all go into the next. An idle partition proposes at once; a busy one also waits a
-// little for company. Answers are made only from what Apply gave, so none is sent before a majority
-// has the entry on disk.
+// Cost is paid for each entry and hardly for each command, so requests queue and all go into the
+// next. An idle partition proposes at once. A busy one makes an entry every gatherTime, whether or
+// not the last has been applied, so that committing and applying overlap. Answers are made only from
+// what Apply gave, so none is sent before a majority has the entry on disk.
 type leader struct {
 	*Partition
 
@@ -26,8 +26,9 @@ type leader struct {
 	inFlight    []*batch
 	// opened is set by the term's first entry, which tells the views that there is a new leader.
 	opened bool
-	// proposedAt is when the last entry was made. Unless it is full, the next waits for gatherUntil.
-	proposedAt, gatherUntil time.Duration
+	// proposedAt is when the last entry was made, and lastSize is its number of requests.
+	proposedAt time.Duration
+	lastSize   int
 
 	polls *lot
 	// stirred are the topics on which a parked poll may find work.
@@ -73,16 +74,19 @@ func (l *leader) enqueue(r *Request) {
 // propose makes the entries whose time has come, and says how long the next can wait.
 func (l *leader) propose() time.Duration {
 	l.admitPolls()
-	for len(l.inFlight) == 0 || l.hasFullEntry() && len(l.inFlight) < fullEntriesInFlight {
-		if wait := l.gatherUntil - l.host.Mono(); wait > 0 && !l.hasFullEntry() {
+	for len(l.inFlight) < entriesInFlight {
+		if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
 			return wait
 		}
 		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig()}
 		b := new(batch)
 		fed := l.takeQueued(b, entry)
 		l.takePolls(b, entry, fed)
-		if l.opened && entry.Config == nil && len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
-			if wait := l.untilDue(); wait > 0 {
+		if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
+			if len(l.inFlight) > 0 {
+				break
+			}
+			if wait := l.untilDue(); wait > 0 && l.opened && entry.Config == nil {
 				return wait
 			}
 		}
@@ -94,14 +98,20 @@ func (l *leader) propose() time.Duration {
 			break
 		}
 		l.inFlight = append(l.inFlight, b)
-		l.opened, l.proposedAt = true, l.host.Mono()
-		l.gatherUntil = l.proposedAt + min(time.Duration(len(b.relayed)+len(b.commands))*gatherPerRequest, gatherTime)
+		l.opened, l.proposedAt, l.lastSize = true, l.host.Mono(), len(b.relayed)+len(b.commands)
 	}
 	return replica.TickInterval
 }
 
-func (l *leader) hasFullEntry() bool {
-	return len(l.queue) >= entryRequests || l.queuedBytes >= entryBytes
+// pace is how long after the last entry the next may be made.
+func (l *leader) pace() time.Duration {
+	switch {
+	case len(l.queue) >= entryRequests || l.queuedBytes >= entryBytes:
+		return 0
+	case len(l.inFlight) > 0:
+		return gatherTime
+	}
+	return min(time.Duration(l.lastSize)*gatherPerRequest, gatherTime)
 }
 
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.

@@ -7,11 +7,10 @@ const (
 	// up the loop for long.
 	entryRequests = 1024
 	entryBytes    = 1 << 20
-	// fullEntriesInFlight bounds the entries that are proposed and not applied. Only full ones
-	// follow another: a smaller batch does better to wait and grow.
-	fullEntriesInFlight = 4
-	// Entries are gatherPerRequest apart for each request in the last one, up to gatherTime. That is
-	// less than a commit takes for a lone client, and it spares a busy partition many small entries.
+	// entriesInFlight bounds the entries that are proposed and not applied.
+	entriesInFlight = 4
+	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for
+	// each of its requests is enough, which is less than a commit takes for a lone client.
 	gatherPerRequest = 200 * time.Microsecond
 	gatherTime       = 2 * time.Millisecond
 

@@ -96,17 +96,17 @@ func (p *Partition) eachLot(do func(*lot)) {
 // Advance does what can be done now. It returns how long it can wait for the next call. After an
 // error the partition must be closed.
 func (p *Partition) Advance() (wait time.Duration, err error) {
-	p.admitReads()
-	if err := p.Replica.Advance(); err != nil {
-		return 0, err
+	// Serving comes first, so that the next entry is being committed while the last is applied.
+	if !p.Stopped() {
+		p.admitReads()
+		wait = p.serve()
 	}
-	wait = p.serve()
-	applied := p.Applied()
+	applied, leader := p.Applied(), p.leader
 	err = p.Replica.Advance()
-	if p.Pending() || p.Applied() != applied || len(p.reads.woken) > 0 || p.leader != nil && p.leader.courier.unread {
+	p.out.flush()
+	if p.Pending() || p.Applied() != applied || p.leader != leader || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
 		wait = 0
 	}
-	p.out.flush()
 	return wait, err
 }
 

@@ -172,6 +172,20 @@ func TestNothingIsAnsweredBeforeTheDiskHasIt(t *testing.T) {
 	want(t, "answered", d.reply(pushed) != nil, true)
 }
 
+func TestRequestsShareAnEntryAndDoNotWaitLongForTheOneInFlight(t *testing.T) {
+	d := newDesk(t)
+	d.send(push())
+	first := d.p.Status().LastIndex
+	second, third := d.send(push()), d.send(push())
+	want(t, "entries that follow at once", d.p.Status().LastIndex-first, 0)
+	d.now += d.advance()
+	d.advance()
+	want(t, "entries that follow while the disk stands still", d.p.Status().LastIndex-first, 1)
+	d.commit()
+	want(t, "entry of the second push", d.answers[second].Index, first+1)
+	want(t, "entry of the third push", d.answers[third].Index, first+1)
+}
+
 func TestAWaitingPopSharesTheEntryOfItsPush(t *testing.T) {
 	d := newDesk(t)
 	before := d.p.Applied()

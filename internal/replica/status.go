@@ -47,6 +47,9 @@ type Member struct {
 // Applied returns the index of the last applied entry. Within Machine.Apply, that is the entry itself.
 func (r *Replica) Applied() uint64 { return r.applied.index }
 
+// Stopped tells that the next Advance will fail, and that the store must not be read any more.
+func (r *Replica) Stopped() bool { return r.err != nil }
+
 // Serving is false while the replica may not answer even stale reads.
 func (r *Replica) Serving() bool {
 	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter()
