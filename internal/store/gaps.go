@@ -80,17 +80,21 @@ func (g *gaps) reopen(first, last []byte) {
 	}
 	old := g.list[i]
 	halves := []gap{{old.start, bytes.Clone(first), old.used}, {append(bytes.Clone(last), 0), old.end, old.used}}
-	halves = slices.DeleteFunc(halves, func(h gap) bool { return bytes.Equal(h.start, h.end) })
+	halves = slices.DeleteFunc(halves, func(h gap) bool { return bytes.Compare(h.start, h.end) >= 0 })
 	g.list = slices.Replace(g.list, i, i+1, halves...)
 	g.trim()
 }
 
-// reopenAround leaves of each gap what lies before all of l's rows in it, and what lies after.
+// reopenAround leaves of each gap what lies before all of l's rows in it, and what is known to lie after.
 func (g *gaps) reopenAround(l *layer) {
 	for _, old := range slices.Clone(g.list) {
-		at := l.from(old.start)
-		if first := at.row(); first != nil && bytes.Compare(first.key(), old.end) < 0 {
-			g.reopen(first.key(), l.from(old.end).previous().key())
+		if l.order != nil {
+			at := l.seek(old.start)
+			if first := at.row(); first != nil && bytes.Compare(first.key(), old.end) < 0 {
+				g.reopen(first.key(), l.seek(old.end).previous().key())
+			}
+		} else if l.least != nil && bytes.Compare(l.least, old.end) < 0 {
+			g.reopen(later(l.least, old.start), old.end)
 		}
 	}
 }

@@ -5,10 +5,12 @@ import "bytes"
 // layer holds one table's writes between two flushes.
 //
 // Keeping rows in order costs several times as much as finding them by hash, and most tables are
-// seldom scanned, or never. So a layer has an order only from its first scan on.
+// never scanned, or only where their old rows are. So a layer has no order until a scan comes to its
+// rows. That scan has to sort them, and the table's later layers keep their order from the start.
 type layer struct {
 	hashed
 	order *sorted // has no deleted rows, so that a scan never steps over them
+	least []byte  // without an order: no row but a deleted one has a lower key
 }
 
 func (l *layer) empty() bool { return l.count == 0 }
@@ -46,6 +48,9 @@ func (l *layer) restore(key []byte, r *row) {
 func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 	switch {
 	case l.order == nil:
+		if r.exists() && (l.least == nil || bytes.Compare(key, l.least) < 0) {
+			l.least = r.key()
+		}
 	case r.exists():
 		l.order.put(r)
 	case l.slots[i].row.exists():
@@ -58,10 +63,17 @@ func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 // if it was stopped.
 type visitor = func(key, value []byte) bool
 
-// from returns a cursor at the layer's first row from key on.
-func (l *layer) from(key []byte) cursor {
+// next is the layer that takes this one's place.
+func (l *layer) next() *layer {
 	if l.order == nil {
-		l.order = new(sorted)
+		return new(layer)
+	}
+	return &layer{order: new(sorted)}
+}
+
+func (l *layer) seek(key []byte) cursor {
+	if l.order == nil {
+		l.order, l.least = new(sorted), nil
 		for _, r := range l.rows() {
 			if r.exists() {
 				l.order.put(r)
@@ -72,22 +84,40 @@ func (l *layer) from(key []byte) cursor {
 	return at
 }
 
-// until visits the cursor's rows before key.
-func (at *cursor) until(key []byte, visit visitor) bool {
-	for r := at.row(); r != nil && bytes.Compare(r.key(), key) < 0; r = at.row() {
-		if at.index++; !visit(r.key(), r.value()) {
+// merge puts a layer's rows, from a key on, between those that a scan finds below it.
+type merge struct {
+	layer *layer
+	from  []byte
+	at    cursor // once the scan has come to the layer
+}
+
+// upTo returns the next row. It may return nil instead of one that lies beyond key.
+func (m *merge) upTo(key []byte) *row {
+	if l := m.layer; m.at.in == nil {
+		if l.order == nil && (l.least == nil || bytes.Compare(key, l.least) < 0) {
+			return nil
+		}
+		m.at = l.seek(m.from)
+	}
+	return m.at.row()
+}
+
+// until visits the rows before key.
+func (m *merge) until(key []byte, visit visitor) bool {
+	for r := m.upTo(key); r != nil && bytes.Compare(r.key(), key) < 0; r = m.at.row() {
+		if m.at.index++; !visit(r.key(), r.value()) {
 			return false
 		}
 	}
 	return true
 }
 
-// through visits the cursor's rows before a row from below, then that row unless the layer replaces it.
-func (at *cursor) through(key, value []byte, visit visitor) bool {
-	if !at.until(key, visit) {
+// through visits the rows before a row from below, then that row unless the layer replaces it.
+func (m *merge) through(key, value []byte, visit visitor) bool {
+	if !m.until(key, visit) {
 		return false
 	}
-	r := at.row()
+	r := m.upTo(key)
 	return r != nil && bytes.Equal(r.key(), key) || visit(key, value)
 }
 

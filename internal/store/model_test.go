@@ -206,11 +206,11 @@ func (m *model) Miss(t *rapid.T) {
 	}
 }
 
-// Rest has the tables forget that they were scanned, as they would after many flushes.
-func (m *model) Rest(*rapid.T) {
+// Disorder takes the order from the active layers that have no rows yet, as if they had never been scanned.
+func (m *model) Disorder(*rapid.T) {
 	for _, t := range m.store.tables {
-		if t != nil {
-			t.orderedFor = 0
+		if t != nil && t.active.empty() {
+			t.active.order = nil
 		}
 	}
 }

@@ -75,7 +75,9 @@ func sortRows(rows []*row) {
 	}
 	prefix := rows[0].key()
 	for _, r := range rows {
-		prefix = prefix[:sharedBytes(prefix, r.key())]
+		if !bytes.HasPrefix(r.key(), prefix) {
+			prefix = prefix[:sharedBytes(prefix, r.key())]
+		}
 	}
 	type markedRow struct {
 		mark uint64

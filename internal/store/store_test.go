@@ -200,6 +200,20 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 	}
 }
 
+func TestScanOfOldRowsSortsNoLayer(t *testing.T) {
+	s := memory(t)
+	for n := range 20 {
+		if s.Put(numbered(n), nil); n == 9 {
+			mustFlush(t, s)
+		}
+	}
+	for key := range s.Scan(numbered(0), numbered(20)) {
+		if sorted, old := s.tables[1].active.order != nil, key[4] < 10; sorted == old {
+			t.Fatalf("at row %d the active layer is sorted: %v", key[4], sorted)
+		}
+	}
+}
+
 func TestKeptRowIsNotReadFromDisk(t *testing.T) {
 	s, value := memory(t), make([]byte, 2*maxReadRow)
 	s.Put(numbered(1), value)

@@ -6,13 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
-	longWalk = 8
-	// orderedLayers is for how many flushes a table is kept in order after a scan. Without that, the
-	// first scan after each flush would have to sort a whole layer.
-	orderedLayers = 16
-)
+// longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
+const longWalk = 8
 
 var tableStarts = func() (starts [ownTable + 1]byte) {
 	for i := range starts {
@@ -29,8 +24,6 @@ type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
-	// orderedFor is how many more active layers keep their order from the start.
-	orderedFor int
 
 	cached bool // the row cache may hold some of its rows
 	// filter has every key in the files, once vainReads have made one worth having. sieve makes it.
@@ -56,21 +49,12 @@ func (t *table) restore(key []byte, before *row) {
 
 // freeze moves the active layer into the base, so its rows must leave the gaps.
 func (t *table) freeze() {
-	if t.active.order != nil {
-		t.gaps.reopenAround(t.active)
-	} else {
-		t.gaps = gaps{}
-	}
-	t.active, t.frozen = new(layer), t.active
-	if t.orderedFor > 0 {
-		t.active.order = new(sorted)
-		t.orderedFor--
-	}
+	t.gaps.reopenAround(t.active)
+	t.active, t.frozen = t.active.next(), t.active
 }
 
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
-	t.orderedFor = orderedLayers
-	m := t.active.from(from)
+	m := merge{layer: t.active, from: from}
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(to, visit)
 }
@@ -120,7 +104,7 @@ func (t *table) walked() int { return t.hidden + t.files.steps() }
 // scanStretch is scanBase without the gaps.
 func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	unlessDeleted := func(key, value []byte) bool { return t.hides(t.active, key) || visit(key, value) }
-	m := t.frozen.from(from)
+	m := merge{layer: t.frozen, from: from}
 	return t.files.scan(from, to, func(key, value []byte) bool {
 		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
 	}) && m.until(to, unlessDeleted)
