@@ -40,4 +40,5 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [batching](batching.md) ·
 [busy keys](busy-keys.md) ·
 [the cost of applying](apply-cost.md) ·
+[rows in memory](rows-in-memory.md) ·
 [the cost of clients](client-cost.md)
