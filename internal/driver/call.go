@@ -144,9 +144,12 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 		return nil, nil
 	}
 	d.lane(c.wire.Slot).saw(a.index)
-	// A node that is cut off can still answer stale reads, so they prove nothing.
-	if unavailable := reply.Error.GetCode() == api.Code_CODE_UNAVAILABLE; unavailable || !c.wire.Stale {
-		d.note(c.link, lane, !unavailable)
+	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
+	// So neither proves anything.
+	if code := reply.Error.GetCode(); code == api.Code_CODE_UNAVAILABLE {
+		d.note(c.link, lane, false)
+	} else if code != api.Code_CODE_OVERLOADED && !c.wire.Stale {
+		d.note(c.link, lane, true)
 	}
 	return reply, nil
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// peerRedialDelay separates attempts to reach a peer.
 	peerRedialDelay = 50 * time.Millisecond
+	// peerDialTimeout is how long an attempt that was lost in a cut can keep a peer out once that is healed.
+	peerDialTimeout = time.Second
 	// heldMessages bounds what is kept for a peer while it is being dialed. Raft repeats the rest.
 	heldMessages = 64
 )
@@ -34,11 +36,16 @@ func (l *loop) peer(node uint32) *peer {
 	return p
 }
 
-// Send writes at once, since the loop may go on to apply entries before it next looks up.
+// Send writes at once, since the loop may go on to apply entries before it next looks up. Only a
+// snapshot's chunks are left to another goroutine: nothing waits for them, and they are large.
 func (l *loop) Send(to uint32, m *replicapb.Message) {
 	p := l.peer(to)
 	if p.conn != nil {
-		_ = p.conn.SendNow(m) // Raft makes up for a lost message, and the reader for a dead connection.
+		send := p.conn.SendNow
+		if m.Chunk != nil {
+			send = p.conn.Send
+		}
+		_ = send(m) // Raft makes up for a lost message, and the reader for a dead connection.
 		return
 	}
 	if !p.dialing && l.Mono() >= p.dialAt {
@@ -57,7 +64,9 @@ func (p *peer) connected(conn *transport.Conn) {
 func (l *loop) dial(p *peer) {
 	p.dialing = true
 	l.working.Go(func() {
-		conn, err := l.cfg.DialPeer(l.ctx, p.node)
+		ctx, cancel := context.WithTimeout(l.ctx, peerDialTimeout)
+		conn, err := l.cfg.DialPeer(ctx, p.node)
+		cancel()
 		l.post(func() {
 			p.dialing, p.dialAt = false, l.Mono()+peerRedialDelay
 			if err != nil && p.conn == nil {
