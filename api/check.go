@@ -1,9 +1,6 @@
 package api
 
-import (
-	"strings"
-	"unicode/utf8"
-)
+import "unicode/utf8"
 
 // SessionBytes is the length of a session's id.
 const SessionBytes = 16
@@ -163,9 +160,19 @@ func (k *checker) name(what, name string) {
 // optionalName keeps out control characters, since stored keys end each name with a zero byte.
 func (k *checker) optionalName(what, name string) {
 	k.size(what, len(name), MaxNameBytes)
-	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return r < ' ' || r == 0x7f }) {
+	if !printable(name) {
 		k.fail(Code_CODE_INVALID, "the %s %.80q must be UTF-8 without control characters", what, name)
 	}
+}
+
+func printable(name string) bool {
+	var bits byte
+	for _, b := range []byte(name) {
+		if bits |= b; b < ' ' || b == 0x7f {
+			return false
+		}
+	}
+	return bits < utf8.RuneSelf || utf8.ValidString(name)
 }
 
 func (k *checker) duration(what string, ms int64) {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -138,21 +137,6 @@ func (r *run) caught(cause any) {
 func (r *run) panicked(cause any) *api.Effect {
 	failure := NewFailure(api.Failure_KIND_PANIC, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
 	return r.yield(&api.Yield{Reason: &api.Yield_Panic{Panic: failure}})
-}
-
-// panicFrame is where the runtime calls deferred functions during a panic.
-var panicFrame = func() (frame [1]uintptr) {
-	defer func() {
-		runtime.Callers(2, frame[:])
-		_ = recover()
-	}()
-	panic("probe")
-}()[0]
-
-// panicking tells, without recovering, whether a panic is among the nearest callers.
-func panicking() bool {
-	var frames [64]uintptr
-	return slices.Contains(frames[:runtime.Callers(0, frames[:])], panicFrame)
 }
 
 // failure is the panic or mismatch that stopped the run, if one did.
