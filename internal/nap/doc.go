@@ -1,2 +1,3 @@
-// Package nap is for sleeps that are too short for the timers of Go.
+// Package nap sleeps for less than a millisecond. On Linux time.Sleep cannot: when a process has
+// nothing else to do, Go rounds the wait up to a whole one.
 package nap

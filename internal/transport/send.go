@@ -133,8 +133,6 @@ func (c *Conn) ensureWriter() {
 
 // gather writes batches until there are none, or someone else is writing.
 func (c *Conn) gather() {
-	var timer nap.Timer
-	defer timer.Close()
 	for {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
@@ -146,7 +144,7 @@ func (c *Conn) gather() {
 			return
 		}
 		if c.write(batch, 0); busy {
-			timer.Sleep(gatherTime)
+			nap.Sleep(gatherTime)
 		}
 	}
 }

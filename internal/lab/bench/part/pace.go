@@ -26,11 +26,9 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 	defer senders.Wait()
 	next, places := make(chan int), make(chan struct{}, maxUnanswered)
 	defer close(next)
-	var timer nap.Timer
-	defer timer.Close()
 	kept := 0
 	for i := range n {
-		if !sleepUntil(ctx, &timer, start.Add(due(i))) {
+		if !sleepUntil(ctx, start.Add(due(i))) {
 			return
 		}
 		select {
@@ -56,9 +54,9 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 }
 
 // sleepUntil tells whether ctx is still live.
-func sleepUntil(ctx context.Context, timer *nap.Timer, t time.Time) bool {
+func sleepUntil(ctx context.Context, t time.Time) bool {
 	for left := time.Until(t); left > 0 && ctx.Err() == nil; left = time.Until(t) {
-		timer.Sleep(min(max(left, minSleep), maxSleep))
+		nap.Sleep(min(max(left, minSleep), maxSleep))
 	}
 	return ctx.Err() == nil
 }
