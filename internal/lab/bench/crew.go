@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -188,7 +187,7 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 			c.workerCount++
 		}
 	}
-	assignment := part.Assignment{Workload: w, Namespace: c.run.source.Namespace, Gateway: c.gatewayAddr, Threads: c.threadsFor(hello.Role)}
+	assignment := part.Assignment{Workload: w, Namespace: c.run.source.Namespace, Gateway: c.gatewayAddr}
 	switch hello.Role {
 	case part.Gateway:
 		c.gatewayAddr = net.JoinHostPort(conn.RemoteAddr().(*net.TCPAddr).IP.String(), strconv.Itoa(hello.Port))
@@ -209,21 +208,6 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 		_ = s.orders.Encode(part.Order{Start: start})
 	}
 	return s, nil
-}
-
-// threadsFor gives local workers three eighths of the cores between them, and each other part a
-// sixteenth. With all of them, Go would wake a thread on another core for nearly every answer.
-// Two is the least, so that a part goes on while its collector has one.
-func (c *crew) threadsFor(role part.Role) int {
-	if c.run.Listen != "" {
-		return 0
-	}
-	cores := runtime.GOMAXPROCS(0)
-	share := cores / 16
-	if role == part.Worker {
-		share = cores * 3 / 8 / max(c.run.Workload.Workers, 1)
-	}
-	return min(max(share, 2), cores)
 }
 
 // addrsFor spreads the clients evenly over the nodes, with no regard for who leads.

@@ -45,6 +45,14 @@ const (
 	Gateway   Role = "gateway"
 )
 
+// leastThreads lets the parts that a reservation waits for go on while their collector has a thread.
+func (r Role) leastThreads() int {
+	if r == Gateway {
+		return 1
+	}
+	return 2
+}
+
 // Hello introduces a part. One that was killed comes back under the same name.
 type Hello struct {
 	Role Role
@@ -59,8 +67,6 @@ type Assignment struct {
 	// Addrs has a list of nodes for each client that the part opens.
 	Addrs   []string
 	Gateway string
-	// Threads is how many cores the part may use at once, or 0 for all. Its own GOMAXPROCS comes first.
-	Threads int
 }
 
 // Order has one field set.
@@ -122,8 +128,8 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 		return fmt.Errorf("the benchmark at %s gave this %s no place: %w", bench, hello.Role, err)
 	}
 	defer runtime.KeepAlive(ballast())
-	if l.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(l.Threads)
+	if os.Getenv("GOMAXPROCS") == "" {
+		go fitThreads(ctx, hello.Role.leastThreads(), runtime.GOMAXPROCS(0))
 	}
 	go l.obey(in)
 
