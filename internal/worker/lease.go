@@ -38,8 +38,6 @@ type lease struct {
 
 	credit credit
 	runs   runCount
-	// lingering has, by run id, the channels of runs that were yielded and are still in memory.
-	lingering sync.Map
 }
 
 // holdLease opens a lease and works under it. It returns why the lease ended.
@@ -149,7 +147,7 @@ func (l *lease) keepClaiming() {
 		l.credit.add(limit - len(activations))
 		l.runs.add(len(activations))
 		for _, activation := range activations {
-			l.activate(activation)
+			go l.execute(activation)
 		}
 	}
 }

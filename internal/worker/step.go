@@ -144,11 +144,6 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	if cmd.Step.Wait != nil && outcome.Refusal == nil {
 		s.observe(Waiting, nil)
 	}
-	if outcome.Yielded && cmd.Step.Wait != nil && s.path == "" && s.run.worker.Harness == nil {
-		if event := s.linger(); event != nil {
-			return &api.StepOutcome{Event: event}
-		}
-	}
 	if !s.decided(outcome) {
 		outcome = s.await(outcome.GetNews(), patience)
 	}
