@@ -24,7 +24,7 @@ const (
 	// claimLimit bounds the runs of one claim, so that a backlog is shared between workers.
 	claimLimit = 128
 	// shortWait is the longest timer or back-off that a run sits out in memory.
-	shortWait = 0 * time.Second
+	shortWait = 250 * time.Millisecond
 	// remotePatience is how long a run stays in memory for a step in another partition.
 	remotePatience = time.Second
 	// holdCheckEvery is how often a run asks, during an outside call, whether it is still held.
