@@ -141,6 +141,11 @@ func (r *Replica) fetch() {
 
 func (r *Replica) tickIncoming() {
 	in := r.incoming
+	if in != nil && in.busy && r.ticks%second == 0 {
+		// Sifting can take long. Asking for nothing, at the end of a file, keeps the offer open.
+		nothing := &replicapb.Fetch{Offer: in.offer.Id, Offset: in.offer.Files[0].Size}
+		r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: nothing})
+	}
 	if in == nil || in.busy || in.left() == 0 {
 		return
 	}

@@ -273,10 +273,13 @@ func (r *Replica) background(work func() error, done func()) {
 // Close releases the files without flushing. Every Host.Go work must have
 // finished; done functions that have not run yet do nothing afterwards.
 func (r *Replica) Close() error {
-	damaged := isDamage(r.err)
+	damaged, fetchFailed := isDamage(r.err), r.err != nil && r.incoming != nil
 	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
 	r.stopLeading()
 	err := r.closeFiles()
+	if fetchFailed { // it may have filled the disk, which other replicas need too
+		err = errors.Join(err, r.cfg.FS.RemoveAll(r.folder().path(incomingName)))
+	}
 	if damaged && r.log != nil && r.hasPeers() {
 		return r.setAside(r.home)
 	}

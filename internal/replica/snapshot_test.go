@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -162,6 +163,44 @@ func TestASnapshotThatNeverEndsIsRemoved(t *testing.T) {
 	g.await("it to go", func() bool { return len(g.files(3, "incoming")) == 0 })
 	g.Net.Heal()
 	g.settle()
+}
+
+func TestASnapshotThatFillsTheDiskIsRemovedAtOnce(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(300)
+	g.start(3)
+	g.await("a file", func() bool { return len(g.files(3, "incoming/")) > 0 })
+	g.procs[3].OnDisk(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if g.await("it to stop", func() bool { return g.procs[3].r == nil }); len(g.files(3, "incoming")) > 0 {
+		t.Errorf("it keeps %v", g.files(3, "incoming"))
+	}
+	g.procs[3].OnDisk(nil)
+	g.settle()
+}
+
+func TestAnOfferOutlastsALongLookAtTheFilesThatAreThere(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(300)
+	g.start(3)
+	usual, offers := g.Node(3).WorkTime, map[uint64]bool{}
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+		if m.Offer != nil && len(offers) == 0 {
+			g.Node(3).WorkTime = sim.Span{Min: 15 * time.Second, Max: 16 * time.Second}
+			g.After(time.Second, func() { g.Node(3).WorkTime = usual })
+		}
+		if m.Offer != nil {
+			offers[m.Offer.Id] = true
+		}
+		return false
+	})
+	if g.settle(); len(offers) != 1 {
+		t.Errorf("it took %d offers", len(offers))
+	}
 }
 
 // Node 3 crashes before its nth sync or rename, for every n, until it gets through unharmed.
