@@ -39,8 +39,8 @@ type Source struct {
 }
 
 // OutrunRetention reads runs and records before a short retention removes them, until the run has
-// drained. That load is in the figures, so it reads a little at a time, and a run only when it is old
-// enough to have ended.
+// drained. That load is in the figures, so it is gentle: it reads from any replica, a little at a
+// time, and a run only when it is old enough to have ended.
 func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan struct{}) error {
 	keep := a.schedule.Retention.Duration()
 	if keep == 0 {
@@ -61,7 +61,7 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 	period := keep / 10
 	age := max(keep-2*period-retentionSlack, 0)
 	runs := func() error { return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), time.Now().Add(period/2)) }
-	streams := func() error { return a.readStreamsBy(ctx, src, gentleWidth) }
+	streams := func() error { return a.readStreamsBy(ctx, src, gentleWidth, true) }
 	err := process.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
 		func(loop func() error) error { return loop() })
 	return errors.Join(err, a.readRuns(ctx, src, 0, time.Time{}), a.readStreams(ctx, src))
@@ -105,7 +105,7 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 }
 
 // readRuns lists the runs that were created before a time, or with 0 all, from the oldest that has not
-// been seen to end. Until it is time to hurry, it asks for pages that do not hold up a partition.
+// been seen to end. Until it is time to hurry, it asks any replica, and for small pages.
 func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry time.Time) error {
 	var after int64
 	oldest := slices.IndexFunc(a.bookings, func(e evidence) bool { return e.status == 0 })
@@ -113,11 +113,12 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry 
 		after = src.Start.Add(a.schedule.Arrival(oldest) - createdSlack).UnixMilli()
 	}
 	return process.Each(src.Driver.Layout().DataPartitions(), func(p *api.Partition) error {
-		for list := (&api.ListRuns{CreatedAfterMs: after, CreatedBeforeMs: beforeMs, Limit: api.DefaultPage}); ; {
-			if time.Now().After(hurry) {
-				list.Limit = api.MaxPage
+		for list := (&api.ListRuns{CreatedAfterMs: after, CreatedBeforeMs: beforeMs}); ; {
+			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListRuns{ListRuns: list}}
+			if list.Limit = api.MaxPage; time.Now().Before(hurry) {
+				list.Limit, query.Consistency = api.DefaultPage, api.Consistency_CONSISTENCY_STALE
 			}
-			reply, err := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListRuns{ListRuns: list}})
+			reply, err := src.Driver.Ask(ctx, query)
 			if err != nil {
 				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
 			}
@@ -132,12 +133,12 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry 
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {
-	return a.readStreamsBy(ctx, src, readWidth)
+	return a.readStreamsBy(ctx, src, readWidth, false)
 }
 
-func (a *Audit) readStreamsBy(ctx context.Context, src Source, width int) error {
+func (a *Audit) readStreamsBy(ctx context.Context, src Source, width int, stale bool) error {
 	return process.Count(len(a.streams), width, func(shipper int) error {
-		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next)}
+		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next), Stale: stale}
 		for record, err := range tidewell.Events.Read(ctx, src.Client, workload.ShipperName(shipper), from) {
 			switch {
 			case errors.Is(err, keelson.ErrTruncated):
