@@ -10,6 +10,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/stream"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -145,6 +146,29 @@ func TestANewDefaultTrimsStreamsThatNobodyWrites(t *testing.T) {
 	p.settle()
 	if rows := len(p.rows(state.Meta)); rows != streams+1 {
 		t.Errorf("%d rows are left, want the heads of %d streams and the default's", rows, streams)
+	}
+}
+
+func TestStreamsThatBeganTogetherAreTrimmedApartAndSoon(t *testing.T) {
+	const streams, retentionMs, looks = 400, 80_000, 10
+	p := newPartition(t)
+	p.settings.StreamRetentionMs = retentionMs
+	p.apply(&viewpb.Entry{Config: p.config()})
+	for i := range streams {
+		p.do(effect(&api.Append{Stream: fmt.Sprint(i), Records: [][]byte{nil}}))
+	}
+	records := func() int { return len(p.rows()) - len(p.rows(stream.Heads+1)) }
+	p.pass(retentionMs)
+	for range looks {
+		before := records()
+		p.pass(retentionMs / 8 / looks)
+		p.settle()
+		if gone := before - records(); gone > streams/4 {
+			t.Errorf("%d of %d streams were trimmed at once", gone, streams)
+		}
+	}
+	if left := records(); left > 0 {
+		t.Errorf("%d records are left an eighth of their retention after it", left)
 	}
 }
 

@@ -11,8 +11,13 @@ import (
 // Readers work out what is kept from the limits themselves, so retention is exact for them, and the
 // rows are deleted later as a chore. What has once been dropped stays dropped if a limit is raised.
 
-// trimEveryMs gathers the rows to delete into batches.
-const trimEveryMs = 100
+// Each trim begins with a search among records that are on disk, so the rows to delete are gathered into
+// batches. By age, a stream is trimmed trimsPerAge times in its retention, within these bounds.
+const (
+	trimsPerAge    = 8
+	minTrimEveryMs = 100
+	maxTrimEveryMs = 60_000
+)
 
 // Retain gives a stream limits of its own.
 func Retain(tx *state.Tx, retain *api.Retain) {
@@ -61,9 +66,9 @@ func (s *stream) planTrim(tx *state.Tx) {
 	case s.First == s.End:
 		return
 	case s.MaxBytes > 0 && s.TotalBytes-s.FirstBytesBefore > s.MaxBytes:
-		due = tx.After(trimEveryMs)
+		due = tx.After(minTrimEveryMs)
 	case age > 0:
-		due = max(s.FirstTimeMs+age+1, tx.Now) + trimEveryMs
+		due = s.trimTimeAfter(max(s.FirstTimeMs+age, tx.Now), age)
 	default:
 		return
 	}
@@ -71,6 +76,13 @@ func (s *stream) planTrim(tx *state.Tx) {
 		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, due)
 		s.ScheduledMs = due
 	}
+}
+
+// trimTimeAfter gives each slot its own beat, or streams that began together would be trimmed together.
+func (s *stream) trimTimeAfter(ms, age int64) int64 {
+	const scatter = 2654435761
+	every := min(max(age/trimsPerAge, minTrimEveryMs), maxTrimEveryMs)
+	return ms + every - (ms+int64(s.slot)*scatter)%every
 }
 
 // Trim deletes a stream's records that are past retention.
@@ -81,7 +93,9 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 		return 1
 	}
 	s.ScheduledMs = 0
-	s.drop(tx)
+	if s.Stored == s.First {
+		s.drop(tx)
+	}
 	for ; s.Stored < s.First && rows < state.StepRows; rows++ {
 		tx.Delete(s.recordKey(tx, s.Stored))
 		s.Stored++

@@ -64,7 +64,7 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 // ListRuns lists the runs of some slots, newest first. A page token is the part of a key
 // in the index that follows the namespace.
 func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
-	table := listed
+	table := Listed
 	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
 		table = troubled
 	}

@@ -36,6 +36,7 @@ type run struct {
 type standing struct {
 	stored, started, troubled bool
 	agenda                    state.Table
+	byListing                 bool // its row in the list stands on the agenda in place of its own
 	lease, news               uint64
 }
 
@@ -121,6 +122,7 @@ func (r *run) standing() standing {
 	s.troubled = r.Paused || r.failing() || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
+		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0
 	}
 	return s
 }
@@ -135,7 +137,7 @@ func (r *run) save() {
 	}
 	now := r.standing()
 	r.reindex(now)
-	r.reschedule(now.agenda, r.nextDue())
+	r.reschedule(now, r.nextDue())
 	r.requeue()
 	if r.was.stored {
 		r.tx.Save(r.key, &r.Run)
@@ -162,7 +164,7 @@ func (r *run) reindex(now standing) {
 			r.tx.Insert(r.heldKey(now.lease), nil)
 		}
 	}
-	r.relist(listed, r.was.started, now.started)
+	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
 }
 
@@ -174,12 +176,15 @@ func (r *run) relist(table state.Table, was, is bool) {
 	if was == is {
 		return
 	}
-	key := listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
 	if is {
-		r.tx.Insert(key, []byte(r.Workflow))
+		r.tx.Insert(r.listing(table), []byte(r.Workflow))
 	} else {
-		r.tx.Delete(key)
+		r.tx.Delete(r.listing(table))
 	}
+}
+
+func (r *run) listing(table state.Table) state.Key {
+	return listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
 }
 
 // listKey sorts the newest first.
@@ -198,13 +203,20 @@ func (r *run) nextDue() int64 {
 	return due
 }
 
-func (r *run) reschedule(agenda state.Table, at int64) {
-	if r.was.stored && r.was.agenda != agenda {
-		r.tx.Reschedule(r.was.agenda, r.key, r.ScheduledMs, 0)
+func (r *run) reschedule(now standing, at int64) {
+	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing) {
+		r.tx.Reschedule(r.was.agenda, r.dueRow(r.was), r.ScheduledMs, 0)
 		r.ScheduledMs = 0
 	}
-	r.tx.Reschedule(agenda, r.key, r.ScheduledMs, at)
+	r.tx.Reschedule(now.agenda, r.dueRow(now), r.ScheduledMs, at)
 	r.ScheduledMs = at
+}
+
+func (r *run) dueRow(s standing) state.Key {
+	if s.byListing {
+		return r.listing(Listed)
+	}
+	return r.key
 }
 
 func (r *run) due(at int64) (rows int) {
@@ -225,6 +237,17 @@ func (r *run) remove() (rows int) {
 	r.reindex(standing{})
 	r.tx.Delete(r.key)
 	return 1 + r.erase(r.Input) + r.erase(r.History) + r.forgetSignals()
+}
+
+// removeListed is remove for the usual run, which has left only its own row and that in the list. The
+// key of the one gives that of the other, which spares a read from disk. Nothing moves the time at
+// which an ended run goes, so there is no need to check it.
+func removeListed(tx *state.Tx, listing state.Key) (rows int) {
+	parts := listing.Parts()
+	parts.Uint()
+	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
+	tx.Delete(listing)
+	return 1
 }
 
 func failure(kind api.Failure_Kind, message string) *api.Failure {

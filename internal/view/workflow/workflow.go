@@ -24,7 +24,7 @@ const (
 	children                                // run id, child's run id
 	Leases                                  // number
 	held                                    // lease, run id
-	listed                                  // creation time reversed, run id
+	Listed                                  // creation time reversed, run id
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
 	Visits                                  // run id, branch, number
@@ -39,6 +39,8 @@ type Executor func(*state.Tx, []*api.Condition, []*api.Effect) ([]*api.Result, *
 func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	parts := row.Parts()
 	switch row.Table() {
+	case Listed:
+		return removeListed(tx, row)
 	case Leases:
 		return leaseDue(tx, parts.Uint(), at)
 	case Visits:
