@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,12 +34,17 @@ type disk struct {
 	db      *pebble.DB
 	flushes uint64
 
+	idleSince time.Time   // the end of the last flush
+	leisure   atomic.Bool // flushes and compactions have time to spare
+	wasteful  atomic.Bool // much of the blob files is dead
+
 	repeatable bool
 }
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
-	d := &disk{fs: newGuardedFS(fs, g), dir: dir, guard: g, repeatable: opts.Repeatable}
+	d := &disk{dir: dir, guard: g, idleSince: time.Now(), repeatable: opts.Repeatable}
+	d.fs = newGuardedFS(fs, g, &d.leisure)
 	if err := makeDir(fs, dir); err != nil {
 		return nil, 0, err
 	}
@@ -59,7 +66,10 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	return d, digest, nil
 }
 
-func (d *disk) close() error { return errors.Join(d.db.Close(), d.lock.Close()) }
+func (d *disk) close() error {
+	d.leisure.Store(false) // Pebble waits for its compaction
+	return errors.Join(d.db.Close(), d.lock.Close())
+}
 
 // removeOptions removes Pebble's record of its last options. It has no checksum, so damage to it
 // would pass for a change of configuration and keep the store shut. Pebble writes a new one.
@@ -109,7 +119,9 @@ func (d *disk) mark(dir string) error {
 }
 
 func (d *disk) write(f *Flush) error {
-	for !d.repeatable && d.db.Metrics().Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {
+	if !d.repeatable {
+		d.steer()
+		defer func() { d.idleSince = time.Now() }()
 	}
 	if err := d.guard.err(); err != nil {
 		return err
@@ -142,6 +154,16 @@ func (d *disk) write(f *Flush) error {
 	}
 	d.settle()
 	return d.mark(d.dir)
+}
+
+// steer sets how the next compactions work, and waits for them if they are far behind.
+func (d *disk) steer() {
+	m := d.db.Metrics()
+	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
+	d.leisure.Store(time.Since(d.idleSince) > leisureFlushGap && m.Levels[0].Sublevels <= leisureDepth)
+	for m.Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {
+		m = d.db.Metrics()
+	}
 }
 
 // addRows is given them in order, which spares Pebble from sorting.

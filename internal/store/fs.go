@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
@@ -13,29 +14,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const blobSuffix = ".blob"
+const tableSuffix, blobSuffix = ".sst", ".blob"
 
 // guardedFS is the file system as Pebble sees it. It refuses all writes once the guard has failed,
 // and works around faults of Pebble v2.1 that the tests in fault_test.go found.
 type guardedFS struct {
 	vfs.FS
-	guard *guard
+	guard   *guard
+	leisure *atomic.Bool // of its bulk files
 }
 
-func newGuardedFS(fs vfs.FS, g *guard) guardedFS {
+func newGuardedFS(fs vfs.FS, g *guard, leisure *atomic.Bool) guardedFS {
 	fence := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return g.err()
 		}
 		return nil
 	})
-	return guardedFS{errorfs.Wrap(fs, fence), g}
+	return guardedFS{errorfs.Wrap(fs, fence), g, leisure}
 }
 
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
 // a blob file, and is left inconsistent if it cannot write or switch its manifest.
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
+	if err == nil && (strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)) {
+		f = newBulkFile(f, fs.leisure)
+	}
 	manifest := strings.Contains(fs.PathBase(name), "MANIFEST-") // or the marker that names one
 	if !manifest && !strings.HasSuffix(name, blobSuffix) {
 		return f, err

@@ -307,3 +307,26 @@ func TestValuesThatStayDoNotPinThoseThatGo(t *testing.T) {
 		}
 	}
 }
+
+func TestValuesThatGoInOrderAreWrittenOnce(t *testing.T) {
+	const rounds, perRound, life = 120, 16, 50
+	s := memory(t)
+	// Each round's keys lie between those of all the others, so every compaction takes them all.
+	key := func(round, i int) []byte { return numbered(i*rounds + round) }
+	for round := range rounds {
+		for i := range perRound {
+			if s.Put(key(round, i), make([]byte, separateValues)); round >= life {
+				s.Delete(key(round-life, i))
+			}
+		}
+		mustFlush(t, s)
+		awaitCompactions(s)
+	}
+	m := s.disk.db.Metrics()
+	if copied := m.Total().BlobBytesCompacted - m.Total().BlobBytesFlushed; copied > 0 || m.Compact.Count == 0 {
+		t.Errorf("%d compactions copied %d bytes of values", m.Compact.Count, copied)
+	}
+	if kept := m.BlobFiles.LiveCount; kept > life+2*compactionDepth {
+		t.Errorf("%d blob files are kept, and %d are alive", kept, life)
+	}
+}

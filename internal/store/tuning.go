@@ -20,6 +20,10 @@ const (
 	flushFileBytes = 8 * fileBytes
 	// separateValues is the size from which a value goes to a blob file, which most compactions leave alone.
 	separateValues = 2 << 10
+	// blobFilesPerTable is how many one table may point into. Past it, a compaction gathers their values.
+	blobFilesPerTable = 256
+	// maxBlobWaste is the share of blob files' bytes that may be dead before compactions copy what is alive.
+	maxBlobWaste = 0.4
 
 	never = 1 << 20
 )
@@ -67,18 +71,25 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	x.ReadSamplingMultiplier = -1
 	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
 	x.SpanPolicyFunc = splitAtTables
-	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:     true,
-			MinimumSize: separateValues,
-			// One value that stays pins its whole blob file. So the first compaction of a run of flushes
-			// copies what is still alive, which also sorts it by key, among values that will go with it.
-			MaxBlobReferenceDepth: compactionDepth,
-			// Never rewrite a blob file on its own: Pebble panics if that meets a damaged block.
-			TargetGarbageRatio: 1,
-		}
-	}
+	x.ValueSeparationPolicy = d.blobPolicy
 	return o
+}
+
+// blobPolicy is asked before each compaction.
+//
+// Large values mostly go in the order in which they came, and a whole file with them, so they are
+// written once. But one that stays pins its file. While that wastes much, the first compaction of a run
+// of flushes copies what is alive, which also sorts it by key, among values that will go with it.
+func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{
+		Enabled: true, MinimumSize: separateValues, MaxBlobReferenceDepth: blobFilesPerTable,
+		// Never rewrite a blob file on its own: Pebble panics at any error in that.
+		TargetGarbageRatio: 1,
+	}
+	if d.wasteful.Load() {
+		policy.MaxBlobReferenceDepth = compactionDepth
+	}
+	return policy
 }
 
 // splitAtTables keeps tables out of each other's files, so a busy one does not drag a quiet one
