@@ -43,6 +43,9 @@ type leader struct {
 	abroad  *lot
 	courier *courier
 	turns   *turns
+	// receipts are the answers to relay batches, which last left at receiptsAt.
+	receipts   outbox
+	receiptsAt time.Duration
 }
 
 // batch is the requests of one entry, in the entry's order.
@@ -174,7 +177,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
 	}
 	for i, r := range b.relayed {
-		l.out.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
+		l.receipts.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)

@@ -132,6 +132,7 @@ func (p *Partition) serve() (wait time.Duration) {
 		return replica.TickInterval
 	}
 	p.leader.courier.carry()
+	p.leader.sendReceipts()
 	return p.leader.propose()
 }
 

@@ -107,6 +107,7 @@ func (p *Partition) answerOrPark(r *Request, now time.Duration) int {
 		p.reads.parked.park(r)
 		return 0
 	}
+	reply.Busy = r.busy
 	encoded := api.Encode(reply)
 	p.out.add(r, &api.Answer{Reply: encoded, Index: p.Applied()})
 	return len(encoded)

@@ -28,6 +28,8 @@ type Request struct {
 	relayed bool
 	refusal *api.Error
 
+	// busy is set on a read that only asks whether its key is.
+	busy bool
 	// arrivals are those of a relay batch, and reply is that of a step, while it is held back.
 	arrivals []view.Arrival
 	reply    []byte

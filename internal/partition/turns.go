@@ -54,8 +54,8 @@ func (t *turns) join(r *Request) bool {
 		return false
 	}
 	if r.query.Turn == api.Turn_TURN_NOT_YET {
-		t.answer(r, k, 0)
-		return true
+		r.busy = true
+		return false
 	}
 	if lost || len(k.writes) > 0 {
 		k.busyUntil = t.host.Mono() + busyTime
@@ -97,16 +97,12 @@ func (t *turns) grant() {
 func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	r := k.line[0]
 	k.line = slices.Delete(k.line, 0, 1)
-	t.answer(r, k, turn)
-}
-
-func (t *turns) answer(r *Request, k *busyKey, turn uint64) {
 	reply, _ := t.views.Query(r.query)
 	if found, ok := reply.Kind.(*api.Reply_Key); ok {
 		for _, write := range k.writes {
 			found.Key = write.Leaves(found.Key)
 		}
-		reply.Turn, reply.Busy = turn, true
+		reply.Turn = turn
 	}
 	t.out.add(r, &api.Answer{Reply: api.Encode(reply), Index: t.Applied()})
 }
