@@ -210,7 +210,7 @@ func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
 	if key != tx.contended && (tx.contended != "" || len(tx.keys) > 0) || tx.needsVersions {
 		return tx.hints.readKey(key, true)
 	}
-	if layout := c.driver.Layout(); tx.inStep && driver.Rival != "direct" && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+	if layout := c.driver.Layout(); tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
 		reply, err := c.ask(tx.hints.ctx, &api.Query{
 			Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})

@@ -1075,11 +1075,7 @@ type Step struct {
 	OpenAt string `protobuf:"bytes,13,opt,name=open_at,json=openAt,proto3" json:"open_at,omitempty"`
 	// Ends the run in the entry that records this step, which must be a call of the main line. The
 	// outcome then says "yielded". Its hold is not read.
-	Finish *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
-	// With at_site: the step is not open there, and home does not know of it.
-	Direct *Direct `protobuf:"bytes,30,opt,name=direct,proto3" json:"direct,omitempty"`
-	// The step before it was direct, and may not have reached home.
-	AfterDirect   bool `protobuf:"varint,31,opt,name=after_direct,json=afterDirect,proto3" json:"after_direct,omitempty"`
+	Finish        *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,74 +1208,6 @@ func (x *Step) GetFinish() *Finish {
 	return nil
 }
 
-func (x *Step) GetDirect() *Direct {
-	if x != nil {
-		return x.Direct
-	}
-	return nil
-}
-
-func (x *Step) GetAfterDirect() bool {
-	if x != nil {
-		return x.AfterDirect
-	}
-	return false
-}
-
-// Direct stands in for what home would have told the site.
-type Direct struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation []byte                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The site refuses the step after this time, by which the worker's lease may have ended.
-	NotAfterMs    int64 `protobuf:"varint,2,opt,name=not_after_ms,json=notAfterMs,proto3" json:"not_after_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Direct) Reset() {
-	*x = Direct{}
-	mi := &file_api_command_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Direct) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Direct) ProtoMessage() {}
-
-func (x *Direct) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Direct.ProtoReflect.Descriptor instead.
-func (*Direct) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Direct) GetIncarnation() []byte {
-	if x != nil {
-		return x.Incarnation
-	}
-	return nil
-}
-
-func (x *Direct) GetNotAfterMs() int64 {
-	if x != nil {
-		return x.NotAfterMs
-	}
-	return 0
-}
-
 // Query is every read.
 type Query struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,7 +1245,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1257,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1270,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{7}
+	return file_api_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Query) GetNamespace() string {
@@ -1640,7 +1568,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1580,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1593,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{8}
+	return file_api_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reply) GetError() *Error {
@@ -1924,7 +1852,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1864,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +1877,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -2015,7 +1943,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +1955,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +1968,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetTag() uint64 {
@@ -2154,7 +2082,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
-	"\x04kind\"\xb8\x04\n" +
+	"\x04kind\"\xe9\x03\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2170,13 +2098,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\fcompensating\x18\v \x01(\bR\fcompensating\x12\x17\n" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
-	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12*\n" +
-	"\x06direct\x18\x1e \x01(\v2\x12.keelson.v1.DirectR\x06direct\x12!\n" +
-	"\fafter_direct\x18\x1f \x01(\bR\vafterDirect\"L\n" +
-	"\x06Direct\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12 \n" +
-	"\fnot_after_ms\x18\x02 \x01(\x03R\n" +
-	"notAfterMs\"\xda\a\n" +
+	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\"\xda\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2259,7 +2181,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_command_proto_goTypes = []any{
 	(Consistency)(0),            // 0: keelson.v1.Consistency
 	(Turn)(0),                   // 1: keelson.v1.Turn
@@ -2269,168 +2191,166 @@ var file_api_command_proto_goTypes = []any{
 	(*Effect)(nil),              // 5: keelson.v1.Effect
 	(*Result)(nil),              // 6: keelson.v1.Result
 	(*Step)(nil),                // 7: keelson.v1.Step
-	(*Direct)(nil),              // 8: keelson.v1.Direct
-	(*Query)(nil),               // 9: keelson.v1.Query
-	(*Reply)(nil),               // 10: keelson.v1.Reply
-	(*Call)(nil),                // 11: keelson.v1.Call
-	(*Answer)(nil),              // 12: keelson.v1.Answer
-	(*KeyCondition)(nil),        // 13: keelson.v1.KeyCondition
-	(*StreamCondition)(nil),     // 14: keelson.v1.StreamCondition
-	(*LeaseCondition)(nil),      // 15: keelson.v1.LeaseCondition
-	(*Put)(nil),                 // 16: keelson.v1.Put
-	(*Delete)(nil),              // 17: keelson.v1.Delete
-	(*Add)(nil),                 // 18: keelson.v1.Add
-	(*Append)(nil),              // 19: keelson.v1.Append
-	(*Push)(nil),                // 20: keelson.v1.Push
-	(*Pop)(nil),                 // 21: keelson.v1.Pop
-	(*Ack)(nil),                 // 22: keelson.v1.Ack
-	(*Extend)(nil),              // 23: keelson.v1.Extend
-	(*Release)(nil),             // 24: keelson.v1.Release
-	(*Start)(nil),               // 25: keelson.v1.Start
-	(*Signal)(nil),              // 26: keelson.v1.Signal
-	(*Claim)(nil),               // 27: keelson.v1.Claim
-	(*Renew)(nil),               // 28: keelson.v1.Renew
-	(*Yield)(nil),               // 29: keelson.v1.Yield
-	(*Finish)(nil),              // 30: keelson.v1.Finish
-	(*Retain)(nil),              // 31: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 32: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 33: keelson.v1.Redrive
-	(*Control)(nil),             // 34: keelson.v1.Control
-	(*Fork)(nil),                // 35: keelson.v1.Fork
-	(*Schedule)(nil),            // 36: keelson.v1.Schedule
-	(*PutResult)(nil),           // 37: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 38: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 39: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 40: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 41: keelson.v1.PushResult
-	(*PopResult)(nil),           // 42: keelson.v1.PopResult
-	(*StartResult)(nil),         // 43: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 44: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 45: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 46: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 47: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 48: keelson.v1.RedriveResult
-	(*Hold)(nil),                // 49: keelson.v1.Hold
-	(*Place)(nil),               // 50: keelson.v1.Place
-	(StepKind)(0),               // 51: keelson.v1.StepKind
-	(*Failure)(nil),             // 52: keelson.v1.Failure
-	(*Wait)(nil),                // 53: keelson.v1.Wait
-	(*Retry)(nil),               // 54: keelson.v1.Retry
-	(*Get)(nil),                 // 55: keelson.v1.Get
-	(*Scan)(nil),                // 56: keelson.v1.Scan
-	(*Changes)(nil),             // 57: keelson.v1.Changes
-	(*Read)(nil),                // 58: keelson.v1.Read
-	(*AwaitStep)(nil),           // 59: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 60: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 61: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 62: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 63: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 64: keelson.v1.ListDead
-	(*History)(nil),             // 65: keelson.v1.History
-	(*ListRuns)(nil),            // 66: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 67: keelson.v1.ListSchedules
-	(*Error)(nil),               // 68: keelson.v1.Error
-	(*StepOutcome)(nil),         // 69: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 70: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 71: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 72: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 73: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 74: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 75: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 76: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 77: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 78: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 79: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 80: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 81: keelson.v1.ListSchedulesResult
-	(*Layout)(nil),              // 82: keelson.v1.Layout
+	(*Query)(nil),               // 8: keelson.v1.Query
+	(*Reply)(nil),               // 9: keelson.v1.Reply
+	(*Call)(nil),                // 10: keelson.v1.Call
+	(*Answer)(nil),              // 11: keelson.v1.Answer
+	(*KeyCondition)(nil),        // 12: keelson.v1.KeyCondition
+	(*StreamCondition)(nil),     // 13: keelson.v1.StreamCondition
+	(*LeaseCondition)(nil),      // 14: keelson.v1.LeaseCondition
+	(*Put)(nil),                 // 15: keelson.v1.Put
+	(*Delete)(nil),              // 16: keelson.v1.Delete
+	(*Add)(nil),                 // 17: keelson.v1.Add
+	(*Append)(nil),              // 18: keelson.v1.Append
+	(*Push)(nil),                // 19: keelson.v1.Push
+	(*Pop)(nil),                 // 20: keelson.v1.Pop
+	(*Ack)(nil),                 // 21: keelson.v1.Ack
+	(*Extend)(nil),              // 22: keelson.v1.Extend
+	(*Release)(nil),             // 23: keelson.v1.Release
+	(*Start)(nil),               // 24: keelson.v1.Start
+	(*Signal)(nil),              // 25: keelson.v1.Signal
+	(*Claim)(nil),               // 26: keelson.v1.Claim
+	(*Renew)(nil),               // 27: keelson.v1.Renew
+	(*Yield)(nil),               // 28: keelson.v1.Yield
+	(*Finish)(nil),              // 29: keelson.v1.Finish
+	(*Retain)(nil),              // 30: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 31: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 32: keelson.v1.Redrive
+	(*Control)(nil),             // 33: keelson.v1.Control
+	(*Fork)(nil),                // 34: keelson.v1.Fork
+	(*Schedule)(nil),            // 35: keelson.v1.Schedule
+	(*PutResult)(nil),           // 36: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 37: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 38: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 39: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 40: keelson.v1.PushResult
+	(*PopResult)(nil),           // 41: keelson.v1.PopResult
+	(*StartResult)(nil),         // 42: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 43: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 44: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 45: keelson.v1.RenewResult
+	(*SyncGroupResult)(nil),     // 46: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 47: keelson.v1.RedriveResult
+	(*Hold)(nil),                // 48: keelson.v1.Hold
+	(*Place)(nil),               // 49: keelson.v1.Place
+	(StepKind)(0),               // 50: keelson.v1.StepKind
+	(*Failure)(nil),             // 51: keelson.v1.Failure
+	(*Wait)(nil),                // 52: keelson.v1.Wait
+	(*Retry)(nil),               // 53: keelson.v1.Retry
+	(*Get)(nil),                 // 54: keelson.v1.Get
+	(*Scan)(nil),                // 55: keelson.v1.Scan
+	(*Changes)(nil),             // 56: keelson.v1.Changes
+	(*Read)(nil),                // 57: keelson.v1.Read
+	(*AwaitStep)(nil),           // 58: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 59: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 60: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 61: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 62: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 63: keelson.v1.ListDead
+	(*History)(nil),             // 64: keelson.v1.History
+	(*ListRuns)(nil),            // 65: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 66: keelson.v1.ListSchedules
+	(*Error)(nil),               // 67: keelson.v1.Error
+	(*StepOutcome)(nil),         // 68: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 69: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 70: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 71: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 72: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 73: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 74: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 75: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 76: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 77: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 78: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 79: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 80: keelson.v1.ListSchedulesResult
+	(*Layout)(nil),              // 81: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
 	4,  // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
 	5,  // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
 	7,  // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
-	13, // 4: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
-	14, // 5: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
-	15, // 6: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
-	16, // 7: keelson.v1.Effect.put:type_name -> keelson.v1.Put
-	17, // 8: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
-	18, // 9: keelson.v1.Effect.add:type_name -> keelson.v1.Add
-	19, // 10: keelson.v1.Effect.append:type_name -> keelson.v1.Append
-	20, // 11: keelson.v1.Effect.push:type_name -> keelson.v1.Push
-	21, // 12: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
-	22, // 13: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
-	23, // 14: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
-	24, // 15: keelson.v1.Effect.release:type_name -> keelson.v1.Release
-	25, // 16: keelson.v1.Effect.start:type_name -> keelson.v1.Start
-	26, // 17: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	27, // 18: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	28, // 19: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	29, // 20: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	30, // 21: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	31, // 22: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	32, // 23: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	33, // 24: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	34, // 25: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	35, // 26: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	36, // 27: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	37, // 28: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	38, // 29: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	39, // 30: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	40, // 31: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	41, // 32: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	42, // 33: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	43, // 34: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	44, // 35: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	45, // 36: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	46, // 37: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	47, // 38: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	48, // 39: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	49, // 40: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	50, // 41: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	51, // 42: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	52, // 43: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	12, // 4: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
+	13, // 5: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
+	14, // 6: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
+	15, // 7: keelson.v1.Effect.put:type_name -> keelson.v1.Put
+	16, // 8: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
+	17, // 9: keelson.v1.Effect.add:type_name -> keelson.v1.Add
+	18, // 10: keelson.v1.Effect.append:type_name -> keelson.v1.Append
+	19, // 11: keelson.v1.Effect.push:type_name -> keelson.v1.Push
+	20, // 12: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
+	21, // 13: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
+	22, // 14: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
+	23, // 15: keelson.v1.Effect.release:type_name -> keelson.v1.Release
+	24, // 16: keelson.v1.Effect.start:type_name -> keelson.v1.Start
+	25, // 17: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
+	26, // 18: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	27, // 19: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	28, // 20: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	29, // 21: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	30, // 22: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	31, // 23: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	32, // 24: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	33, // 25: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	34, // 26: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	35, // 27: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	36, // 28: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	37, // 29: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	38, // 30: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	39, // 31: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	40, // 32: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	41, // 33: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	42, // 34: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	43, // 35: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	44, // 36: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	45, // 37: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	46, // 38: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	47, // 39: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	48, // 40: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	49, // 41: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	50, // 42: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	51, // 43: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
 	5,  // 44: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	53, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	54, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30, // 47: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	8,  // 48: keelson.v1.Step.direct:type_name -> keelson.v1.Direct
-	0,  // 49: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 50: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	55, // 51: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	56, // 52: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	57, // 53: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	58, // 54: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	59, // 55: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	60, // 56: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	61, // 57: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	62, // 58: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	63, // 59: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	64, // 60: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	65, // 61: keelson.v1.Query.history:type_name -> keelson.v1.History
-	66, // 62: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	67, // 63: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	68, // 64: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 65: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	69, // 66: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	70, // 67: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	71, // 68: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	72, // 69: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	73, // 70: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	74, // 71: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	75, // 72: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	76, // 73: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	77, // 74: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	78, // 75: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	79, // 76: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	80, // 77: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	81, // 78: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	82, // 79: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	52, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	53, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	29, // 47: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,  // 48: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,  // 49: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	54, // 50: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	55, // 51: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	56, // 52: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	57, // 53: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	58, // 54: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	59, // 55: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	60, // 56: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	61, // 57: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	62, // 58: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	63, // 59: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	64, // 60: keelson.v1.Query.history:type_name -> keelson.v1.History
+	65, // 61: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	66, // 62: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	67, // 63: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 64: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	68, // 65: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	69, // 66: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	70, // 67: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	71, // 68: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	72, // 69: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	73, // 70: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	74, // 71: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	75, // 72: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	76, // 73: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	77, // 74: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	78, // 75: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	79, // 76: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	80, // 77: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	81, // 78: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2487,7 +2407,7 @@ func file_api_command_proto_init() {
 		(*Result_SyncGroup)(nil),
 		(*Result_Redrive)(nil),
 	}
-	file_api_command_proto_msgTypes[7].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_Get)(nil),
 		(*Query_Scan)(nil),
 		(*Query_Changes)(nil),
@@ -2502,7 +2422,7 @@ func file_api_command_proto_init() {
 		(*Query_ListRuns)(nil),
 		(*Query_ListSchedules)(nil),
 	}
-	file_api_command_proto_msgTypes[8].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[7].OneofWrappers = []any{
 		(*Reply_Step)(nil),
 		(*Reply_Key)(nil),
 		(*Reply_Scan)(nil),
@@ -2523,7 +2443,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,18 +51,7 @@ type Turn struct {
 // TakeTurn reads a key for a swap, as a hint. The Turn is nil unless the key is busy.
 func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConflict bool) (*api.KeyValue, *Turn, error) {
 	name := lineName{namespace, key}
-	if Rival == "retry" {
-		reply, err := d.Ask(ctx, name.get())
-		return reply.GetKey(), nil, err
-	}
 	b, inLine := d.lines.wait(ctx, name)
-	if b.key == nil && Rival == "combine" {
-		reply, err := d.Ask(ctx, name.get())
-		if b = (baton{key: reply.GetKey(), since: time.Now()}); inLine {
-			b.sharers = d.lines.length(name)
-		}
-		return b.key, &Turn{baton: b, driver: d, name: name, inLine: inLine}, err
-	}
 	if b.key == nil {
 		q := name.get()
 		if q.Turn = api.Turn_TURN_IF_BUSY; afterConflict {
@@ -98,9 +87,6 @@ func (t *Turn) ending() uint64 {
 
 // passAfter passes the turn once its command has a place on the connection.
 func (t *Turn) passAfter(cmd *api.Command) {
-	if Rival == "combine" && !t.shared() {
-		return // The next chain must read what this one leaves, so it waits for the answer.
-	}
 	if !t.passed {
 		if t.key = cmd.Leaves(t.key); cmd.EndsTurn != 0 {
 			t.baton = baton{}

@@ -233,7 +233,7 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Sweep(tx, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
-	case workflow.Runs, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Records:
+	case workflow.Runs, workflow.Leases, workflow.Schedules, workflow.Visits:
 		return workflow.Due(tx, row, at, executeGuarded)
 	}
 	return 1

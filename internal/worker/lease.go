@@ -181,7 +181,6 @@ func (l *lease) release(r *run) {
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "cause", failure.Message)
 	}
-	r.awaitDirect()
 	_, err := l.do(l.ctx, r.parting, 0)
 	finish, refusal := r.parting.GetFinish(), driver.Refusal(err)
 	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {

@@ -30,9 +30,6 @@ type run struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// direct is the main line's last step, if that went straight to its site.
-	direct *api.Place
-
 	main     Branch
 	history  history
 	canceled atomic.Bool

@@ -124,9 +124,6 @@ func (s *step) abandon(refusal *api.Error) {
 
 // send returns an outcome with an event, a refusal or a retry_now, or one that is open at its site.
 func (s *step) send(cmd *api.Command) *api.StepOutcome {
-	if outcome := s.sendDirect(cmd); outcome != nil {
-		return outcome
-	}
 	if s.site == "" {
 		if outcome := s.beginVisit(cmd); outcome != nil {
 			return outcome
@@ -143,11 +140,7 @@ func (s *step) send(cmd *api.Command) *api.StepOutcome {
 func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	patience := s.patienceFor(cmd.Step)
 	cmd.Step.Yield = patience == 0 && s.run.alone()
-	cmd.Step.AfterDirect = s.run.direct != nil
 	outcome := s.do(cmd)
-	if s.path == "" && outcome.Refusal == nil {
-		s.run.direct = nil
-	}
 	if cmd.Step.Wait != nil && outcome.Refusal == nil {
 		s.observe(Waiting, nil)
 	}

@@ -117,10 +117,6 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 // settle needs no hold: the step was accepted when it was sent.
 func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
-	if outcome.Direct != nil {
-		r.settleDirect(outcome, execute)
-		return
-	}
 	o := r.openAt(outcome.Step.Place)
 	if !o.GetStep().GetRemote() {
 		panic("run " + r.id + " has no step out at " + placeName(outcome.Step.Place))

@@ -15,9 +15,6 @@ import (
 // is already written answers with what is there. The caller undoes a failure.
 func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
-	if step.AtSite && step.Direct != nil {
-		return direct(tx, cmd, execute)
-	}
 	if step.AtSite {
 		return revisit(tx, cmd, execute)
 	}
@@ -29,7 +26,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		if event := r.eventAt(step.Place); event != nil {
 			return r.outcome(event), nil
 		}
-		if r.hasRemoteStep() || step.AfterDirect {
+		if r.hasRemoteStep() {
 			return tooEarly, nil
 		}
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
@@ -270,9 +267,7 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 	outcome := r.fill(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
 	switch o := r.openAt(q.Place); {
 	case o == nil:
-		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil && q.PastSite && r.isNext(q.Place.Branch, q.Place.Number) {
-			return outcome, stepTopic(tx.Namespace, r.id), nil
-		} else if outcome.Event == nil {
+		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil {
 			return nil, 0, api.Errorf(api.Code_CODE_NOT_FOUND, "run %q has no step at %s", r.id, placeName(q.Place))
 		}
 	case o.Step.Remote && o.Refusal != nil && !q.PastSite:

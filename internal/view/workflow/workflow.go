@@ -28,7 +28,6 @@ const (
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
 	Visits                                  // run id, branch, number
-	Records                                 // origin of a direct step
 	readyRuns                               // and the rest of ready.Tables
 )
 
@@ -44,9 +43,6 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return leaseDue(tx, parts.Uint(), at)
 	case Visits:
 		visitDue(tx, row, at, execute)
-		return 1
-	case Records:
-		tx.Delete(row)
 		return 1
 	case Schedules:
 		scheduleDue(tx, parts.Name(), at)

@@ -226,9 +226,7 @@ type Outcome struct {
 	Event   *api.Event `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	Refusal *api.Error `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Another Outcome will follow.
-	OpenAtSite bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
-	// Set if home has not heard of the step.
-	Direct        *api.Direct `protobuf:"bytes,5,opt,name=direct,proto3" json:"direct,omitempty"`
+	OpenAtSite    bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,13 +287,6 @@ func (x *Outcome) GetOpenAtSite() bool {
 		return x.OpenAtSite
 	}
 	return false
-}
-
-func (x *Outcome) GetDirect() *api.Direct {
-	if x != nil {
-		return x.Direct
-	}
-	return nil
 }
 
 // Visit is the row of a step that is open at its site.
@@ -521,14 +512,13 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04room\x18\x04 \x01(\rR\x04room\"\xd3\x01\n" +
+	"\x04room\x18\x04 \x01(\rR\x04room\"\xa7\x01\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
 	"\fopen_at_site\x18\x04 \x01(\bR\n" +
-	"openAtSite\x12*\n" +
-	"\x06direct\x18\x05 \x01(\v2\x12.keelson.v1.DirectR\x06direct\"t\n" +
+	"openAtSite\"t\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
@@ -567,11 +557,10 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Condition)(nil), // 7: keelson.v1.Condition
 	(*api.Event)(nil),     // 8: keelson.v1.Event
 	(*api.Error)(nil),     // 9: keelson.v1.Error
-	(*api.Direct)(nil),    // 10: keelson.v1.Direct
-	(*Follower)(nil),      // 11: keelson.view.workflow.Follower
-	(*api.Start)(nil),     // 12: keelson.v1.Start
-	(*api.Failure)(nil),   // 13: keelson.v1.Failure
-	(*Arrival)(nil),       // 14: keelson.view.workflow.Arrival
+	(*Follower)(nil),      // 10: keelson.view.workflow.Follower
+	(*api.Start)(nil),     // 11: keelson.v1.Start
+	(*api.Failure)(nil),   // 12: keelson.v1.Failure
+	(*Arrival)(nil),       // 13: keelson.view.workflow.Arrival
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -584,17 +573,16 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	6,  // 7: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
 	8,  // 8: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
 	9,  // 9: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	10, // 10: keelson.view.workflow.Outcome.direct:type_name -> keelson.v1.Direct
-	6,  // 11: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	11, // 12: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	12, // 13: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	13, // 14: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	14, // 15: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 10: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	10, // 11: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	11, // 12: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	12, // 13: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	13, // 14: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
