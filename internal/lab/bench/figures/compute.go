@@ -46,18 +46,22 @@ type tally struct {
 	flow       []int32 // for each grain, bookings taken less bookings ended
 	partitions map[uint32]*activity
 	longGaps   []gap
+	waves      map[waveName]waveTally
 }
 
 // Compute works out every figure.
 func Compute(run Run) *Result {
 	s := run.Schedule
-	t := &tally{Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), partitions: map[uint32]*activity{}}
+	t := &tally{
+		Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), partitions: map[uint32]*activity{}, waves: map[waveName]waveTally{},
+	}
 	for i := range s.Len() {
 		t.addBooking(i)
 	}
 	for _, job := range run.Timeline.Jobs {
 		expiry := s.LeasedJobs.ExpireAt.Duration()
 		t.sample(leaseLag, expiry, job.FirstPopped)
+		t.addToWave("leases", expiry, max(job.FirstPopped, job.Acked))
 	}
 	for _, f := range run.Footprints {
 		t.at(time.Duration(f.Second)*time.Second-grain, func(w *window) { w.folderMB = max(w.folderMB, f.Folder) })
@@ -138,6 +142,8 @@ func (t *tally) addBooking(i int) {
 			wake := b.Deadline
 			if receipt.Carrier != "" {
 				wake = b.SignalAt
+			} else if t.Schedule.TimeoutAlign > 0 {
+				t.addToWave("timers", wake, acked)
 			}
 			t.sample(wakeLag, wake, acked)
 			waitingSince = max(ready, wake)
@@ -179,7 +185,7 @@ func (t *tally) activity(partition uint32) *activity {
 }
 
 func (t *tally) result() *Result {
-	r := &Result{Audit: "ok", Faults: t.faults(), Footprints: t.Footprints}
+	r := &Result{Audit: "ok", Faults: t.faults(), Waves: t.largeWaves(), Footprints: t.Footprints}
 	for i, p := range t.Schedule.Phases {
 		windows := []*window{&t.phases[i]}
 		if p.Measure {
@@ -189,7 +195,9 @@ func (t *tally) result() *Result {
 			w.length += p.Seconds.Duration()
 			w.addCost(t.Costs[i], t.Costs[i+1])
 		}
-		r.Phases = append(r.Phases, Phase{r.Audit, t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds), p.Measure, t.phases[i].figures()})
+		start, seconds := t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds)
+		healthyAfter := t.aftermath(start, start+seconds).HealthyAfter
+		r.Phases = append(r.Phases, Phase{r.Audit, start, seconds, p.Measure, healthyAfter, t.phases[i].figures()})
 	}
 	r.Figures = t.measured.figures()
 	for i, w := range t.seconds {

@@ -93,3 +93,34 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 		t.Errorf("the calm phase has a gap of %v ms and health %t, and the measured one has health %t", calm.LongestGap, calm.Healthy, r.Healthy)
 	}
 }
+
+// A made-up cluster reserves in 3 ms, and from second 5 on wakes one booking each millisecond.
+func TestAWaveIsCountedFromTheEndOfAnOutage(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"second_leg_share": 0, "signal_share": 0, "timeout_s": [1, 1], "timeout_align_s": 4,
+		"phases": [{"seconds": 3, "bookings_per_s": 1000}, {"seconds": 3, "bookings_per_s": 100, "measure": true}],
+		"faults": [{"at_s": 3.5, "do": "kill", "who": "all_nodes", "for_s": 1.5}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := w.Schedule()
+	seen := timeline.New(s)
+	seen.Start = time.UnixMicro(0)
+	for i := range s.Len() {
+		for step, at := range map[timeline.Step]time.Duration{timeline.Reserve: s.Arrival(i) + 3*ms, timeline.Wait: time.Duration(5000+i) * ms} {
+			_, _ = seen.Add(timeline.Observation{Kind: timeline.Acked, Step: step, Number: uint32(i), Micros: at.Microseconds()})
+		}
+	}
+	r := Compute(Run{
+		Schedule: s, Timeline: seen, Home: func(int) uint32 { return 1 }, Costs: make([]Cost, 3),
+		Outcome: func(int) (tidewell.Receipt, time.Duration) {
+			return tidewell.Receipt{Status: tidewell.Paid, Reserved: 1}, 0
+		},
+	})
+	if len(r.Waves) != 1 {
+		t.Fatalf("want only the large wave, got %+v", r.Waves)
+	}
+	wave := r.Waves[0]
+	if wave.Due != 4 || wave.From != 5 || math.Abs(wave.Drained-float64(wave.Count)/1000) > 0.01 || math.Round(wave.Meanwhile.TimeToReserve.P99) != 3 {
+		t.Errorf("got %+v, and meanwhile %+v", wave, wave.Meanwhile)
+	}
+}

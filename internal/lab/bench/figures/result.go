@@ -23,6 +23,7 @@ type Result struct {
 	Seconds    []Second    `json:"seconds,omitempty"`
 	Footprints []Footprint `json:"footprints,omitempty"`
 	Faults     []Fault     `json:"faults,omitempty"`
+	Waves      []Wave      `json:"waves,omitempty"`
 }
 
 // Logs says how many replicas of data partitions truncated their log within the measured phases.
@@ -71,6 +72,8 @@ type Phase struct {
 	Start   float64 `json:"start_s"`
 	Seconds float64 `json:"seconds"`
 	Measure bool    `json:"measure"`
+	// HealthyAfter is that of the phase as an Aftermath.
+	HealthyAfter float64 `json:"healthy_after_s"`
 	*Figures
 }
 
@@ -97,15 +100,16 @@ func (r *Result) PrintPhases(w io.Writer) {
 		}
 		return *value
 	}
-	const row = "%8v %9v %16v %17v %10v %10v\n"
-	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "CPU s/1000 steps", "memory MB", "folder MB")
+	const row = "%8v %9v %16v %16v %17v %10v %10v\n"
+	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "healthy after, s", "CPU s/1000 steps", "memory MB", "folder MB")
 	for _, p := range r.Phases {
-		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
+		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, p.HealthyAfter,
+			known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
 	}
 	fmt.Fprintln(w)
 }
 
-// PrintHeadlines writes a table of the faults, and then one figure on each line, with the one that matters most last.
+// PrintHeadlines writes tables of the faults and waves, and then one figure on each line, with the one that matters most last.
 func (r *Result) PrintHeadlines(w io.Writer) {
 	f := r.Figures
 	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }
@@ -115,6 +119,7 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 		}
 	}
 	printFaults(w, r.Faults)
+	printWaves(w, r.Waves)
 	fmt.Fprintln(w, "audit", r.Audit)
 	fmt.Fprintln(w, "replicas_truncated", r.Logs.Truncated, "of", r.Logs.Replicas)
 	for _, status := range slices.Sorted(maps.Keys(f.Bookings)) {
