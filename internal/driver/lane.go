@@ -12,10 +12,12 @@ import (
 
 const (
 	// laneBytes bounds a partition's outstanding requests, each of which counts as its size plus
-	// requestBytes. Callers beyond that wait. Requests that can wait at the leader have as much
-	// again, so that they never keep out the writes that they are waiting for.
-	laneBytes    = 16 << 20
-	requestBytes = 1 << 10
+	// requestBytes. Callers beyond that wait here, which costs less than being refused and trying
+	// again. Requests that can wait at the leader count less, and have as much room again, so that
+	// they never keep out the writes that they are waiting for.
+	laneBytes           = 16 << 20
+	requestBytes        = 4 << 10
+	waitingRequestBytes = 1 << 10
 	// idleSweeps is when the partition has forgotten an unused session, and so may the lane.
 	idleSweeps = int64(api.RetryWindow / sweepEvery)
 	// laneBits of a tag are its partition's id.

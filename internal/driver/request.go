@@ -38,7 +38,7 @@ func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 	if lane == nil {
 		return nil, errNoSlot(cmd.Slot)
 	}
-	room, weight := lane.roomFor(cmd.WaitMs), int64(size+requestBytes)
+	room, weight := lane.roomFor(cmd.WaitMs, size)
 	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, giveUp(err, nil, false)
 	}
@@ -150,11 +150,11 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
 	}
-	room := lane.roomFor(q.WaitMs)
-	if err := room.Acquire(ctx, requestBytes); err != nil {
+	room, weight := lane.roomFor(q.WaitMs, 0)
+	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, giveUp(err, nil, false)
 	}
-	defer room.Release(requestBytes)
+	defer room.Release(weight)
 
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
@@ -166,11 +166,11 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api
 	return d.settle(ctx, lane, c)
 }
 
-func (l *lane) roomFor(waitMs uint32) *semaphore.Weighted {
+func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weight int64) {
 	if waitMs > 0 {
-		return l.waitingRoom
+		return l.waitingRoom, int64(size + waitingRequestBytes)
 	}
-	return l.room
+	return l.room, int64(size + requestBytes)
 }
 
 func errNoSlot(slot uint32) error {

@@ -21,9 +21,8 @@ import (
 type leader struct {
 	*Partition
 
-	queue       []*Request
-	queuedBytes int
-	inFlight    []*batch
+	queue    queue
+	inFlight []*batch
 	// opened is set by the term's first entry, which tells the views that there is a new leader.
 	opened bool
 	// proposedAt is when the last entry was made, and lastSize is its number of requests.
@@ -41,6 +40,7 @@ type leader struct {
 
 	// abroad are the steps whose replies are held back.
 	abroad  *lot
+	sluice  sluice
 	courier *courier
 	turns   *turns
 	// receipts are the answers to relay batches, which last left at receiptsAt.
@@ -52,24 +52,30 @@ type leader struct {
 type batch struct {
 	index                    uint64
 	relayed, commands, polls []*Request
+	proposedAt               time.Duration
 }
 
 func newLeader(p *Partition) *leader {
-	return &leader{Partition: p, polls: newLot(), abroad: newLot(), served: map[uint64]bool{}, courier: newCourier(p), turns: newTurns(p)}
+	return &leader{
+		Partition: p, queue: queue{lines: map[lineName]*line{}}, polls: newLot(), abroad: newLot(), served: map[uint64]bool{},
+		courier: newCourier(p), turns: newTurns(p),
+	}
 }
 
 func (l *leader) submit(r *Request) {
-	if r.command.GetWaitMs() > 0 {
+	switch {
+	case r.command.GetWaitMs() > 0:
 		l.submitPoll(r)
-	} else {
-		l.admit(r)
+	case l.queue.hasRoom(r.line, l.host.Mono()):
+		l.enqueue(r)
+	default:
+		l.refuse(r, errOverloaded)
 	}
 }
 
 func (l *leader) enqueue(r *Request) {
 	r.queuedAt = l.host.Mono()
-	l.queue = append(l.queue, r)
-	l.queuedBytes += len(r.body)
+	l.queue.add(r)
 	l.turns.queued(r.command)
 	l.welcome(r)
 }
@@ -81,8 +87,8 @@ func (l *leader) propose() time.Duration {
 		if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
 			return wait
 		}
-		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig()}
-		b := new(batch)
+		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
+		b := &batch{proposedAt: l.host.Mono()}
 		fed := l.takeQueued(b, entry)
 		l.takePolls(b, entry, fed)
 		if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
@@ -109,7 +115,7 @@ func (l *leader) propose() time.Duration {
 // pace is how long after the last entry the next may be made.
 func (l *leader) pace() time.Duration {
 	switch {
-	case len(l.queue) >= entryRequests || l.queuedBytes >= entryBytes:
+	case l.queue.fillsEntry():
 		return 0
 	case len(l.inFlight) > 0:
 		return gatherTime
@@ -119,10 +125,7 @@ func (l *leader) pace() time.Duration {
 
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.
 func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
-	var n, size int
-	for ; n < min(len(l.queue), entryRequests) && size < entryBytes; n++ {
-		r := l.queue[n]
-		size += len(r.body)
+	for _, r := range l.queue.take() {
 		if r.relayed {
 			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
 			continue
@@ -132,8 +135,6 @@ func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
 			fed = view.Feeds(fed, r.command)
 		}
 	}
-	l.queue = slices.Delete(l.queue, 0, n)
-	l.queuedBytes -= size
 	return fed
 }
 
@@ -175,6 +176,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	if len(l.inFlight) > 0 && l.inFlight[0].index == index {
 		b = l.inFlight[0]
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
+		l.sluice.observe(b.proposedAt, l.host.Mono(), applied.Behind)
 	}
 	for i, r := range b.relayed {
 		l.receipts.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})

@@ -14,12 +14,26 @@ const (
 	gatherPerRequest = 200 * time.Microsecond
 	gatherTime       = 2 * time.Millisecond
 
+	// An entry handles between these many deadlines, if so many are due. See sluice.
+	minDeadlines = 8
+	maxDeadlines = 2 * entryRequests
+	// A wave of deadlines may make entries take waveSlowdown times as long as usual, or quickEntry.
+	waveSlowdown = 2
+	quickEntry   = 4 * time.Millisecond
+	// sluiceResponse is how soon the ration follows. What a deadline costs shows only after its run's
+	// outside calls, so a quicker response would overshoot.
+	sluiceResponse = 250 * time.Millisecond
+	// These are how soon a change in the time of entries counts as usual.
+	learnUsual       = time.Second
+	learnUsualInWave = time.Minute
+
 	// Past these, a command is refused as OVERLOADED before it is logged.
 	queuedRequests = 64 << 10
 	queuedBytes    = 64 << 20
-	// So it is once the first in the queue has waited this long. See admit.
-	newWorkDelay   = 100 * time.Millisecond
-	begunWorkDelay = time.Second
+	// So it is once the first in its line has waited this long. See queue.
+	queueDelay = time.Second
+	// runsWeight is how many requests that move runs on go into a crowded entry, for each other one.
+	runsWeight = 3
 	// Past this many parked reads, another that could wait is refused as OVERLOADED. Parked polls, and
 	// reads that are on their way to an answer, each have as many. Parked requests also sit in their
 	// gateway's route, and must leave room there for the writes that they wait for.

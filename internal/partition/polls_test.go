@@ -37,3 +37,26 @@ func TestAClaimGoesOnPastJobsWhoseRunsExist(t *testing.T) {
 	want(t, "answered", d.reply(claimed) != nil, true)
 	want(t, "run", d.reply(claimed).Results[0].GetClaim().Runs[0].Hold.RunId, "new")
 }
+
+func TestAWaveOfDeadlinesIsLetOutByManyEntriesWithoutAnyRequest(t *testing.T) {
+	d := newDesk(t)
+	const wave = 1000
+	var pushed uint64
+	for range wave {
+		cmd := push()
+		cmd.Effects[0].GetPush().DelayMs = 5000
+		pushed = d.send(cmd)
+	}
+	d.commit()
+	first := pop(api.MaxWait)
+	first.Effects[0].GetPop().Limit = wave
+	popped := d.send(first)
+	d.pass(6 * time.Second)
+	rest := pop(0)
+	rest.Effects[0].GetPop().Limit = wave
+	poppedRest := d.send(rest)
+	d.commit()
+	want(t, "jobs", d.jobs(popped)+d.jobs(poppedRest), wave)
+	want(t, "the first pop got only a few", d.jobs(popped) < 100, true)
+	want(t, "many entries", d.answers[poppedRest].Index-d.answers[pushed].Index > 10, true)
+}

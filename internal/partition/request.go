@@ -35,6 +35,9 @@ type Request struct {
 	reply    []byte
 
 	queuedAt, deadline time.Duration
+	// Where it stands in the queue.
+	line   lineName
+	number uint64
 
 	// Where it is parked.
 	topic  state.Topic
@@ -58,7 +61,7 @@ func Decode(caller Caller, call *api.Call) *Request {
 	case len(call.Command) > 0:
 		command := new(api.Command)
 		if r.refusal = decode(call.Command, command); r.refusal == nil {
-			r.command, r.body = command, call.Command
+			r.command, r.body, r.line = command, call.Command, lineOf(command)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
@@ -66,7 +69,7 @@ func Decode(caller Caller, call *api.Call) *Request {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
-		r.relayed, r.body, r.arrivals = true, call.Relay, view.Arrivals(call.Relay)
+		r.relayed, r.body, r.line, r.arrivals = true, call.Relay, runsLine, view.Arrivals(call.Relay)
 	}
 	return r
 }

@@ -4,6 +4,7 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -19,13 +20,11 @@ import (
 // Version is the newest Entry.Version that this code can apply.
 const Version = 1
 
-// An entry handles dueRowsPerEntry rows on each agenda, and more for the rows that it has added, so
-// that both keep pace with any load. A deadline never comes as the only new row, and it must not get a
-// larger share than it needs: when a great many are due, live commands pay for that share.
+// An entry handles dueRowsPerEntry rows of chores, and more for the rows that it has added, so that
+// they keep up with any load. Deadlines make work for others, so their pace is for the leader to set.
 const (
 	dueRowsPerEntry    = 256
 	choreRowsPerInsert = 2
-	insertsPerDeadline = 2
 )
 
 // replyBytesPerEntry bounds what one entry's commands can make a replica read, store and send: a pop
@@ -55,6 +54,8 @@ type Applied struct {
 	// another partition. Its reply then stays up to date until that topic is woken.
 	Awaited []state.Topic
 	Woken   []state.Topic
+	// Behind says that it left deadlines that were due.
+	Behind bool
 }
 
 // New continues from the state in s.
@@ -101,7 +102,8 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	m.sessions.Close(tx)
 	inserted := tx.Inserted()
-	tx.RunDue(state.Deadlines, dueRowsPerEntry+inserted/insertsPerDeadline, handleDue)
+	tx.RunDue(state.Deadlines, cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry), handleDue)
+	out.Behind = tx.NextDue(state.Deadlines) <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, handleDue)
 	for _, poll := range entry.Polls {
 		out.Polls = append(out.Polls, m.command(poll, true))

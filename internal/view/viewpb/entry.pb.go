@@ -36,7 +36,9 @@ type Entry struct {
 	// Encoded Commands.
 	Commands [][]byte `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Encoded pops and claims that can wait. One that finds no work leaves no trace, and may come again.
-	Polls         [][]byte `protobuf:"bytes,6,rep,name=polls,proto3" json:"polls,omitempty"`
+	Polls [][]byte `protobuf:"bytes,6,rep,name=polls,proto3" json:"polls,omitempty"`
+	// How many rows' worth of deadlines it handles, if that many are due. 0 is a usual number.
+	DeadlineRows  uint32 `protobuf:"varint,7,opt,name=deadline_rows,json=deadlineRows,proto3" json:"deadline_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Entry) GetPolls() [][]byte {
 		return x.Polls
 	}
 	return nil
+}
+
+func (x *Entry) GetDeadlineRows() uint32 {
+	if x != nil {
+		return x.DeadlineRows
+	}
+	return 0
 }
 
 // Config is what the views need from the directory. It goes through the log, so that every replica
@@ -614,14 +623,15 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xb9\x01\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xde\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x1a\n" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12\x14\n" +
-	"\x05polls\x18\x06 \x03(\fR\x05polls\"\xae\x01\n" +
+	"\x05polls\x18\x06 \x03(\fR\x05polls\x12#\n" +
+	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\"\xae\x01\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +

@@ -52,6 +52,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineRows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineRows))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Polls) > 0 {
 		for iNdEx := len(m.Polls) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Polls[iNdEx])
@@ -562,6 +567,9 @@ func (m *Entry) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DeadlineRows != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineRows))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -992,6 +1000,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			m.Polls = append(m.Polls, make([]byte, postIndex-iNdEx))
 			copy(m.Polls[len(m.Polls)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineRows", wireType)
+			}
+			m.DeadlineRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineRows |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2249,6 +2276,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Polls = append(m.Polls, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineRows", wireType)
+			}
+			m.DeadlineRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineRows |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

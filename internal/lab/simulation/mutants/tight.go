@@ -11,6 +11,7 @@ import (
 // reach the real limits, and so the code that runs at them.
 var tightLimits = []struct{ file, name, value string }{
 	{"internal/partition/limits.go", "entryRequests", "2"},
+	{"internal/partition/limits.go", "minDeadlines", "1"},
 	{"internal/partition/limits.go", "queuedRequests", "16"},
 	{"internal/partition/limits.go", "parkedRequests", "24"},
 	{"internal/partition/limits.go", "readBytesPerRound", "200"},

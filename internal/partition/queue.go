@@ -1,0 +1,113 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// queue is the requests that wait for an entry. While they all fit in the next, it is first come,
+// first served. When they don't, it decides who waits and who is refused:
+//
+//   - Each client's session has a line, and lines take turns. One that floods only waits for itself.
+//   - All that moves runs on stands in one line, whose turn is worth runsWeight rounds of the others'.
+//     So an overloaded partition finishes what it has begun, and new work waits where it is cheapest.
+//   - Workers' renewals have a line too. If they waited among the steps a lease could lapse, and all
+//     of its runs would be claimed and replayed on top of the overload.
+type queue struct {
+	// lines has none that is empty, and order has the same ones, by whose turn comes first.
+	lines map[lineName]*line
+	order []*line
+
+	len, bytes int
+	added      uint64
+}
+
+type line struct {
+	name     lineName
+	requests []*Request
+	bytes    int
+}
+
+// lineName is a session, or one of the two shared lines.
+type lineName string
+
+const (
+	runsLine     lineName = "runs"
+	renewalsLine lineName = "renewals"
+)
+
+func lineOf(cmd *api.Command) lineName {
+	if cmd.Step != nil {
+		return runsLine
+	}
+	for _, effect := range cmd.Effects {
+		switch effect.Kind.(type) {
+		case *api.Effect_Claim, *api.Effect_Yield, *api.Effect_Finish:
+			return runsLine
+		case *api.Effect_Renew:
+			return renewalsLine
+		}
+	}
+	return lineName(cmd.Id.Session)
+}
+
+// hasRoom bounds a line by how long its first request has waited. Clients' lines also get equal
+// shares of half the queue, which keeps the rest free for newcomers and the shared lines.
+func (q *queue) hasRoom(name lineName, now time.Duration) bool {
+	l := q.lines[name]
+	switch {
+	case l != nil && now-l.requests[0].queuedAt > queueDelay:
+		return false
+	case name == renewalsLine:
+		return q.len < queuedRequests+entryRequests && q.bytes < queuedBytes+2*api.MaxCommandBytes
+	case l != nil && name != runsLine:
+		if shares := 2 * len(q.lines); len(l.requests)*shares >= queuedRequests || l.bytes*shares >= queuedBytes {
+			return false
+		}
+	}
+	return q.len < queuedRequests && q.bytes < queuedBytes
+}
+
+func (q *queue) add(r *Request) {
+	l := q.lines[r.line]
+	if l == nil {
+		l = &line{name: r.line}
+		q.lines[r.line], q.order = l, append(q.order, l)
+	}
+	q.added++
+	r.number = q.added
+	l.requests, l.bytes = append(l.requests, r), l.bytes+len(r.body)
+	q.len, q.bytes = q.len+1, q.bytes+len(r.body)
+}
+
+func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= entryBytes }
+
+// take removes one entry's requests. They are in the order in which they came, which turns count on.
+func (q *queue) take() []*Request {
+	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
+	hasRoom := func() bool { return len(taken) < cap(taken) && size < entryBytes }
+	for hasRoom() {
+		l, turn := q.order[0], 1
+		if !q.fillsEntry() {
+			turn = len(l.requests)
+		} else if l.name == runsLine {
+			turn = runsWeight * max(len(q.lines)-1, 1)
+		}
+		for ; turn > 0 && len(l.requests) > 0 && hasRoom(); turn-- {
+			r := l.requests[0]
+			l.requests[0], l.requests, l.bytes = nil, l.requests[1:], l.bytes-len(r.body)
+			taken, size = append(taken, r), size+len(r.body)
+		}
+		if q.order = q.order[1:]; len(l.requests) > 0 {
+			q.order = append(q.order, l)
+		} else {
+			delete(q.lines, l.name)
+		}
+	}
+	q.len, q.bytes = q.len-len(taken), q.bytes-size
+	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.number, b.number) })
+	return taken
+}

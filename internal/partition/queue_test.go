@@ -1,0 +1,124 @@
+package partition_test
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+func (d *desk) overloaded(tag uint64) bool {
+	reply := new(api.Reply)
+	return d.answers[tag] != nil && reply.UnmarshalVT(d.answers[tag].Reply) == nil && reply.Error.GetCode() == api.Code_CODE_OVERLOADED
+}
+
+func only(effect *api.Effect) *api.Command { return &api.Command{Effects: []*api.Effect{effect}} }
+
+func finish() *api.Command {
+	return only(&api.Effect{Kind: &api.Effect_Finish{Finish: &api.Finish{Hold: &api.Hold{RunId: "run", Epoch: 1}, Outcome: &api.Finish_Result{}}}})
+}
+
+func renewal() *api.Command {
+	return only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Worker: "w", Workflows: []string{"f"}, LeaseMs: 3000}}})
+}
+
+// jam fills the entries that may be in flight while the disk stands still, and returns a push that has to wait.
+func (d *desk) jam() (waiting uint64) {
+	for last := uint64(0); last != d.p.Status().LastIndex; d.now += 10 * time.Millisecond {
+		last, waiting = d.p.Status().LastIndex, d.send(push())
+	}
+	return waiting
+}
+
+// from gives a command a session other than the desk's usual one.
+func (d *desk) from(client byte, cmd *api.Command) *api.Command {
+	cmd.Id = &api.RequestId{Session: bytes.Repeat([]byte{client}, api.SessionBytes), Number: d.tags + 1, FirstSentMs: d.Wall().UnixMilli()}
+	return cmd
+}
+
+func TestASlowLineRefusesOnlyItsOwnClient(t *testing.T) {
+	d := newDesk(t)
+	waiting := d.jam()
+
+	d.now += 500 * time.Millisecond
+	want(t, "refused after a short delay", d.overloaded(d.send(push())), false)
+	d.now += time.Second
+	want(t, "refused after a long delay", d.overloaded(d.send(push())), true)
+	for _, cmd := range []*api.Command{renewal(), finish(), d.from(2, push())} {
+		want(t, "another line is refused", d.overloaded(d.send(cmd)), false)
+	}
+	d.commit()
+	next := d.send(push())
+	if d.commit(); d.reply(waiting) == nil || d.reply(next) == nil {
+		t.Fatal("the partition did not recover")
+	}
+}
+
+func TestFloodsLeaveRoomForOthersAndAreOvertaken(t *testing.T) {
+	d := newDesk(t)
+	var last uint64
+	for client := range byte(3) {
+		for tag := d.send(d.from(2+client, push())); !d.overloaded(tag); tag = d.send(d.from(2+client, push())) {
+			last = tag
+		}
+	}
+	others := []uint64{d.send(d.from(2, renewal())), d.send(d.from(2, finish())), d.send(push())}
+	for d.answers[last] == nil {
+		d.commit()
+	}
+	for _, tag := range others {
+		want(t, "refused", d.overloaded(tag), false)
+		want(t, "entries ahead of the floods' end", d.answers[tag].Index+10 < d.answers[last].Index, true)
+	}
+}
+
+func TestRunsGetMostOfACrowdedEntryButNotAll(t *testing.T) {
+	d := newDesk(t)
+	var steps, pushes []uint64
+	for range 10_000 {
+		steps, pushes = append(steps, d.send(finish())), append(pushes, d.send(push()))
+	}
+	d.commit()
+	end, pushed := d.answers[steps[len(steps)-1]].Index, 0
+	for _, tag := range pushes {
+		if d.answers[tag].Index <= end {
+			pushed++
+		}
+	}
+	if pushed < 3000 || pushed > 6000 {
+		t.Fatalf("%d pushes went in beside 10,000 commands of runs", pushed)
+	}
+}
+
+func TestCommandsOfOneEntryKeepTheirOrder(t *testing.T) {
+	d := newDesk(t)
+	d.jam()
+	var tags []uint64
+	for _, client := range []byte{2, 3, 2, 2, 3} {
+		tags = append(tags, d.send(d.from(client, only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}}))))
+	}
+	d.commit()
+	version := func(tag uint64) uint64 { return d.reply(tag).Results[0].GetPut().GetVersion() }
+	want(t, "in order", slices.IsSortedFunc(tags, func(a, b uint64) int { return cmp.Compare(version(a), version(b)) }), true)
+}
+
+func TestParkedReadsKeepOutNoOthers(t *testing.T) {
+	d := newDesk(t)
+	read := func(waitMs uint32) uint64 {
+		q := &api.Query{Namespace: "test", WaitMs: waitMs, Consistency: api.Consistency_CONSISTENCY_HINT}
+		q.Kind = &api.Query_Read{Read: &api.Read{Stream: "empty"}}
+		q.Address()
+		return d.submit(&api.Call{Query: api.Encode(q)})
+	}
+	for parked := 0; !d.overloaded(read(30_000)); parked++ {
+		if parked > 1<<20 {
+			t.Fatal("parked reads have no bound")
+		}
+	}
+	if d.reply(read(0)) == nil {
+		t.Fatal("a read that need not wait got no answer")
+	}
+}

@@ -1,0 +1,41 @@
+package partition
+
+import "time"
+
+// sluice decides how many deadlines an entry handles. Each makes work that comes back to the partition
+// a little later: a claim and the run's further steps, or a pop and its ack. So a wave of them is kept
+// on the agenda, and let out only as fast as leaves new requests about twice their usual time.
+//
+// It watches how long entries take, from proposed to applied, and so it also feels a slow disk or a
+// crowded machine. While deadlines are left over, the ration grows if entries are quicker than the
+// goal, and shrinks if they are slower. Nothing can starve a wave:
+//
+//   - If entries are slow at the least ration, that is not the wave's doing, and soon counts as usual.
+//   - If a wave goes on for long, then what it costs slowly counts as usual too.
+type sluice struct {
+	// extra is how far the ration is above the least.
+	extra     float64
+	usual, at time.Duration
+}
+
+func (s *sluice) ration() uint32 { return minDeadlines + uint32(s.extra) }
+
+// observe takes in an entry that has just been applied. Each counts for as long as it was the only news.
+func (s *sluice) observe(proposedAt, now time.Duration, behind bool) {
+	took, weight := now-proposedAt, now-max(s.at, proposedAt)
+	s.at = now
+	share := func(of time.Duration) float64 { return min(float64(weight)/float64(of), 1) }
+
+	learning := learnUsual
+	if behind && s.extra > 0 {
+		learning = learnUsualInWave
+	}
+	s.usual += time.Duration(float64(took-s.usual) * share(learning))
+
+	change := -share(learnUsual)
+	if behind {
+		goal := max(waveSlowdown*s.usual, quickEntry)
+		change = (1 - float64(took)/float64(goal)) * share(sluiceResponse)
+	}
+	s.extra = min(max(s.extra+change*(minDeadlines+s.extra), 0), maxDeadlines-minDeadlines)
+}

@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"testing"
+	"time"
+)
+
+// model is a partition whose entries take a fixed time, and more for each deadline. Half of what a
+// deadline costs comes 100 entries later.
+type model struct {
+	sluice
+	now, fixed time.Duration
+	late       [100]int
+	entries    int
+}
+
+const perDeadline = 50 * time.Microsecond
+
+// play gives the deadlines that were handled, and the longest entry.
+func (m *model) play(span time.Duration, behind bool) (handled int, longest time.Duration) {
+	for end := m.now + span; m.now < end; m.entries++ {
+		var due int
+		if behind {
+			due = int(m.ration())
+		}
+		late := &m.late[m.entries%len(m.late)]
+		took := m.fixed + time.Duration(due+*late)*perDeadline/2
+		*late, m.now, handled, longest = due, m.now+took, handled+due, max(longest, took)
+		m.observe(m.now-took, m.now, behind)
+	}
+	return handled, longest
+}
+
+func TestAWaveGetsAboutHalfOfThePartitionWhateverItsUsualSpeed(t *testing.T) {
+	for _, fixed := range []time.Duration{2 * time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond} {
+		m := &model{fixed: fixed}
+		for range 2 { // The second wave must not begin at the pace at which the first ended.
+			m.play(10*time.Second, false)
+			first := m.ration()
+			handled, longest := m.play(10*time.Second, true)
+			if share := float64(handled) * perDeadline.Seconds() / 10; first != minDeadlines || share < 0.4 || longest > 3*fixed {
+				t.Errorf("with entries of %s, a wave began at %d, got a share of %.2f, and made an entry take %s", fixed, first, share, longest)
+			}
+		}
+	}
+}
+
+func TestAWaveIsNotStarvedByLoadThatComesWithIt(t *testing.T) {
+	m := &model{fixed: time.Millisecond}
+	m.play(10*time.Second, false)
+	m.fixed = 30 * time.Millisecond
+	m.play(10*time.Second, true)
+	if m.ration() < 4*minDeadlines {
+		t.Fatalf("after 10 s, the ration is %d", m.ration())
+	}
+}
+
+func TestAWaveThatNeverEndsGetsNearlyAllOfThePartition(t *testing.T) {
+	m := &model{fixed: 2 * time.Millisecond}
+	m.play(5*time.Minute, true)
+	if handled, _ := m.play(time.Second, true); float64(handled)*perDeadline.Seconds() < 0.9 {
+		t.Fatalf("after 5 minutes, %d deadlines a second", handled)
+	}
+}
