@@ -86,6 +86,9 @@ other three serve, unless an operator vouches for it.
 - **The best log can be on a learner.** A leader sends before it syncs, so after a power cut a learner had one entry more
   than any voter, and could not be elected. Leaving learners out of the floor would be unsafe, since one may have been
   promoted without knowing it. Now a learner is sent only committed entries.
+- **A learner's disk can be old too.** A leader reported only what voters had acknowledged. So a learner that was rewound
+  just after the old voter had left never learned that it must join anew, and waited for ever (simulator seed 14). A roll
+  call now names its member. `TestLearnerWithAnOldDiskJoinsAgain`.
 - **A rebooted node of five used to take the second way after 5 s**, so as not to wait for a dead peer (5631fb7). That
   gives up a sound disk's vote for a while. Two other disks failed in that while, and the group was stuck for good (1 seed
   in 6,000). Letting the learner go back to its old folder did not help: the old member's removal was already in the log.

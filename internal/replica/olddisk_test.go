@@ -423,6 +423,24 @@ func TestLearnerThatWasDroppedJoinsAgain(t *testing.T) {
 	g.settle()
 }
 
+// The leader would never send the lost entries again, so it has to say that they were acknowledged.
+func TestLearnerWithAnOldDiskJoinsAgain(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	stop := g.load(time.Millisecond) // or the learner would be seated while it is down
+	g.Node(3).SwapDisk(nil)
+	g.start(3)
+	g.await("a learner", func() bool { return g.status(3).Role == replica.RoleLearner })
+	backup, holds := g.Node(3).CopyDisk(), g.status(3).LastIndex
+	g.await("it to acknowledge more", func() bool { return g.status(1).Members[3].Match > holds+10 })
+	g.Node(3).SwapDisk(backup)
+	g.await("the old voter to be removed", func() bool { return len(g.status(1).Members) == 3 })
+	g.Run(time.Second)
+	stop()
+	g.start(3)
+	g.settle()
+}
+
 // Node 1's last entries were never committed. It is killed just as the write that replaces them is done.
 func TestKillDuringAnOverwriteLeavesTheDiskProven(t *testing.T) {
 	g := newGroup(t, 1, 3)

@@ -95,7 +95,7 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := new(replicapb.RollCall)
+	call := &replicapb.RollCall{Member: r.home.member}
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
@@ -133,7 +133,7 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
 	}
 	for _, p := range r.progress() {
-		if term, err := r.log.Term(p.match); err == nil && !p.learner && nodeOf(p.id) == from {
+		if term, err := r.log.Term(p.match); err == nil && p.id == call.Member {
 			report.Acknowledged = position{term, p.match}.proto()
 		}
 	}

@@ -326,7 +326,9 @@ type RollCall struct {
 	// Random. The answer repeats it, which shows that it was made after the round began.
 	Round uint64 `protobuf:"fixed64,1,opt,name=round,proto3" json:"round,omitempty"`
 	// Unless 0, the caller asks the leader to add it as a new member, and will know that member by this.
-	Ticket        uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The member that the caller's disk belongs to, if any.
+	Member        uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *RollCall) GetTicket() uint64 {
 	return 0
 }
 
+func (x *RollCall) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
 // Report answers a RollCall.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +397,7 @@ type Report struct {
 	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Random, and new each time that the replica is opened.
 	Life uint64 `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
-	// From a leader: the last entry that the voter on the caller's node acknowledged.
+	// From a leader: the last entry that the caller's member acknowledged.
 	Acknowledged  *Position `protobuf:"bytes,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1148,10 +1157,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"8\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"\x94\x02\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\x04R\x06member\"\x94\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
