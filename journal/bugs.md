@@ -217,3 +217,15 @@ does not drain sooner, and no test holds the ratio.
 **Found by** planting bugs under the fault tests that had been changed. With log time made to follow the slowest clock,
 `TestOneWrongClockNeitherDragsNorFreezesLogTime` still met its bound of 250 ms, which elections need: log time runs on by itself, and only
 the time that they lose stays lost. Now it also demands that the lag is under 2 ms a second later. The planted bug leaves 93.
+
+## A retried command with an empty reply ran again, on some replicas
+
+**Found by** `make chaos`, seed 11, as "replicas disagree". The simulator passed 500 seeds of the same code. We first suspected the new way of
+feeding a lagging follower, and then the new row cache. A build that logged every entry's writes, and checked every read and insert against
+the disk, showed within a minute that one replica stored a second reply to a request where another did not.
+
+**Cause.** A command with nothing but conditions has an empty reply, and `session` took a nil reply for none. Once rows were copied into the
+store's layers, an empty value came back as nil from memory, and as an empty slice from disk. So a replica that had not flushed the reply judged
+the retry anew, perhaps to another answer. Such a command has no effects, so nothing was applied twice.
+
+**Fix.** `session` asks whether the row exists, and `Store.Get` gives nil for every empty value. `TestAnEmptyReplyIsAReply`.

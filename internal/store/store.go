@@ -91,7 +91,8 @@ func (s *Store) Close() error {
 	return s.disk.close()
 }
 
-// Get returns the key's value, which must not be changed and stays valid for ever.
+// Get returns the key's value, which must not be changed and stays valid for ever. An empty one
+// is nil wherever it was found, or replicas could tell what each of them has flushed.
 func (s *Store) Get(key []byte) (value []byte, ok bool) {
 	t, hash := s.table(key), hashOf(key)
 	r := t.active.get(hash, key)
@@ -99,7 +100,10 @@ func (s *Store) Get(key []byte) (value []byte, ok bool) {
 		r = t.frozen.get(hash, key)
 	}
 	if r == nil {
-		return s.read(t, key)
+		if value, ok = s.read(t, key); len(value) == 0 {
+			value = nil
+		}
+		return value, ok
 	}
 	return r.value(), r.exists()
 }

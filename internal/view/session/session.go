@@ -59,7 +59,7 @@ func (l *Ledger) open(tx *state.Tx, key state.Key) *viewpb.Session {
 func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	id, key := cmd.Id, sessionKey(tx, cmd.Id)
 	session := l.open(tx, key)
-	if reply := judged(tx, cmd, session); reply != nil {
+	if reply, ok := judged(tx, cmd, session); ok {
 		return reply
 	}
 	tx.Origin = binary.BigEndian.AppendUint64(append(tx.BareKey(0)[:0], id.Session...), id.Number)
@@ -86,7 +86,7 @@ func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte 
 func Judged(tx *state.Tx, cmd *api.Command) bool {
 	var session viewpb.Session
 	tx.Load(sessionKey(tx, cmd.Id), &session)
-	if judged(tx, cmd, &session) != nil {
+	if _, ok := judged(tx, cmd, &session); ok {
 		return true
 	}
 	if cmd.IdempotencyKey == "" {
@@ -96,21 +96,21 @@ func Judged(tx *state.Tx, cmd *api.Command) bool {
 	return used
 }
 
-// judged returns the stored reply or a refusal, or nil for a command that is surely new.
-func judged(tx *state.Tx, cmd *api.Command, session *viewpb.Session) []byte {
+// judged returns the stored reply, which may be empty, or a refusal, or false for a command that is surely new.
+func judged(tx *state.Tx, cmd *api.Command, session *viewpb.Session) ([]byte, bool) {
 	id := cmd.Id
 	if id.Number < session.DoneBelow {
-		return tooOld(tx, "the client has already finished with this request")
+		return tooOld(tx, "the client has already finished with this request"), true
 	}
 	if id.Number <= session.Highest {
 		if reply, ok := tx.Get(replyKey(tx, id.Session, id.Number)); ok {
-			return reply
+			return reply, true
 		}
 	}
 	if id.FirstSentMs < tx.Now-windowMs || id.FirstSentMs > tx.Now+aheadMs {
-		return tooOld(tx, "the request was first sent too long ago to be judged, or the client's clock is wrong")
+		return tooOld(tx, "the request was first sent too long ago to be judged, or the client's clock is wrong"), true
 	}
-	return nil
+	return nil, false
 }
 
 // tooOld cannot speak for earlier attempts. Only the client knows whether there were any.

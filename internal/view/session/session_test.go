@@ -70,6 +70,21 @@ func TestNothingRunsTwice(t *testing.T) {
 	})
 }
 
+// A command with nothing but conditions has an empty reply, if they hold.
+func TestAnEmptyReplyIsAReply(t *testing.T) {
+	tx, runs := statetest.New(t), 0
+	cmd := request(1, 0, tx.Now)
+	for range 2 {
+		onceAlone(tx, cmd, func() []byte {
+			runs++
+			return []byte{}
+		})
+	}
+	if runs != 1 || !session.Judged(tx, cmd) {
+		t.Errorf("it ran %d times, and counts as judged: %t", runs, session.Judged(tx, cmd))
+	}
+}
+
 func TestManyRepliesAreDeletedInSteps(t *testing.T) {
 	const replies = 5000
 	tx := statetest.New(t)
