@@ -17,7 +17,7 @@ const (
 	stint = 500 * time.Microsecond
 	// There is time to spare while flushes are this far apart, and level 0 is no deeper than this.
 	leisureFlushGap = time.Second
-	leisureDepth    = compactionDepth * 3 / 2
+	leisureDepth    = compactionDepth * 5 / 4
 )
 
 var bulkBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bulkWriteBytes) }}

@@ -6,20 +6,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-// journal/view-storage.md has the measurements behind these.
+// journal/view-storage.md and disk-cost.md have the measurements behind these.
 const (
 	// compactionDepth is how many flushes of a table are merged downward together. More saves
 	// rewriting, but each costs a read from disk one more filter.
-	compactionDepth = 8
+	compactionDepth = 16
 	// maxDepth is the depth at which a flush waits for compactions to catch up.
-	maxDepth = 3 * compactionDepth
+	maxDepth = 2 * compactionDepth
 
 	// fileBytes keeps a file's filter and index small enough to load on the loop.
 	fileBytes = 8 << 20
 	// flushFileBytes makes one file of a table's share of a flush, so that its iterator stays open.
 	flushFileBytes = 8 * fileBytes
-	// separateValues is the size from which a value goes to a blob file, which most compactions leave alone.
-	separateValues = 2 << 10
+
+	// separateValues is the size from which a value goes to a blob file, which most compactions leave
+	// alone. The row of a small run is larger.
+	separateValues = 256
 	// blobFilesPerTable is how many one table may point into. Past it, a compaction gathers their values.
 	blobFilesPerTable = 256
 	// maxBlobWaste is the share of blob files' bytes that may be dead before compactions copy what is alive.
@@ -87,7 +89,7 @@ func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
 		TargetGarbageRatio: 1,
 	}
 	if d.wasteful.Load() {
-		policy.MaxBlobReferenceDepth = compactionDepth
+		policy.MaxBlobReferenceDepth = compactionDepth / 2
 	}
 	return policy
 }
