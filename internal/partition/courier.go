@@ -138,12 +138,3 @@ func (c *courier) arrived(ch *channel, through uint64) {
 		ch.overflowed, c.read, c.unread = false, min(c.read, ch.last), true
 	}
 }
-
-// sendReceipts answers other partitions' couriers. No step waits for that, so it is done seldom,
-// and not with a write to each of them for every entry.
-func (l *leader) sendReceipts() {
-	if now := l.host.Mono(); now-l.receiptsAt >= receiptsApart && len(l.receipts.callers) > 0 {
-		l.receiptsAt = now
-		l.receipts.flush()
-	}
-}

@@ -43,9 +43,6 @@ type leader struct {
 	sluice  sluice
 	courier *courier
 	turns   *turns
-	// receipts are the answers to relay batches, which last left at receiptsAt.
-	receipts   outbox
-	receiptsAt time.Duration
 }
 
 // batch is the requests of one entry, in the entry's order.
@@ -179,7 +176,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.sluice.observe(b.proposedAt, l.host.Mono(), applied.Behind)
 	}
 	for i, r := range b.relayed {
-		l.receipts.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
+		l.out.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)

@@ -62,8 +62,6 @@ const (
 	// A relay channel holds this many messages or bytes in memory. The rest stay in the outbox.
 	channelMessages = 8192
 	channelBytes    = 8 << 20
-	// receiptsApart is the least time between answers to relay batches.
-	receiptsApart = 20 * time.Millisecond
 	// outboxScan bounds the outbox rows that one Advance reads.
 	outboxScan = 4096
 	// A channel starts again from its oldest message this long after a refusal, or after this long

@@ -132,7 +132,6 @@ func (p *Partition) serve() (wait time.Duration) {
 		return replica.TickInterval
 	}
 	p.leader.courier.carry()
-	p.leader.sendReceipts()
 	return p.leader.propose()
 }
 
