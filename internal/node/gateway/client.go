@@ -19,9 +19,9 @@ func (g *Gateway) Serve(conn *transport.Conn, trusted bool) {
 	defer g.leave(conn)
 	defer context.AfterFunc(g.ctx, func() { conn.Close() })()
 
-	client := Answers{conn}
+	client, in := Answers{conn}, Calls{Conn: conn}
 	for {
-		calls, err := ReceiveCalls(conn)
+		calls, err := in.Receive()
 		if err != nil {
 			return
 		}
@@ -72,23 +72,32 @@ func (g *Gateway) leave(conn *transport.Conn) {
 	}
 }
 
-// ReceiveCalls waits for the next calls on a connection. One that cannot be decoded ends it, with
-// an error under tag 0.
-func ReceiveCalls(conn *transport.Conn) ([]*api.Call, error) {
-	messages, err := conn.Receive()
+// Calls reads a connection's calls.
+type Calls struct {
+	Conn *transport.Conn
+	room []api.Call
+	list []*api.Call
+}
+
+// Receive waits for the next calls. Their bodies may be kept, but not the calls themselves. One that
+// cannot be decoded ends the connection, with an error under tag 0.
+func (c *Calls) Receive() ([]*api.Call, error) {
+	c.room, c.list = emptied(c.room), emptied(c.list)
+	messages, err := c.Conn.Receive()
 	if err != nil {
 		return nil, err
 	}
-	room, calls := make([]api.Call, len(messages)), make([]*api.Call, len(messages))
+	c.room, c.list = resized(c.room, len(messages)), resized(c.list, len(messages))
 	for i, message := range messages {
-		calls[i] = &room[i]
-		if err := calls[i].UnmarshalVTUnsafe(message); err != nil || calls[i].Tag == 0 {
+		call := &c.room[i]
+		if err := call.UnmarshalVTUnsafe(message); err != nil || call.Tag == 0 {
 			refusal := api.Errorf(api.Code_CODE_INVALID, "a message on this connection is not a Call with a tag")
-			Answers{conn}.Answer([]*api.Answer{{Reply: refusal.Encoded()}})
+			Answers{c.Conn}.Answer([]*api.Answer{{Reply: refusal.Encoded()}})
 			return nil, refusal
 		}
+		c.list[i] = call
 	}
-	return calls, nil
+	return c.list, nil
 }
 
 // Answers is the Sender at the other end of a connection.
@@ -106,13 +115,13 @@ var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "the connection has too many 
 // Answer closes a connection that has no room left at all.
 func (a Answers) Answer(answers []*api.Answer) {
 	queued := a.Conn.Queued()
-	messages := make([]transport.Message, len(answers))
-	for i, answer := range answers {
+	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(answers))
+	for _, answer := range answers {
 		if queued > crowdedBytes && len(answer.Reply) > smallReplyBytes {
 			answer.Reply, answer.Resent = crowded, true
 		}
 		queued += len(answer.Reply)
-		messages[i] = answer
+		messages = append(messages, answer)
 	}
 	if a.Conn.SendNow(messages...) != nil {
 		go a.Conn.Close()

@@ -24,7 +24,7 @@ type Dial func(ctx context.Context, node uint32, to Target) (*transport.Conn, er
 
 // Sender is where calls come from.
 type Sender interface {
-	// Answer must not block or keep the slice.
+	// Answer must not block, or keep the slice or its answers.
 	Answer([]*api.Answer)
 }
 
@@ -68,22 +68,20 @@ func (g *Gateway) Close() {
 	g.running.Wait()
 }
 
-// Forward sends calls on. Each gets one answer, unless it is withdrawn or the gateway closes.
-func (g *Gateway) Forward(from Sender, calls []*api.Call) {
-	layout := g.layout.Load()
-	var batches grouped[Target, *pending]
-	for _, call := range calls {
-		to := Target{Partition: layout.Owner(call.Slot).Id, Follower: call.Stale}
-		batches.add(to, &pending{call: call, from: from, tag: call.Tag})
-	}
-	for _, batch := range batches {
-		g.forward(batch.key, batch.items)
-	}
-}
+var sorters = sync.Pool{New: func() any { return new(grouped[Target, *api.Call]) }}
 
-func (g *Gateway) forward(to Target, batch []*pending) {
-	for g.ctx.Err() == nil && !g.route(to).add(batch) {
+// Forward sends calls on. Each gets one answer, unless it is withdrawn or the gateway closes. It
+// changes their tags, and keeps only their bodies.
+func (g *Gateway) Forward(from Sender, calls []*api.Call) {
+	layout, batches := g.layout.Load(), sorters.Get().(*grouped[Target, *api.Call])
+	defer sorters.Put(batches)
+	for _, call := range calls {
+		batches.add(Target{Partition: layout.Owner(call.Slot).Id, Follower: call.Stale}, call)
 	}
+	batches.drain(func(to Target, batch []*api.Call) {
+		for g.ctx.Err() == nil && !g.route(to).add(from, batch) {
+		}
+	})
 }
 
 func (g *Gateway) route(to Target) *route {
@@ -96,29 +94,11 @@ func (g *Gateway) route(to Target) *route {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r = g.routes[to]; r == nil {
-		r = &route{gateway: g, to: to, pending: map[uint64]*pending{}}
+		r = &route{gateway: g, to: to, pending: map[uint64]pending{}}
 		if g.ctx.Err() == nil {
 			g.routes[to] = r
 			g.running.Go(r.run)
 		}
 	}
 	return r
-}
-
-// grouped sorts the items of one batch into a few groups, in the order of their first items.
-type grouped[K comparable, V any] []group[K, V]
-
-type group[K comparable, V any] struct {
-	key   K
-	items []V
-}
-
-func (g *grouped[K, V]) add(key K, item V) {
-	for i := range *g {
-		if group := &(*g)[i]; group.key == key {
-			group.items = append(group.items, item)
-			return
-		}
-	}
-	*g = append(*g, group[K, V]{key, append(make([]V, 0, 8), item)})
 }

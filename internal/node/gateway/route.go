@@ -34,32 +34,41 @@ type route struct {
 
 	mu      sync.Mutex
 	link    *transport.Conn // nil while seeking
-	pending map[uint64]*pending
+	pending map[uint64]pending
 	bytes   int
 	lastTag uint64
 	ended   bool
+
+	// These belong to receive.
+	received []api.Answer
+	answers  grouped[Sender, *api.Answer]
 }
 
+// pending is a call that waits for its answer, under a tag of the route's.
 type pending struct {
-	// call carries the route's tag, and tag is the sender's.
-	call *api.Call
-	from Sender
-	tag  uint64
+	command, query, relay []byte
+	slot                  uint32
+	// sends counts the links that it has gone out on.
+	sends uint32
+	from  Sender
+	tag   uint64 // the sender's
 	// waitingSince is when it last found itself without a link.
 	waitingSince time.Time
-	// sends counts the links that it has gone out on.
-	sends int
 }
 
 func (p *pending) size() int {
 	const framing = 32
-	return len(p.call.Command) + len(p.call.Query) + len(p.call.Relay) + framing
+	return len(p.command) + len(p.query) + len(p.relay) + framing
+}
+
+func (p *pending) call(tag uint64) *api.Call {
+	return &api.Call{Tag: tag, Slot: p.slot, Command: p.command, Query: p.query, Relay: p.relay}
 }
 
 // add reports false if the route has ended.
-func (r *route) add(batch []*pending) bool {
-	var refused []*pending
-	messages := make([]transport.Message, 0, len(batch))
+func (r *route) add(from Sender, batch []*api.Call) bool {
+	var refused []pending
+	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(batch))
 
 	r.mu.Lock()
 	if r.ended {
@@ -67,20 +76,20 @@ func (r *route) add(batch []*pending) bool {
 		return false
 	}
 	link := r.link
-	for _, p := range batch {
+	for _, call := range batch {
+		p := pending{command: call.Command, query: call.Query, relay: call.Relay, slot: call.Slot, from: from, tag: call.Tag}
 		if len(r.pending) >= routeCalls || r.bytes+p.size() > routeBytes {
 			refused = append(refused, p)
 			continue
 		}
-		r.lastTag++
-		p.call.Tag, r.pending[r.lastTag] = r.lastTag, p
-		r.bytes += p.size()
 		if link == nil {
 			p.waitingSince = time.Now()
 		} else {
-			p.sends++
-			messages = append(messages, p.call)
+			p.sends, messages = 1, append(messages, call)
 		}
+		r.lastTag++
+		call.Tag, r.pending[r.lastTag] = r.lastTag, p
+		r.bytes += p.size()
 	}
 	r.mu.Unlock()
 
@@ -97,27 +106,21 @@ func send(link *transport.Conn, messages []transport.Message) {
 	}
 }
 
-func refuse(calls []*pending, err *api.Error) {
+func refuse(calls []pending, err *api.Error) {
 	reply := err.Encoded()
 	var answers grouped[Sender, *api.Answer]
 	for _, p := range calls {
 		answers.add(p.from, &api.Answer{Tag: p.tag, Reply: reply, Resent: p.sends > 0})
 	}
-	deliver(answers)
-}
-
-func deliver(answers grouped[Sender, *api.Answer]) {
-	for _, group := range answers {
-		group.key.Answer(group.items)
-	}
+	answers.drain(Sender.Answer)
 }
 
 // remove takes out the calls that pick chooses.
-func (r *route) remove(pick func(*pending) bool) (removed []*pending, link *transport.Conn) {
+func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending, link *transport.Conn) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for tag, p := range r.pending {
-		if pick(p) {
+		if pick(tag, p) {
 			delete(r.pending, tag)
 			r.bytes -= p.size()
 			removed = append(removed, p)
@@ -127,11 +130,13 @@ func (r *route) remove(pick func(*pending) bool) (removed []*pending, link *tran
 }
 
 func (r *route) withdraw(from Sender) {
-	removed, link := r.remove(func(p *pending) bool { return p.from == from })
-	messages := make([]transport.Message, len(removed))
-	for i, p := range removed {
-		messages[i] = &api.Call{Tag: p.call.Tag}
-	}
+	var messages []transport.Message
+	_, link := r.remove(func(tag uint64, p pending) bool {
+		if p.from == from {
+			messages = append(messages, &api.Call{Tag: tag})
+		}
+		return p.from == from
+	})
 	send(link, messages)
 }
 
@@ -194,8 +199,9 @@ func (r *route) attach(link *transport.Conn) {
 	r.link = link
 	messages := make([]transport.Message, 0, len(r.pending))
 	for _, tag := range slices.Sorted(maps.Keys(r.pending)) {
-		r.pending[tag].sends++
-		messages = append(messages, r.pending[tag].call)
+		p := r.pending[tag]
+		p.sends++
+		r.pending[tag], messages = p, append(messages, p.call(tag))
 	}
 	send(link, messages)
 }
@@ -205,8 +211,9 @@ func (r *route) detach() {
 	defer r.mu.Unlock()
 	r.link = nil
 	now := time.Now()
-	for _, p := range r.pending {
+	for tag, p := range r.pending {
 		p.waitingSince = now
+		r.pending[tag] = p
 	}
 }
 
@@ -216,45 +223,49 @@ func (r *route) receive(link *transport.Conn) error {
 	if err != nil {
 		return err
 	}
-	received := make([]api.Answer, len(messages))
+	r.received = resized(r.received, len(messages))
+	defer func() { r.received = emptied(r.received) }()
 	for i, message := range messages {
-		if err := received[i].UnmarshalVTUnsafe(message); err != nil {
+		if err := r.received[i].UnmarshalVTUnsafe(message); err != nil {
 			return err
 		}
 	}
-	var answers grouped[Sender, *api.Answer]
-	var behind []*pending
+	var behind []pending
 
 	r.mu.Lock()
-	for i := range received {
-		answer := &received[i]
-		p := r.pending[answer.Tag]
-		if p == nil {
+	for i := range r.received {
+		answer := &r.received[i]
+		p, ok := r.pending[answer.Tag]
+		if !ok {
 			continue
 		}
 		delete(r.pending, answer.Tag)
 		r.bytes -= p.size()
 		if answer.Behind {
-			call := &api.Call{Slot: p.call.Slot, Query: p.call.Query}
-			behind = append(behind, &pending{call: call, from: p.from, tag: p.tag})
+			p.sends = 0
+			behind = append(behind, p)
 			continue
 		}
 		answer.Tag, answer.Resent = p.tag, answer.Resent || p.sends > 1
-		answers.add(p.from, answer)
+		r.answers.add(p.from, answer)
 	}
 	r.mu.Unlock()
 
-	deliver(answers)
+	r.answers.drain(Sender.Answer)
 	r.passOn(behind)
 	return nil
 }
 
 // passOn takes reads that a follower could not answer to the leader.
-func (r *route) passOn(reads []*pending) {
+func (r *route) passOn(reads []pending) {
 	switch {
 	case len(reads) == 0:
 	case r.to.Follower:
-		r.gateway.forward(Target{Partition: r.to.Partition}, reads)
+		var calls grouped[Sender, *api.Call]
+		for _, p := range reads {
+			calls.add(p.from, p.call(p.tag))
+		}
+		calls.drain(r.gateway.Forward)
 	default:
 		refuse(reads, api.Errorf(api.Code_CODE_UNAVAILABLE,
 			"no replica of partition %d that can be reached has applied the index that the read asks for", r.to.Partition))
@@ -273,7 +284,7 @@ func (r *route) tend(ctx context.Context) {
 
 		switch {
 		case busy && !linked:
-			late, _ := r.remove(func(p *pending) bool { return r.link == nil && time.Since(p.waitingSince) > patience })
+			late, _ := r.remove(func(_ uint64, p pending) bool { return r.link == nil && time.Since(p.waitingSince) > patience })
 			refuse(late, api.Errorf(api.Code_CODE_UNAVAILABLE,
 				"partition %d has no leader that this node can reach: see `keelson cluster status`", r.to.Partition))
 		case busy:

@@ -91,9 +91,9 @@ func (l *loop) watchTurns() {
 func (l *loop) serveLink(link *transport.Conn) {
 	defer link.Close()
 	defer context.AfterFunc(l.ctx, func() { link.Close() })()
-	caller := gateway.Answers{Conn: link}
+	caller, in := gateway.Answers{Conn: link}, gateway.Calls{Conn: link}
 	for {
-		calls, err := gateway.ReceiveCalls(link)
+		calls, err := in.Receive()
 		if err != nil {
 			break
 		}
