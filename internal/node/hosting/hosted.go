@@ -105,6 +105,7 @@ func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
 	done := make(chan struct{})
 	select {
 	case l.inbox <- func() { fn(l); close(done) }:
+		l.nudge()
 	case <-ctx.Done():
 	}
 	select {

@@ -101,7 +101,7 @@ func (l *loop) serveLink(link *transport.Conn) {
 		for i, call := range calls {
 			requests[i] = partition.Decode(caller, call)
 		}
-		l.post(func() {
+		l.bring(func() {
 			for _, r := range requests {
 				l.partition.Submit(r)
 			}

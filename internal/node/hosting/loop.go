@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -17,8 +18,11 @@ import (
 // and a connection is not read while the inbox is full.
 const inboxEvents = 128
 
-// loop is one life of a replica, from Open to Close, and its partition.Host. One goroutine owns the
-// partition. All others reach it by posting a function to the inbox.
+// alarmSlack is how far off the alarm may be. Moving it can wake a thread.
+const alarmSlack = 100 * time.Microsecond
+
+// loop is one life of a replica, from Open to Close, and its partition.Host. The partition is reached
+// by putting a function in the inbox, and is used only in turns, which never overlap.
 type loop struct {
 	*Hosted
 	partition *partition.Partition
@@ -29,6 +33,14 @@ type loop struct {
 	cancel  context.CancelFunc
 	inbox   chan func()
 	working sync.WaitGroup
+
+	// turning is held for a turn. The loop's own goroutine takes one when it is nudged, or at the alarm.
+	turning         sync.Mutex
+	nudged          chan struct{}
+	alarm           *time.Timer
+	alarmAt, tickAt time.Duration
+	layoutInUse     *api.Layout
+	failure         error // why the replica has stopped
 
 	peers map[uint32]*peer
 	// relays holds the callbacks of the batches that the gateway has not answered.
@@ -47,6 +59,7 @@ type loop struct {
 func newLoop(ctx context.Context, h *Hosted) *loop {
 	l := &loop{
 		Hosted: h, began: time.Now(), inbox: make(chan func(), inboxEvents),
+		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
 		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[*transport.Conn]bool{},
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
@@ -54,11 +67,10 @@ func newLoop(ctx context.Context, h *Hosted) *loop {
 }
 
 func (l *loop) run() (err error) {
-	layout := l.layout.Load()
-	if l.partition, err = partition.Open(l.cfg.Replica, l, layout); err == nil {
+	if l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse); err == nil {
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)
-		err = l.turn(layout)
+		err = l.keepTurning()
 	}
 	l.cancel()
 	l.change(func() { l.loop, l.problem = nil, err })
@@ -69,63 +81,101 @@ func (l *loop) run() (err error) {
 	return err
 }
 
-// turn runs until the replica stops.
-func (l *loop) turn(layout *api.Layout) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var tickAt, wakeAt time.Duration
+// keepTurning takes the turns that nobody else does, until the replica stops.
+func (l *loop) keepTurning() error {
 	for {
 		select {
-		case event := <-l.inbox:
-			event()
-		case <-timer.C:
-			if wakeAt = 0; l.ctx.Err() != nil {
-				return errors.New("the node is stopping")
-			}
+		case <-l.nudged:
+		case <-l.alarm.C:
 		}
-		for range len(l.inbox) {
-			(<-l.inbox)()
+		l.turning.Lock()
+		if l.ctx.Err() != nil {
+			l.failure = cmp.Or(l.failure, errors.New("the node is stopping"))
 		}
-		// Ticks that were missed are not made up for: a process that was paused should not blame its peers.
-		if now := l.Mono(); now >= tickAt {
-			tickAt = now + replica.TickInterval
-			l.partition.Tick()
+		for l.turn() {
 		}
-		if newest := l.layout.Load(); newest != layout {
-			layout = newest
-			l.partition.SetLayout(layout)
+		if l.failure != nil {
+			return l.failure // and keeps the lock, for the partition is about to be closed
 		}
-		wait, err := l.partition.Advance()
-		if err == nil {
-			err = l.ctx.Err()
-		}
-		if err != nil {
-			return err
-		}
-		l.turns.Add(1)
-		if serving := l.partition.Serving(); serving != l.serving {
-			l.change(func() { l.serving = serving })
-		}
-		now := l.Mono()
-		if at := min(now+wait, tickAt); at != wakeAt {
-			wakeAt = at
-			timer.Reset(at - now)
+		l.turning.Unlock()
+		if len(l.inbox) > 0 {
+			l.nudge()
 		}
 	}
 }
 
-// post hands an event to the loop, and reports false if this life is over.
-func (l *loop) post(event func()) bool {
+// turn gives the partition all that has happened, and reports whether it needs another turn at
+// once. The caller holds turning.
+func (l *loop) turn() (again bool) {
+	if l.failure != nil {
+		return false
+	}
+	for range len(l.inbox) {
+		(<-l.inbox)()
+	}
+	// Ticks that were missed are not made up for: a process that was paused should not blame its peers.
+	if now := l.Mono(); now >= l.tickAt {
+		l.tickAt = now + replica.TickInterval
+		l.partition.Tick()
+	}
+	if newest := l.layout.Load(); newest != l.layoutInUse {
+		l.layoutInUse = newest
+		l.partition.SetLayout(newest)
+	}
+	wait, err := l.partition.Advance()
+	if l.failure = cmp.Or(err, l.ctx.Err()); l.failure != nil {
+		return false
+	}
+	l.turns.Add(1)
+	if serving := l.partition.Serving(); serving != l.serving {
+		l.change(func() { l.serving = serving })
+	}
+	if wait <= 0 {
+		return true
+	}
+	now := l.Mono()
+	if at := min(now+wait, l.tickAt); l.alarmAt <= now || (at-l.alarmAt).Abs() > alarmSlack {
+		l.alarmAt = at
+		l.alarm.Reset(at - now)
+	}
+	return false
+}
+
+// post hands an event to the loop's own goroutine, unless this life is over.
+func (l *loop) post(event func()) {
+	l.put(event)
+	l.nudge()
+}
+
+// bring is post for an event that makes little work. If nobody is taking a turn, the caller takes
+// one itself, since waking a thread would cost more than that.
+func (l *loop) bring(event func()) {
+	if l.put(event); !l.turning.TryLock() {
+		return // Whoever has the lock looks at the inbox after giving it up.
+	}
+	again := l.turn() || l.failure != nil
+	l.turning.Unlock()
+	if again || len(l.inbox) > 0 {
+		l.nudge()
+	}
+}
+
+func (l *loop) put(event func()) {
 	select {
 	case l.inbox <- event:
-		return true
+		return
 	default:
 	}
 	select {
 	case l.inbox <- event:
-		return true
 	case <-l.ctx.Done():
-		return false
+	}
+}
+
+func (l *loop) nudge() {
+	select {
+	case l.nudged <- struct{}{}:
+	default:
 	}
 }
 
@@ -175,6 +225,7 @@ func (r *relayAnswers) Answer(answers []*api.Answer) {
 	// The gateway must not be blocked, and may be refusing from within the loop itself.
 	select {
 	case l.inbox <- event:
+		l.nudge()
 	default:
 		go l.post(event)
 	}
