@@ -79,6 +79,7 @@ func (p *Partition) answerReads() {
 		case now-r.deadline >= followerPatience:
 			p.out.add(r, &api.Answer{Behind: true})
 		default:
+			p.ApplyNow()
 			return false
 		}
 		return true

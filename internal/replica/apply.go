@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -71,10 +72,12 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
 }
 
-// mayApply has a follower finish the write that the leader is waiting for first. Otherwise its
-// acknowledgment would stand behind its apply, and each commit would take two applies in a row.
+// ApplyNow has a follower apply all that it knows to be committed. Left alone it does so once in a
+// tick: entries cost less in a run, with warm caches, and its acknowledgments seldom stand behind them.
+func (r *Replica) ApplyNow() { r.applying = r.applied.index < r.commit }
+
 func (r *Replica) mayApply() bool {
-	return r.unapplied != nil && (!r.writer.running || r.applyOverdue || r.leader.leading)
+	return r.unapplied != nil && (r.applying || r.soft.RaftState != raft.StateFollower)
 }
 
 func (r *Replica) apply() {
@@ -83,6 +86,9 @@ func (r *Replica) apply() {
 	}
 	batch := r.unapplied
 	deadline := r.host.Mono() + maxApplyTime
+	if r.soft.RaftState == raft.StateFollower {
+		deadline = r.host.Mono() + followerApplyTime
+	}
 	for len(batch.Entries) > 0 && r.err == nil && !r.flushIsBehind() {
 		e := batch.Entries[0]
 		batch.Entries = batch.Entries[1:]
@@ -95,7 +101,7 @@ func (r *Replica) apply() {
 			batch.Responses = batch.Responses[1:]
 		}
 		if len(batch.Entries) == 0 {
-			r.unapplied, r.applyOverdue = nil, false
+			r.unapplied, r.applying = nil, r.applying && r.applied.index < r.commit
 		} else if r.host.Mono() > deadline {
 			return
 		}

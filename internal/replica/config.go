@@ -120,6 +120,8 @@ const (
 	// One Advance applies entries up to this size, and stops early after this time.
 	maxApplyBytes = 1 << 20
 	maxApplyTime  = 5 * time.Millisecond
+	// A follower looks up sooner, since the leader may be waiting for its acknowledgment.
+	followerApplyTime = 100 * time.Microsecond
 
 	// A lagging follower gets the log in appends of this size, at 16 MiB/s and more (catchUp).
 	catchUpAppendBytes  = 256 << 10

@@ -54,11 +54,10 @@ type Replica struct {
 	members *replicapb.Members // as of applied; replaced, never changed
 	peers   []*peer            // the other members, in the table's order
 
-	applied   position
-	unapplied *raftpb.Message // a batch of committed entries, partly applied
-	// applyOverdue is set once they have waited for one write, so that they wait for no other.
-	applyOverdue bool
-	servesFrom   uint64 // the index to apply before answering stale reads
+	applied    position
+	unapplied  *raftpb.Message // a batch of committed entries, partly applied
+	applying   bool            // on a follower: from ApplyNow until it has caught up
+	servesFrom uint64          // the index to apply before answering stale reads
 
 	writer   writer
 	flusher  flusher
@@ -142,6 +141,7 @@ func (r *Replica) Tick() {
 	if r.raft == nil {
 		return
 	}
+	r.ApplyNow()
 	r.tickOutgoing()
 	r.tickCatchUp()
 	r.tickWatchdog()

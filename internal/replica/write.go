@@ -66,7 +66,7 @@ func (r *Replica) startWrite() {
 	w.kept = mark.Index
 	r.background(write.Run, func() {
 		r.log.Done(write)
-		w.running, r.applyOverdue = false, r.unapplied != nil
+		w.running = false
 		r.testify(mark)
 		r.release(&w.current)
 	})
