@@ -12,7 +12,7 @@ const (
 	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for
 	// each of its requests is enough, which is less than a commit takes for a lone client.
 	gatherPerRequest = 200 * time.Microsecond
-	gatherTime       = 2 * time.Millisecond
+	gatherTime       = 3 * time.Millisecond
 
 	// An entry handles between these many deadlines, if so many are due. See sluice.
 	minDeadlines = 8
