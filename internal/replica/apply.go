@@ -72,12 +72,12 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
 }
 
-// ApplyNow has a follower apply all that it knows to be committed. Left alone it does so once in a
-// tick: entries cost less in a run, with warm caches, and its acknowledgments seldom stand behind them.
+// ApplyNow has a follower apply all that it knows to be committed. While entries keep coming it
+// does so only once in a tick: they cost less in a run, and its acknowledgments seldom stand behind them.
 func (r *Replica) ApplyNow() { r.applying = r.applied.index < r.commit }
 
 func (r *Replica) mayApply() bool {
-	return r.unapplied != nil && (r.applying || r.soft.RaftState != raft.StateFollower)
+	return r.unapplied != nil && (r.applying || r.soft.RaftState != raft.StateFollower || r.commit == r.last().index)
 }
 
 func (r *Replica) apply() {

@@ -256,3 +256,16 @@ func TestProposalsInFlightAreBounded(t *testing.T) {
 	}
 	t.Fatal("65 MiB were accepted")
 }
+
+func TestABusyFollowerAppliesInRunsUnlessItIsAsked(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	follower := g.others(g.awaitLeader(g.ids...))[0]
+	defer g.load(time.Millisecond)()
+	g.await("committed entries to wait", func() bool { s := g.status(follower); return s.Commit >= s.Applied+3 })
+	p, commit := g.procs[follower], g.status(follower).Commit
+	p.Do(p.r.ApplyNow)
+	g.Run(time.Microsecond)
+	if applied := g.status(follower).Applied; applied < commit {
+		t.Errorf("it has applied up to %d, and knows of %d", applied, commit)
+	}
+}
