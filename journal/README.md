@@ -7,6 +7,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [consensus](consensus.md) ·
 [the log's files](log-files.md) ·
 [snapshots](snapshots.md) ·
+[getting over a fault](recovery.md) ·
 [log time](log-time.md) ·
 [old and empty disks](old-disks.md), with the proof
 

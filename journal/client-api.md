@@ -28,7 +28,8 @@ therefore nearly always has a copy outstanding when that comes, and must say "ou
 that a minority plainly refused. Reading the gateway showed that the first version would, and it also closed the old connection as soon as it
 moved to another node, with the same effect. Now it skips an attempt that would probably be cut off, and lets
 an old connection deliver its refusals. That gives up the last two seconds or so of a deadline, and only after
-a refusal that took about as long.
+a refusal that took about as long. A command without a deadline, or one whose partition works on the new connection,
+does not wait for the old one ([recovery.md](recovery.md)).
 
 Over HTTP an unknown outcome is never a 503, since proxies repeat those. And unknown JSON fields are refused,
 where the library's default drops them: a misspelled `ifVersion` would have made a swap a plain put.

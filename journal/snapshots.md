@@ -22,11 +22,17 @@ snapshot back on the other side as storage work, in no order with the entries be
 A replica with an empty disk has no Raft node to step a snapshot into, so it would have been a second mechanism.
 
 Instead `Storage.Snapshot` never has one. The leader sees that a member needs entries that are gone, takes a
-checkpoint in its next flush, and repeats an offer. The receiver pulls 512 KiB at a time, each chunk with a CRC,
-at most 100 MiB/s, and syncs each chunk so that the log's syncs never queue behind a mass of dirty pages. Pulling
+checkpoint in its next flush, and repeats an offer. The receiver pulls four files at a time, in chunks of 512 KiB with a CRC,
+at most 150 MiB/s, and syncs each chunk so that the log's syncs never queue behind a mass of dirty pages. Pulling
 gives flow control and retries with no position kept at the sender. Committed state is right whoever leads, so a
 transfer also survives an election. If either end dies, the other gives up (the receiver after 4 s, the sender
-after 10) and the transfer starts again from the beginning.
+after 10), and there is a new offer.
+
+A transfer used to start again from its first byte. Now the files stay in `incoming/`, for 30 s if no offer comes.
+An offer has a hash of each file, and the receiver keeps the copies that match. Pebble's files never change, so the
+sender's next checkpoint shares all that it has not compacted since. That needs no record of progress, which a
+crash could spoil, and works for an empty disk too, which is a new member after each restart. A different sender
+has different files. A replica that stops for an error, such as a full disk, removes the folder at once.
 
 The sender reads every row of the checkpoint before it offers it. A CRC made while reading a damaged file would
 only prove that the damage arrived intact. The checkpoint's files are links to the live ones, so if this read
@@ -37,7 +43,7 @@ fails, the sender is the one that gets rebuilt.
 The receiver stops Raft, lets its writes finish, and renames the finished folder to `state-N`. The highest N is
 the state. Then it runs the same code as at any start: if the log lacks the state's last entry, the log is reset
 to follow it. So there is no recovery code for a crash in the middle. `TestCrashAtEveryStepOfAnInstall` crashes
-the receiver before each sync, rename and removal, by kill and by power cut: 34 points for a follower and 62 for
+the receiver before each sync, rename and removal, by kill and by power cut: 36 points for a follower and 64 for
 a new member. None costs the disk.
 
 A new member gets its folder, id included, in one rename after the whole snapshot is there. Until then it has
@@ -45,9 +51,10 @@ promised nothing, and a restart just asks again.
 
 ## Measured
 
-Three replicas in one process on real files, with 500 MB of incompressible state and 10 MB/s of new entries, on a
+With one chunk at a time: three replicas in one process on real files, with 500 MB of incompressible state and 10 MB/s of new entries, on a
 very busy machine. One was given an empty folder. In two runs it was a serving voter again after 5.9 s. Meanwhile
 commits took 0.9 ms at the median and 12 to 14 ms at p99, and there was no election.
 
-One chunk is in flight at a time, so a round trip of 50 ms would allow only 10 MB/s. Replicas that far apart need a
-window. The simulation's one finding here is the first bug in `consensus.md`.
+[recovery.md](recovery.md) has the figures under Tidewell's load, with up to 3.5 GB.
+
+Four chunks are in flight, so a round trip of 50 ms would allow only 40 MB/s. The simulation's one finding here is the first bug in `consensus.md`.

@@ -63,10 +63,11 @@ size: two allocations a batch. The buffer grows only when it is filled, so a pee
 
 ## Liveness
 
-An idle side sends one byte every 250 ms. The reader does not ask how long ago it last heard something: after our
+An idle side sends one byte every 200 ms. The reader does not ask how long ago it last heard something: after our
 own pause the answer would be "long ago" for every peer. It counts read deadlines that pass in a row with nothing
-on the socket, and gives up after five whole ones, 1.25 to 1.5 s. A pause of any length counts as one, and so does
+on the socket, and gives up after three whole ones if it dialed, 0.6 to 0.8 s, and otherwise after seven
+([recovery.md](recovery.md)). A pause of any length counts as one, and so does
 a time in which the caller chose not to receive. Any byte starts the count again, so a large message may trickle.
 
-With 2,000 idle connections, each end held 4.7 KB, its reader's stack included, and used 0.17 ms of CPU a second.
+With 2,000 idle connections and pings 250 ms apart, each end held 4.7 KB, its reader's stack included, and used 0.17 ms of CPU a second.
 That is a sixth of a core for each thousand, and is the price of noticing a paused peer this soon.

@@ -24,7 +24,7 @@ type Fault struct {
 	// It is null if that did not come about, or no node was harmed.
 	CaughtUp *float64 `json:"caught_up_at_s"`
 
-	// Outage lasts until the fault is undone, and Return from then until the next fault or the end
+	// Outage lasts until the fault is undone, and Return from then until a second before the next fault, or the end
 	// of the phases. CatchUp is from Undone to CaughtUp.
 	Outage  *Aftermath `json:"outage,omitempty"`
 	Return  *Aftermath `json:"return,omitempty"`
@@ -34,8 +34,10 @@ type Fault struct {
 // Aftermath is the stretch of time after an event. But for the gap, it counts in the run's whole seconds.
 type Aftermath struct {
 	Gap float64 `json:"gap_ms"`
-	// HealthyAfter is the time from the event to the end of the stretch's last unhealthy second.
+	// HealthyAfter is the time from the event until two seconds in a row are healthy, or else to the
+	// stretch's end. SettledAfter is until all the rest of them are.
 	HealthyAfter     float64 `json:"healthy_after_s"`
+	SettledAfter     float64 `json:"settled_after_s"`
 	Seconds          int     `json:"seconds"`
 	UnhealthySeconds int     `json:"unhealthy_seconds"`
 	TimeToReserve    Latency `json:"time_to_reserve_ms"`
@@ -52,7 +54,7 @@ func (t *tally) faults() []Fault {
 	for i := range faults {
 		f, next := &faults[i], t.length.Seconds()
 		if j := slices.IndexFunc(faults, func(later Fault) bool { return later.At > f.Undone }); j >= 0 {
-			next = faults[j].At
+			next = faults[j].At - 1 // what is due in that second may meet the fault
 		}
 		f.Outage, f.Return = t.aftermath(f.At, f.Undone), t.aftermath(f.Undone, next)
 		if f.CaughtUp != nil {
@@ -70,10 +72,16 @@ func (t *tally) aftermath(from, to float64) *Aftermath {
 		}
 	}
 	var all window
+	var streak int // of healthy seconds, until it has reached two
 	for second := int(from); second < min(max(int(to), int(from)+1), len(t.seconds)); second++ {
 		w := t.seconds[second]
-		if a.Seconds++; !w.load().Healthy {
-			a.UnhealthySeconds, a.HealthyAfter = a.UnhealthySeconds+1, round(float64(second+1)-from, 1)
+		if a.Seconds++; w.load().Healthy {
+			streak++
+		} else {
+			a.UnhealthySeconds, a.SettledAfter = a.UnhealthySeconds+1, round(float64(second+1)-from, 1)
+			if streak < 2 {
+				streak, a.HealthyAfter = 0, a.SettledAfter
+			}
 		}
 		for m := range all.latencies {
 			all.latencies[m].Merge(&w.latencies[m])
@@ -92,10 +100,10 @@ func printFaults(w io.Writer, faults []Fault) {
 		return
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "second\tevent\tgap ms\thealthy after s\tunhealthy seconds\ttime to reserve p99 ms\tworst\tslowest step p99 ms")
+	fmt.Fprintln(table, "second\tevent\tgap ms\thealthy after s\tsettled after s\tunhealthy seconds\ttime to reserve p99 ms\tworst\tslowest step p99 ms")
 	row := func(at float64, event string, a *Aftermath) {
-		fmt.Fprintf(table, "%.1f\t%s\t%.0f\t%.1f\t%d of %d\t%.0f\t%.0f\t%.0f\n",
-			at, event, a.Gap, a.HealthyAfter, a.UnhealthySeconds, a.Seconds, a.TimeToReserve.P99, a.TimeToReserve.Max, a.SlowestStep)
+		fmt.Fprintf(table, "%.1f\t%s\t%.0f\t%.1f\t%.1f\t%d of %d\t%.0f\t%.0f\t%.0f\n",
+			at, event, a.Gap, a.HealthyAfter, a.SettledAfter, a.UnhealthySeconds, a.Seconds, a.TimeToReserve.P99, a.TimeToReserve.Max, a.SlowestStep)
 	}
 	for _, f := range faults {
 		row(f.At, f.Do+" "+strings.Join(f.On, ","), f.Outage)
