@@ -23,7 +23,7 @@ A replica with an empty disk has no Raft node to step a snapshot into, so it wou
 
 Instead `Storage.Snapshot` never has one. The leader sees that a member needs entries that are gone, takes a
 checkpoint in its next flush, and repeats an offer. The receiver pulls four files at a time, in chunks of 512 KiB with a CRC,
-at most 150 MiB/s, and syncs each chunk so that the log's syncs never queue behind a mass of dirty pages. Pulling
+at most 100 MiB/s, and syncs each chunk so that the log's syncs never queue behind a mass of dirty pages. Pulling
 gives flow control and retries with no position kept at the sender. Committed state is right whoever leads, so a
 transfer also survives an election. If either end dies, the other gives up (the receiver after 4 s, the sender
 after 10), and there is a new offer.

@@ -130,7 +130,7 @@ const (
 	behindBytes = 2 << 20
 
 	chunkBytes = 512 << 10
-	// A snapshot comes as this many files at a time, and at 150 MiB/s at most.
+	// A snapshot comes as this many files at a time, and at 100 MiB/s at most.
 	fetchStreams      = 4
-	fetchBytesPerTick = 150 << 20 / second
+	fetchBytesPerTick = 100 << 20 / second
 )
