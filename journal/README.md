@@ -39,6 +39,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [the benchmark](benchmark.md) ·
 [the baseline](baseline.md) ·
 [batching](batching.md) ·
+[the commit cycle](commit-cycle.md) ·
 [busy keys](busy-keys.md) ·
 [the cost of applying](apply-cost.md) ·
 [rows in memory](rows-in-memory.md) ·

@@ -27,6 +27,31 @@ The last pair ran on another machine, whose host was crowded. There a cycle was 
 are the same design, and the difference shows the noise. The delay is kept: it does nothing at the ends, and in the
 middle it saves a quarter of the disk writes for 0.2 ms at the median. At peak it plays no part.
 
+## The same choice on `hot.json` and at peak
+
+Later, with a cheaper `Apply`, we ran it again on the Xeon. *By the commit* is as above; the last commit that has only
+that is `afb23b2`, and these runs put it back into newer code, with `gatherTime = 0` and `entriesInFlight = 1`. The delay
+now also lets [entries overlap](commit-cycle.md). `hot.json` was cut to phases of 3 s, and `peak.json` to 6 and 8 s with
+waits of up to 6 s, so its runs never leave memory. Every audit passed. Each figure is one run.
+
+| file | pacing | node CPU-s for 1,000 steps | time to reserve p50 | p99 |
+|---|---|---|---|---|
+| `hot.json` | commit | 0.331, 0.334 | 5.3, 5.4 | 12.8, 13.9 |
+| | up to 2 ms | 0.281, 0.283 | 6.6, 6.7 | 12.5, 12.1 |
+| | **up to 3 ms** | 0.242, 0.241 | 7.0, 7.0 | 16.0, 12.7 |
+| `peak.json` | commit | 0.183 | 7.0 | 16.2 |
+| | up to 2 ms | 0.172 | 7.8 | 17.5 |
+| | **up to 3 ms** | 0.157 | 8.7 | 20.1 |
+| | up to 3 ms, one entry in flight | 0.159 | 9.0 | 19.5 |
+| `sprint.json`, 4 and 6 s, before followers applied in runs | up to 1.2 ms | 0.180 | 6.4 | 15.4 |
+| | up to 2 ms | 0.164 | 7.4 | 14.1 |
+| | **up to 3 ms** | 0.145 | 7.6 | 13.5 |
+
+So it is a real trade. Pacing by the commit is 1.7 ms faster at the median, and its p99 was lower in the one run at peak.
+The delay of 3 ms takes 14 to 27% less CPU. We keep it, since CPU is over its limit and latency is not, and the tail of a
+crowded machine is made of waits for a core. Its price is that a few dozen callers in a closed loop get one answer
+each in 3 ms.
+
 ## A follower's apply stood in front of its acknowledgment
 
 The first runs at 16,000 bookings a second had a median time to reserve of 0.2 to 1.2 s, with loops that were only
@@ -34,8 +59,8 @@ half busy. A follower learns that entry N is committed from the message that bri
 and then applied N, so its acknowledgment left after that apply, and the leader then applied N+1 itself. Each cycle
 held two applies in a row, and a loop that was half busy was full.
 
-Now a follower waits for its write, acknowledges, and applies while the leader does (`Replica.mayApply`). Messages
-to peers are written at once, and no longer at the end of the loop's turn. Applying became a fifth cheaper in the
+So a follower was made to wait for its write, acknowledge, and apply while the leader does; by now it
+[applies in runs](commit-cycle.md). Messages to peers are written at once, and no longer at the end of the loop's turn. Applying became a fifth cheaper in the
 same hour, so the runs cannot say how much is due to which: with both, the median was 33 to 58 ms.
 
 ## What limits the peak
@@ -60,7 +85,7 @@ is different at peak is that a run has left memory by the time it wakes. The pro
 
 Not tried yet, in the order that we would: taking those reads off the loop, by keeping waiting runs in memory or by
 fetching a signal's run while its entry is being committed; answering a remote step without a second request;
-smaller blocks; a profile-guided build; huge pages as in [apply-cost.md](apply-cost.md).
+smaller blocks. A profile-guided build and huge pages [were tried later](commit-cycle.md).
 
 ## Tried at peak
 

@@ -20,7 +20,7 @@ import (
 	"keelson.dev/keelson/internal/store"
 )
 
-// Replica is used from one goroutine, the loop.
+// Replica is used by one goroutine at a time, the loop.
 //
 // An entry goes: Propose; sent to the followers while it is written here;
 // committed once a majority has synced it; applied; much later, flushed with

@@ -1,0 +1,82 @@
+# Where a request waits, and what a cycle costs
+
+At 80,000 steps a second, time to reserve had a p99 of 22 ms on `sprint.json` and of 73 to 82 on `peak.json`, and more than half
+of the nodes' CPU was not `Apply`. [batching.md](batching.md) had guessed at the parts of a cycle. Here they were measured.
+
+Unless it says otherwise, a figure is from one run of 15 nodes on the Xeon, on `sprint.json` cut to 4 s and then 6 or 8.
+
+## The timeline
+
+A passing patch wrote a time stamp to shared memory at each hop, in every process, for one call in 32 and for every entry.
+A booking waits for two commands and a read. In µs, at `2d69213`:
+
+| hop | a command: p50 | mean in the slowest 1% | a read: p50 | mean in the slowest 1% |
+|---|---|---|---|---|
+| client to gateway | 237 | 1,183 | 268 | 1,632 |
+| gateway to leader | 101 | 1,053 | 108 | 741 |
+| to the loop | 49 | 1,085 | 40 | 1,329 |
+| queued for an entry | 1,671 | 2,850 | | |
+| commit and apply, or the answer | 1,896 | 3,387 | 36 | 404 |
+| leader to gateway | 252 | 1,334 | 90 | 1,325 |
+| gateway to the caller | 223 | 628 | 196 | 1,039 |
+| **in all** | 4,664 | 11,524 | 1,106 | 6,473 |
+
+| a cycle | p50 | mean in the slowest 1% |
+|---|---|---|
+| from the proposal until the faster follower's write runs | 135 | 360 |
+| its write and sync | 391 | 916 |
+| until the leader applies | 128 | 1,131 |
+| apply | 786 | 1,804 |
+| answers, and the delay before the next entry | 516 | 1,019 |
+
+The rows that join hops are sums of their medians. In one second the machine made about 2,200 entries, 244,000 wake-ups, 195,000
+writes, 313,000 reads, 199,000 polls and 148,000 futex calls. That is over 100 wake-ups for an entry, and Raft needs
+few of them: most are calls on their way in, a few at a time.
+
+Of the nodes' CPU, `Apply` was 40%, sockets 14%, Go's scheduler with its polls and wake-ups 12%, the gateway's own code 6%,
+log writes 4%, decoding 3% and `sysmon` 3%.
+
+## Kept
+
+**The next entry is committed while the last is applied** (`ac7d61d`; `afc19bd` is the last without). A cycle was a commit plus
+an apply, so it grew as F / (1 - u), and at peak the slowest commands had spent 85 of their 113 ms queued or in their own cycle.
+Now a busy leader proposes by the clock, with up to four entries in flight, and serves its queue before it applies. These runs
+allowed three; those on the EPYC are of `peak.json` cut to 25 and 15 s, with waits of up to 22 s:
+
+| time to reserve p50, p99 in ms | one in flight | overlapped |
+|---|---|---|
+| EPYC, peak | 40, 179; 33, 141; 31, 90 | 31, 74; 30, 72; 31, 75 |
+| Xeon, 120,000 steps a second | 20, 41 | 16, 31 |
+
+The EPYC runs also differ in threads and huge pages. Overlap costs no CPU, and does nothing while a cycle is shorter than the delay.
+
+**A follower applies once in a tick**, some seven entries in a run, and looks at its inbox between them. A read that waits for an
+index, or a log with nothing uncommitted in it, has it apply at once. Node CPU for 1,000 steps fell from 0.164 and 0.166 s to 0.158
+and 0.157, with a p99 of 12.4 and 13.6 ms against 14.1 and 14.4. That was before the two exceptions were added. A stale read may now be
+a tick older than it was.
+
+**A link's reader takes the loop's turn itself** if nobody else has it (`loop.bring`). Posting woke a second thread only to queue a
+command. CPU fell by 1.5 to 1.8% in three pairs of runs, and p99 went from 15.5, 15.3 and 19.3 ms to 12.4, 13.6 and 19.7. Messages from peers
+still go to the loop's own goroutine: they lead to long applies, and the thread that read them is the one that polls the network.
+
+**The gateway allocates nothing for a call.** Those allocations were under 2% of the profile. The change was not measured alone.
+
+## Tried and dropped
+
+| idea | result |
+|---|---|
+| 4 or 6 threads for a node, not 3 | EPYC at peak: p99 of 72 and 75 ms against 74, for 2 and 5% more CPU |
+| 2 threads | 2% less CPU at 120,000 steps a second, and a p99 of 35 ms against 20 |
+| short scheduler slices (`sched_setattr`), so that a woken thread need not wait behind an apply | p99 of 22 to 24 ms with 0.1 ms and 18 with 0.5, against 20; on the EPYC, 65 against 48 |
+| a profile-guided build | nothing that showed: on a crowded EPYC, CPU was 0.142 and 0.159 against 0.145 and 0.156 |
+| huge pages, touched ahead of the heap ([apply-cost.md](apply-cost.md)) | after 13 s of warm-up, CPU was 0.147 and 0.135 against 0.143 and 0.147, for 100 MB more. First touches took a tenth of the CPU in a profile of a growing heap, so a long run may yet gain |
+
+Not built, since the timeline gave them little to win: one system call for a log write in place of two (the disk still gets
+a write and a flush), and followers that write on the reading goroutine (41 µs at the median). Applying on the leader before the commit would
+save about 0.7 ms a command, but needs a way to undo whole entries.
+
+## Wrong guesses
+
+The fixed cost of a cycle was thought to be 2.6 ms. A commit takes 0.65, and much of the rest was the delay that we had put there. We also expected
+the collector and flushes to make the tail at peak. Commands that met a collection were slower, but were only 3% of all, and
+the p99 of those that met nothing at all was nearly that of the whole. On the EPYC each hop between processes has a p99 of 4 to 10 ms, which is the wait for a core.
