@@ -43,4 +43,6 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [busy keys](busy-keys.md) ·
 [the cost of applying](apply-cost.md) ·
 [rows in memory](rows-in-memory.md) ·
-[the cost of clients](client-cost.md)
+[the cost of clients](client-cost.md) ·
+[short waits](short-waits.md) ·
+[fewer commands for a booking](commands-per-booking.md)

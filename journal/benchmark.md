@@ -46,8 +46,8 @@ A step that was committed and never acknowledged is not lost in this way: the ne
 The generator now sleeps on a timerfd, which holds no thread meanwhile: see [client-cost.md](client-cost.md).
 
 **The parts do not run with Go's defaults.** Each holds 256 MiB that it never touches, so it collects about once for each
-256 MiB of garbage. Each also runs on as few threads as its load needs: one more whenever they are three quarters busy, and
-at least two, or one for the gateway. `GOMAXPROCS` in the environment overrides this. The SDK changes neither setting, so a user's worker costs
+256 MiB of garbage. Each also runs on as few threads as its load needs: one more whenever they are 75% busy, and
+at least two. For the gateway that is 60% and one. `GOMAXPROCS` in the environment overrides this. The SDK changes neither setting, so a user's worker costs
 more until it does the same.
 
 The client's half of that charge is the worker's CPU, whose aim is 200 µs for a whole booking.

@@ -11,7 +11,7 @@ has no record, and a panic can be swallowed by a `recover` that was meant for so
 price is a new goroutine for each activation, and that deferred functions run at each yield, so a step in one only exits
 again. For the same reason a panic in a step's code is caught by the engine, before the workflow can see it.
 
-One hole remains: a step in a deferred function is recorded while the workflow itself is panicking.
+A step in a deferred function must not be recorded while the workflow itself is panicking, so each live step looks up its stack for a panic.
 
 ## Nothing goes live until the whole history has matched
 
@@ -45,9 +45,9 @@ so both show in the first test, not after the first crash.
 - A call without a slot, or a commit after 32 conflicts, is put off with a durable timer. That is marked as no attempt,
   or overload would use up `MaxAttempts` and fail bookings that were never tried. The delay is half the time since the
   run's last step, from 0.5 to 30 s, so that a long outage does not cycle every run through memory each second.
-- A timer or back-off of up to 250 ms stays in memory, but only while half the credit is free.
+- A timer or back-off of up to 250 ms stays in memory, but only while half the credit is free: see [short-waits.md](short-waits.md).
 
-These numbers were reasoned, not tuned.
+The other numbers were reasoned, not tuned.
 
 ## CPU: the aim of 40 µs a step was not shown
 

@@ -45,14 +45,6 @@ const (
 	Gateway   Role = "gateway"
 )
 
-// leastThreads lets the parts that a reservation waits for go on while their collector has a thread.
-func (r Role) leastThreads() int {
-	if r == Gateway {
-		return 1
-	}
-	return 2
-}
-
 // Hello introduces a part. One that was killed comes back under the same name.
 type Hello struct {
 	Role Role
@@ -129,7 +121,7 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 	}
 	defer runtime.KeepAlive(ballast())
 	if os.Getenv("GOMAXPROCS") == "" {
-		go fitThreads(ctx, hello.Role.leastThreads(), runtime.GOMAXPROCS(0))
+		go fitThreads(ctx, hello.Role, runtime.GOMAXPROCS(0))
 	}
 	go l.obey(in)
 
@@ -192,8 +184,8 @@ func (l *link) report(out *gob.Encoder) error {
 	}
 }
 
-// ballast makes collections rare, however small the live heap. It is never touched, so only the
-// garbage takes memory.
+// ballast makes collections rare, however small the live heap. Unless Go finds that it must
+// clear it, it is never touched, and only the garbage takes memory.
 func ballast() []byte { return make([]byte, 256<<20) }
 
 // OwnCPU is what this process has used.

@@ -8,24 +8,32 @@ import (
 )
 
 const (
-	// threadLoad is how busy a part's threads may be before it takes another.
-	threadLoad = 0.75
 	// A part looks at its load every loadEvery, and gives a thread back after calmTime without need of it.
 	loadEvery = 100 * time.Millisecond
 	calmTime  = time.Second
 )
 
-// fitThreads keeps the process to as few threads as its load needs, from least to most. With more,
+// threadsFor is how many threads a part needs to use so many cores. Those that a reservation waits
+// for have at least two, so that they go on while their collector has one. The gateway may have
+// one, which must be less busy for its queue to stay short.
+func threadsFor(role Role, cores float64) int {
+	if role == Gateway {
+		return max(int(math.Ceil(cores/0.6)), 1)
+	}
+	return max(int(math.Ceil(cores/0.75)), 2)
+}
+
+// fitThreads keeps the process to as few threads as its load needs, and at most so many. With more,
 // Go wakes one on another core for nearly every answer, which costs more than the answer.
-func fitThreads(ctx context.Context, least, most int) {
-	threads, used, at, needed := min(least, most), OwnCPU(), time.Now(), time.Now()
+func fitThreads(ctx context.Context, role Role, most int) {
+	threads, used, at, needed := min(threadsFor(role, 0), most), OwnCPU(), time.Now(), time.Now()
 	runtime.GOMAXPROCS(threads)
 	for ctx.Err() == nil {
 		time.Sleep(loadEvery)
 		before, then := used, at
 		used, at = OwnCPU(), time.Now()
 		cores := float64(used-before) / float64(at.Sub(then))
-		if need := min(max(int(math.Ceil(cores/threadLoad)), least), most); need >= threads || at.Sub(needed) > calmTime {
+		if need := min(threadsFor(role, cores), most); need >= threads || at.Sub(needed) > calmTime {
 			threads, needed = need, at
 			runtime.GOMAXPROCS(threads)
 		}
