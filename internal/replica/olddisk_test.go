@@ -431,12 +431,15 @@ func TestLearnerWithAnOldDiskJoinsAgain(t *testing.T) {
 	g.Node(3).SwapDisk(nil)
 	g.start(3)
 	g.await("a learner", func() bool { return g.status(3).Role == replica.RoleLearner })
-	backup, holds := g.Node(3).CopyDisk(), g.status(3).LastIndex
-	g.await("it to acknowledge more", func() bool { return g.status(1).Members[3].Match > holds+10 })
+	backup, last := g.Node(3).CopyDisk(), g.status(1).LastIndex
+	g.await("it to acknowledge more", func() bool { return g.status(1).Members[3].Match > last })
 	g.Node(3).SwapDisk(backup)
 	g.await("the old voter to be removed", func() bool { return len(g.status(1).Members) == 3 })
 	g.Run(time.Second)
 	stop()
+	if !g.status(1).Members[2].Learner {
+		t.Fatal("the story needs a group of two voters and a learner")
+	}
 	g.start(3)
 	g.settle()
 }

@@ -196,8 +196,7 @@ func (t *tally) result() *Result {
 			w.addCost(t.Costs[i], t.Costs[i+1])
 		}
 		start, seconds := t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds)
-		healthyAfter := t.aftermath(start, start+seconds).HealthyAfter
-		r.Phases = append(r.Phases, Phase{r.Audit, start, seconds, p.Measure, healthyAfter, t.phases[i].figures()})
+		r.Phases = append(r.Phases, Phase{r.Audit, start, seconds, p.Measure, t.aftermath(start, start+seconds), t.phases[i].figures()})
 	}
 	r.Figures = t.measured.figures()
 	for i, w := range t.seconds {

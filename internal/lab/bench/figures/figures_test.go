@@ -80,6 +80,7 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 		"gap": {r.LongestGap, 700}, "steps a second": {r.StepsPerS, 3000}, "in flight": {float64(r.InFlightMax), 4000},
 		"gap of the fault": {r.Faults[1].Outage.Gap, 700}, "worst in the fault": {r.Faults[1].Outage.TimeToReserve.Max, 702},
 		"healthy after the return": {r.Faults[1].Return.HealthyAfter, 0.8},
+		"unhealthy seconds":        {float64(r.Phases[1].Health.UnhealthySeconds), 2},
 		"paid":                     {float64(r.Bookings["paid"]), 2000}, "node CPU": {*r.CPU.Nodes, 1}, "worker CPU": {r.CPU.Workers, 0.5}, "memory": {*r.NodeRSSMax, 1024},
 	} {
 		if got, want := figure[0], figure[1]; math.Abs(got/want-1) > 0.05 {

@@ -68,12 +68,11 @@ type Figures struct {
 
 // Phase is one of the workload's phases.
 type Phase struct {
-	Audit   string  `json:"audit"`
-	Start   float64 `json:"start_s"`
-	Seconds float64 `json:"seconds"`
-	Measure bool    `json:"measure"`
-	// HealthyAfter is that of the phase as an Aftermath.
-	HealthyAfter float64 `json:"healthy_after_s"`
+	Audit   string     `json:"audit"`
+	Start   float64    `json:"start_s"`
+	Seconds float64    `json:"seconds"`
+	Measure bool       `json:"measure"`
+	Health  *Aftermath `json:"health"`
 	*Figures
 }
 
@@ -100,10 +99,11 @@ func (r *Result) PrintPhases(w io.Writer) {
 		}
 		return *value
 	}
-	const row = "%8v %9v %16v %16v %17v %10v %10v\n"
-	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "healthy after, s", "CPU s/1000 steps", "memory MB", "folder MB")
+	const row = "%8v %9v %16v %16v %18v %17v %10v %10v\n"
+	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "healthy after, s", "unhealthy seconds",
+		"CPU s/1000 steps", "memory MB", "folder MB")
 	for _, p := range r.Phases {
-		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, p.HealthyAfter,
+		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, p.Health.HealthyAfter, p.Health.UnhealthySeconds,
 			known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
 	}
 	fmt.Fprintln(w)
