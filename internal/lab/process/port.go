@@ -7,9 +7,9 @@ import (
 	"strconv"
 )
 
-// The kernel gives ports from 32768 up to outgoing connections, and one of those could take a
-// program's port while the program is down.
-const firstPort, lastPort = 10000, 32767
+// Kernels give ports from 32768 up to outgoing connections, and some from 16384. One of those could
+// take a program's port while the program is down.
+const firstPort, lastPort = 10000, 16383
 
 // Port is a loopback TCP port that stays free for one program, through all of its restarts.
 type Port struct {
