@@ -32,7 +32,7 @@ type WorkerOptions struct {
 
 // Worker executes workflows in this process. Give it their code with [Workflow.Handle], then call
 // Run. Any number of workers can serve the same workflows, and if one dies or freezes, the others
-// take over its runs within five seconds.
+// take over its runs within five seconds, or behind a wave of timers that is due by then.
 type Worker struct {
 	client  *Client
 	config  worker.Config

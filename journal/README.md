@@ -41,6 +41,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [batching](batching.md) ·
 [the commit cycle](commit-cycle.md) ·
 [busy keys](busy-keys.md) ·
+[backlogs and overload](backlogs.md) ·
 [the cost of applying](apply-cost.md) ·
 [rows in memory](rows-in-memory.md) ·
 [the cost of clients](client-cost.md) ·

@@ -210,7 +210,7 @@ on replies refused everything behind the large ones, and a bystander's p99 was 5
 **Cause.** An entry handled two deadlines for each row that its commands added, so every live command paid for many leases.
 
 **Fix.** One for every two rows, which still keeps pace. Three to six times as many steps commit in the first 10 s. The backlog as a whole
-does not drain sooner, and no test holds the ratio.
+does not drain sooner, and no test holds the ratio. The leader has since taken the ratio's place: see [backlogs](backlogs.md).
 
 ## A test of log time that a slow clock could pass
 

@@ -117,6 +117,8 @@ So refusing by delay seemed to slow the drain at first, and we do not know why. 
 
 ## Overload
 
+This section and the next are from before clients took turns in the queue: see [backlogs.md](backlogs.md).
+
 One partition on three nodes of 4 cores. Time to reserve stayed near 50 ms at p99 up to 5,000 bookings a second, which is 25,000 steps. Each run
 offered more for 20 s, and then half of that rate. No run had an election that we saw.
 

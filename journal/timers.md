@@ -20,7 +20,8 @@ Stamps are rounded down to the millisecond, so a delay ends one millisecond afte
 
 ## A wave
 
-Each entry fires a capped share of what is due: 256 rows, and 8 more for each command in it. `BenchmarkTimerWave` has
+Each entry fires a capped share of what is due. The leader now sets it, as [backlogs.md](backlogs.md) tells; this section
+is from when it was 256 rows, and 8 more for each command in the entry. `BenchmarkTimerWave` has
 100,000 timers, one partition's share of the storm, come due at once, after a flush. Two runs on a busy machine:
 
 | | entries | µs a timer | median entry | slowest entry |

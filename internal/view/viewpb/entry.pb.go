@@ -37,7 +37,7 @@ type Entry struct {
 	Commands [][]byte `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Encoded pops and claims that can wait. One that finds no work leaves no trace, and may come again.
 	Polls [][]byte `protobuf:"bytes,6,rep,name=polls,proto3" json:"polls,omitempty"`
-	// How many rows' worth of deadlines it handles, if that many are due. 0 is a usual number.
+	// How many rows' worth of deadlines it handles, if that many are due. 0 stands for 256.
 	DeadlineRows  uint32 `protobuf:"varint,7,opt,name=deadline_rows,json=deadlineRows,proto3" json:"deadline_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
