@@ -279,6 +279,30 @@ func TestARefusalFromOutsideTheLogCannotSpeakForAnUnansweredCopy(t *testing.T) {
 	}
 }
 
+// The node takes calls and answers none, as one does that is cut off from the others. Each attempt
+// would time out by itself, but then the next would go to the same node.
+func TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	var cutOff string
+	var swallowed int
+	p := &tap{onAnswer: func(r *request, _ *api.Answer) bool {
+		if r.addr == cutOff {
+			swallowed++
+		}
+		return r.addr != cutOff
+	}}
+	c := connect(t, p, cluster.Addrs[0])
+	c.do(increment("a"))
+	p.locked(func() { cutOff = c.Addr() })
+	sum := c.do(increment("a")).GetAdd().GetNumber()
+	p.locked(func() {
+		if sum != 2 || swallowed > 1 {
+			t.Errorf("the sum is %d, after %d attempts on the node that is cut off", sum, swallowed)
+		}
+	})
+}
+
 // A leader that is cut off cannot empty its queue. One call is left unanswered in it, and the rest are
 // refused. That attempt would time out by itself, but then the next would go to the same node.
 func TestItLeavesANodeThatAnswersNothingButOverload(t *testing.T) {
@@ -303,14 +327,18 @@ func TestItLeavesANodeThatAnswersNothingButOverload(t *testing.T) {
 	c := connect(t, p, cluster.Addrs[0])
 	p.locked(func() { cutOff = c.Addr() })
 	var callers sync.WaitGroup
-	callers.Go(func() { _, _ = c.Do(c.ctx, increment("a")) })
 	for range 8 {
-		callers.Go(func() { _, _ = c.Ask(c.ctx, &api.Query{Kind: &api.Query_Get{Get: &api.Get{Key: "a"}}}) })
+		callers.Go(func() {
+			if _, err := c.Ask(c.ctx, &api.Query{Kind: &api.Query_Get{Get: &api.Get{Key: "a"}}}); err != nil {
+				t.Error(err)
+			}
+		})
 	}
+	sum := c.do(increment("a")).GetAdd().GetNumber()
 	callers.Wait()
 	p.locked(func() {
-		if swallowed > 1 {
-			t.Errorf("it made %d attempts on the node that is cut off", swallowed)
+		if sum != 1 || swallowed > 1 {
+			t.Errorf("the sum is %d, after %d attempts on the node that is cut off", sum, swallowed)
 		}
 	})
 }
