@@ -14,8 +14,8 @@ import (
 //   - Each client's session has a line, and lines take turns. One that floods only waits for itself.
 //   - All that moves runs on stands in one line, whose turn is worth runsWeight rounds of the others'.
 //     So an overloaded partition finishes what it has begun, and new work waits where it is cheapest.
-//   - Workers' renewals have a line too. If they waited among the steps a lease could lapse, and all
-//     of its runs would be claimed and replayed on top of the overload.
+//   - Workers' renewals have such a line too. If they waited among the steps a lease could lapse, and
+//     all of its runs would be claimed and replayed on top of the overload.
 type queue struct {
 	// lines has none that is empty, and order has the same ones, by whose turn comes first.
 	lines map[lineName]*line
@@ -93,7 +93,7 @@ func (q *queue) take() []*Request {
 		l, turn := q.order[0], 1
 		if !q.fillsEntry() {
 			turn = len(l.requests)
-		} else if l.name == runsLine {
+		} else if l.name == runsLine || l.name == renewalsLine {
 			turn = runsWeight * max(len(q.lines)-1, 1)
 		}
 		for ; turn > 0 && len(l.requests) > 0 && hasRoom(); turn-- {

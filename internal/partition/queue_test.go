@@ -3,6 +3,7 @@ package partition_test
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,24 @@ func TestFloodsLeaveRoomForOthersAndAreOvertaken(t *testing.T) {
 		want(t, "refused", d.overloaded(tag), false)
 		want(t, "entries ahead of the floods' end", d.answers[tag].Index+10 < d.answers[last].Index, true)
 	}
+}
+
+func TestManyRenewalsOvertakeManyClients(t *testing.T) {
+	const clients, rounds, workers = 2000, 12, 50
+	d := newDesk(t)
+	d.jam()
+	var pushed, renewed uint64
+	for i := range clients * rounds {
+		cmd := d.from(2, push())
+		binary.BigEndian.PutUint16(cmd.Id.Session, uint16(i%clients))
+		pushed = d.send(cmd)
+	}
+	for range workers {
+		renewed = d.send(renewal())
+	}
+	d.commit()
+	want(t, "both were applied", d.reply(renewed) != nil && d.reply(pushed) != nil, true)
+	want(t, "entries ahead of the clients' end", d.answers[renewed].Index+10 < d.answers[pushed].Index, true)
 }
 
 func TestRunsGetMostOfACrowdedEntryButNotAll(t *testing.T) {
