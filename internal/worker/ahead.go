@@ -1,6 +1,10 @@
 package worker
 
-import "keelson.dev/keelson/api"
+import (
+	"bytes"
+
+	"keelson.dev/keelson/api"
+)
 
 // unrecorded is a call of the main line whose outcome the code has been given ahead of its record.
 //
@@ -20,6 +24,7 @@ func (s *step) runAhead(cmd *api.Command) *api.Event {
 	if s.kind != api.StepKind_STEP_KIND_CALL || cmd.Step.Retry != nil || s.path != "" || s.run.lease.left() <= 0 || s.run.crashes() {
 		return nil
 	}
+	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be an Encoder's own memory, which the code can reach.
 	s.ahead.Store(&unrecorded{s, cmd})
 	return &api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
 }

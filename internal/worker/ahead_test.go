@@ -1,12 +1,14 @@
 package worker_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -74,6 +76,25 @@ func TestCallIsRecordedThoughTheCodeAfterItBreaks(t *testing.T) {
 		s.until(id, func(info keelson.RunInfo) bool { return errors.Is(info.Err, trouble) })
 		want(t, "steps after the "+id, s.steps(id), 1)
 	}
+}
+
+// blob is stored as its own memory.
+type blob []byte
+
+func (b *blob) EncodeKeelson() ([]byte, error)  { return *b, nil }
+func (b *blob) DecodeKeelson(data []byte) error { *b = bytes.Clone(data); return nil }
+
+func TestCallIsRecordedAsItReturnedThoughItsBufferIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		buffer := blob("paid")
+		got, _ := keelson.Call(run, "charge", func(context.Context, string) (blob, error) { return buffer, nil })
+		copy(buffer, "lost")
+		return string(got), keelson.Sleep(run, "until a replay", 300*time.Millisecond)
+	})
+	s.start("run", "")
+	want(t, "the call's result at the replay", s.await("run"), "paid")
 }
 
 func TestLastCallThatIsRefusedDoesNotEndTheRunAsIfItWereNot(t *testing.T) {
