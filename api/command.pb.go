@@ -1075,7 +1075,9 @@ type Step struct {
 	OpenAt string `protobuf:"bytes,13,opt,name=open_at,json=openAt,proto3" json:"open_at,omitempty"`
 	// Ends the run in the entry that records this step, which must be a call of the main line. The
 	// outcome then says "yielded". Its hold is not read.
-	Finish        *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
+	Finish *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
+	// With open_at: how much of the history to keep free for the attempt's result and its effects' records.
+	ReserveBytes  uint32 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1208,13 @@ func (x *Step) GetFinish() *Finish {
 		return x.Finish
 	}
 	return nil
+}
+
+func (x *Step) GetReserveBytes() uint32 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
 }
 
 // Query is every read.
@@ -2082,7 +2091,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
-	"\x04kind\"\xe9\x03\n" +
+	"\x04kind\"\x8e\x04\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2098,7 +2107,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\fcompensating\x18\v \x01(\bR\fcompensating\x12\x17\n" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
-	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\"\xda\a\n" +
+	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xda\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +

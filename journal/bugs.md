@@ -229,3 +229,32 @@ store's layers, an empty value came back as nil from memory, and as an empty sli
 the retry anew, perhaps to another answer. Such a command has no effects, so nothing was applied twice.
 
 **Fix.** `session` asks whether the row exists, and `Store.Get` gives nil for every empty value. `TestAnEmptyReplyIsAReply`.
+
+## Visits at the same time overfilled a history, and the run did no compensations
+
+**Found by** reading the code that lets a large step go straight to its site.
+
+**Cause.** Home keeps room in the history for each step that is out, by the size of the command that sent it. The command that asks for a visit
+is no attempt, and is tiny. So 24 branches with a result of 512 KiB were each promised all the room there was, and filled the reserve too.
+Their join could not be recorded, and the run failed on the spot.
+
+**Fix.** That command says how much to keep free. `TestVisitsAtTheSameTimeLeaveRoomForCompensations`. A further attempt in a visit can still be
+larger than the first, and jobs that a step pops are not counted in advance.
+
+## A call was recorded with another result than its code was given
+
+**Found by** reading the code that lets a workflow go on before its call is recorded.
+
+**Cause.** An `Encoder` may return its own memory. That used to be sent before the workflow went on. Now the workflow could write to it first, and
+the replay saw what it had written.
+
+**Fix.** A result whose record is put off is copied. `TestCallIsRecordedAsItReturnedThoughItsBufferIsUsedAgain`.
+
+## Many clients crowded out workers' renewals
+
+**Found by** reading the leader's new queue.
+
+**Cause.** All renewals share a line, which got one request in each round, like any one client. Among 2,000 busy clients that is one renewal
+in two entries, for all workers together, so leases could lapse just when the partition is overloaded. The test had one renewal and three clients.
+
+**Fix.** Their turn is as long as that of the runs' line. `TestManyRenewalsOvertakeManyClients`.

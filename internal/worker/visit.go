@@ -25,7 +25,8 @@ func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
 		return nil
 	}
 	opening := s.command()
-	opening.Step.OpenAt = route
+	reserve := len(cmd.Step.Result) + cmd.Step.Failure.SizeVT() + api.RecordBytes(cmd.Effects) + api.RecordBytes(cmd.Step.Sent)
+	opening.Step.OpenAt, opening.Step.ReserveBytes = route, uint32(reserve)
 	if outcome := s.sendHome(opening); !outcome.OpenAtSite || s.readBusyKey {
 		return outcome
 	}

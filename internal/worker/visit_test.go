@@ -3,10 +3,13 @@ package worker_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
 )
 
 // Large steps go straight to their sites, and small ones through the relay. Each is answered before
@@ -38,4 +41,33 @@ func TestLargeAndSmallStepsInEveryPartitionApplyOnceAndInOrder(t *testing.T) {
 			t.Errorf("the stream in partition %d has %d records", p, end)
 		}
 	}
+}
+
+// Each of these steps fits the history alone. Together they would also fill its reserve.
+func TestVisitsAtTheSameTimeLeaveRoomForCompensations(t *testing.T) {
+	t.Parallel()
+	const branches, resultBytes = 24, api.MaxHistoryBytes / 16
+	s, large := newSite(t), strings.Repeat("x", resultBytes)
+	stream, undone := s.name("site", 1), s.name("undone", 0)
+	var begun atomic.Int32
+	together := make(chan struct{})
+	write := func(run *keelson.Run) error {
+		_, err := keelson.Commit(run, "write", func(tx *keelson.Tx) (string, error) {
+			if begun.Add(1) == branches {
+				close(together)
+			}
+			<-together
+			return large, notes.Append(tx, stream, large[:8<<10]).Err()
+		})
+		return err
+	}
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		run.Compensate(func(run *keelson.Run) error { return swap(run, "undo", undone, 1) })
+		return "", keelson.Parallel(run, "all", slices.Repeat([]func(*keelson.Run) error{write}, branches)...)
+	})
+	id := s.name("run", 0)
+	s.start(id, "")
+	_, err := flow.Await(t.Context(), s.client, id)
+	want(t, "the history was full", errors.Is(err, keelson.ErrTooLarge), true)
+	want(t, "compensations", s.count(undone), 1)
 }

@@ -177,17 +177,8 @@ func errHistoryFull(step *api.Step) *api.Error {
 // eventBytes is at least the size of a step's event, without the records of the effects at its site.
 func eventBytes(step *api.Step) int {
 	const framing = 48
-	return framing + len(step.Place.Branch) + len(step.Name) + len(step.Result) + step.Failure.SizeVT() + recordBytes(step.Sent)
-}
-
-// recordBytes is at least the size of the effects' records, without the jobs in them.
-func recordBytes(effects []*api.Effect) (size int) {
-	const framing = 32
-	for _, effect := range effects {
-		_, name := effect.Describe()
-		size += framing + len(name)
-	}
-	return size
+	return framing + len(step.Place.Branch) + len(step.Name) + len(step.Result) + step.Failure.SizeVT() +
+		api.RecordBytes(step.Sent) + int(step.ReserveBytes)
 }
 
 func effectRecord(tx *state.Tx, effect *api.Effect, result *api.Result) *api.EffectRecord {

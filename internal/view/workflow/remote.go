@@ -53,7 +53,7 @@ func (r *run) hasRemoteStepWithin(place *api.Place) bool {
 func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
-	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(step)+recordBytes(request.Effects))
+	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(step)+api.RecordBytes(request.Effects))
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin, message.Kind = r.origin(step.Place), &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
