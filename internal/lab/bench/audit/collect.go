@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/examples/tidewell"
@@ -61,7 +63,7 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 	period := keep / 10
 	age := max(keep-2*period-retentionSlack, 0)
 	runs := func() error { return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), time.Now().Add(period/2)) }
-	streams := func() error { return a.readStreamsBy(ctx, src, gentleWidth, true) }
+	streams := func() error { return a.readStreamsGently(ctx, src, time.Now().Add(period)) }
 	err := process.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
 		func(loop func() error) error { return loop() })
 	return errors.Join(err, a.readRuns(ctx, src, 0, time.Time{}), a.readStreams(ctx, src))
@@ -133,12 +135,20 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry 
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {
-	return a.readStreamsBy(ctx, src, readWidth, false)
+	return a.readStreamsGently(ctx, src, time.Time{})
 }
 
-func (a *Audit) readStreamsBy(ctx context.Context, src Source, width int, stale bool) error {
-	return process.Count(len(a.streams), width, func(shipper int) error {
-		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next), Stale: stale}
+// readStreamsGently reads a few streams at once, from any replica, until it is time to hurry.
+func (a *Audit) readStreamsGently(ctx context.Context, src Source, hurry time.Time) error {
+	calm, cancel := context.WithDeadline(ctx, hurry)
+	defer cancel()
+	few := semaphore.NewWeighted(gentleWidth)
+	return process.Count(len(a.streams), readWidth, func(shipper int) error {
+		gentle := few.Acquire(calm, 1) == nil
+		if gentle {
+			defer few.Release(1)
+		}
+		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next), Stale: gentle}
 		for record, err := range tidewell.Events.Read(ctx, src.Client, workload.ShipperName(shipper), from) {
 			switch {
 			case errors.Is(err, keelson.ErrTruncated):
