@@ -43,6 +43,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [busy keys](busy-keys.md) ·
 [backlogs and overload](backlogs.md) ·
 [the cost of applying](apply-cost.md) ·
+[the cost of the disk](disk-cost.md) ·
 [rows in memory](rows-in-memory.md) ·
 [the cost of clients](client-cost.md) ·
 [short waits](short-waits.md) ·

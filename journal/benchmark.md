@@ -60,8 +60,8 @@ The stacks' share did not fall in the second profile: that run was overloaded, w
 
 It reads every run, stream and truck from the cluster and the whole ledger from the gateway, and prints a line for each
 promise. For 480,000 bookings that took 2.7 s, and 37 s when the cluster still had a backlog at a load of 260. It has
-not yet been timed on 5 million. Under a short retention it also reads during the run, three times in each
-retention period, and that load is in the figures.
+not yet been timed on 5 million. Under a short retention it also reads during the run, [gently](disk-cost.md),
+and that load is in the figures.
 
 - **"Full" is not taken on the worker's word.** The audit adds up every reservation that can have been on the truck during the
   step, from arrival to the observed give-back. If the load fits on top of that, there was room.

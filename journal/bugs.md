@@ -163,7 +163,8 @@ in the last minute, when some streams had ended, so we added 50 records a second
 only once a table pointed into 100 files. The slow stream's tables each settled below that, with gigabytes of dead values behind them.
 
 **Fix.** The limit is 8, so the first compaction copies what is alive. That writes 1.7 times as much as rewriting blob files would, which
-stays off because Pebble panics if that meets damage. `TestValuesThatStayDoNotPinThoseThatGo`.
+stays off because Pebble panics if that meets damage. `TestValuesThatStayDoNotPinThoseThatGo`. That limit
+[now holds only while much is wasted](disk-cost.md).
 
 ## A follower logged faster than it applied, without limit
 

@@ -101,8 +101,7 @@ So the first failure is final, and after it nothing on disk changes (`guard.go`)
 failures that it cannot survive (`fs.go`); and a marker file counts the flushes. From its source, rewriting a
 blob file would panic like (4) on a damaged block, so that is off. The price is that a blob file's space comes back
 only when all of its values are gone, or a compaction has copied them. At first that waited until a table pointed into
-100 blob files, which filled a disk ([bugs.md](bugs.md)). It is now 8, so large values that live long are written more often
-than the figures above say.
+100 blob files, which filled a disk ([bugs.md](bugs.md)). [disk-cost.md](disk-cost.md) has the present rule, and later tuning.
 
 ## Digests
 
