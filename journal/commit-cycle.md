@@ -61,6 +61,21 @@ still go to the loop's own goroutine: they lead to long applies, and the thread 
 
 **The gateway allocates nothing for a call.** Those allocations were under 2% of the profile. The change was not measured alone.
 
+## Where that left us
+
+At `5e2ab57`, which also has a cheaper `Apply`, cheaper clients and new admission. Every audit passed.
+
+| steps a second | time to reserve p50 | p99 | node CPU-s for 1,000 steps |
+|---|---|---|---|
+| 490 | 2.2 | 3.5 | 3.4 |
+| 80,000 | 10.0; 9.0; 9.9; 9.2 | 174; 16.8; 17.0; 16.6 | 0.144; 0.152; 0.155; 0.154 |
+| 120,000 | 11.5 | 22 | 0.115 |
+| 160,000 | 15.3 | 31 | 0.094 |
+
+The run with 174 ms came straight after builds. Their files may still have been on the way to the disk, which we did not confirm;
+the other three followed a `sync`. A build from a quarter of an hour earlier had 7.7 and 7.9, with 13.5 and 14.1, after a longer warm-up. We have not found
+the reason for that difference.
+
 ## Tried and dropped
 
 | idea | result |
