@@ -259,3 +259,21 @@ the replay saw what it had written.
 in two entries, for all workers together, so leases could lapse just when the partition is overloaded. The test had one renewal and three clients.
 
 **Fix.** Their turn is as long as that of the runs' line. `TestManyRenewalsOvertakeManyClients`.
+
+## What a snapshot transfer left could keep a disk full for ever
+
+**Found by** reading the change that keeps a transfer's files for the next one, and asking who deletes them.
+
+**Cause.** They went after 30 s of a replica's life, or when it failed during a transfer. If the process was killed instead, and the disk was
+full, the replica could not open, or stopped at its next write. So it never lived for 30 s, and the space never came back.
+
+**Fix.** Any failure of a replica, or of its start, removes them. `TestWhatATransferLeftDoesNotKeepADiskFull`.
+
+## A new leader handed over to the dead one
+
+**Found by** reading the change that has a leader hand over while it is far behind.
+
+**Cause.** A new leader counts every peer as just heard from, and still knew how far the dead leader had applied. So it chose that one, and
+Raft refused proposals for 600 ms, however soon it had caught up itself.
+
+**Fix.** An election forgets how far the peers had applied. `TestALeaderThatIsFarBehindDoesNotHandOverToTheDead`.

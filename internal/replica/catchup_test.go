@@ -92,3 +92,20 @@ func TestALeaderThatIsFarBehindHandsOver(t *testing.T) {
 	g.start(1)
 	g.settle()
 }
+
+// Both survivors are far behind the leader that died, and it is the last that they heard from.
+func TestALeaderThatIsFarBehindDoesNotHandOverToTheDead(t *testing.T) {
+	g := newGroup(t, 1, 3, func(cfg *replica.Config) { cfg.FlushBytes = 256 << 10 })
+	g.padding = 64 << 10
+	g.write(1)
+	g.procs[2].holdFlushes, g.procs[3].holdFlushes = true, true
+	g.write(100)
+	g.kill(1)
+	g.Run(200 * time.Millisecond)
+	g.procs[2].holdFlushes, g.procs[3].holdFlushes = false, false
+	if g.write(1); len(g.refused) > 0 {
+		t.Error("the new leader had caught up, and refused a write")
+	}
+	g.start(1)
+	g.settle()
+}

@@ -171,9 +171,12 @@ type partial struct {
 func (r *Replica) tickPartial() {
 	if r.partial.removeAt == r.ticks {
 		r.partial = partial{removing: true}
-		r.background(func() error { return r.cfg.FS.RemoveAll(r.folder().path(incomingName)) }, func() { r.partial = partial{} })
+		r.background(r.folder().removeIncoming, func() { r.partial = partial{} })
 	}
 }
+
+// removeIncoming also follows any failure of the replica: the folder may be what has filled the disk.
+func (f folder) removeIncoming() error { return f.fs.RemoveAll(f.path(incomingName)) }
 
 func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	in, fetch := r.incoming, chunk.Fetch

@@ -124,7 +124,7 @@ func (r *Replica) followLeadership() {
 	if l.term != r.term {
 		l.term = r.term
 		for _, p := range r.peers {
-			p.heard = r.ticks
+			p.heard, p.applied = r.ticks, 0 // one that died is not to be handed the lead
 		}
 		r.clock.heard = false
 		r.askClocks()

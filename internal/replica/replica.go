@@ -90,7 +90,7 @@ func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 	}
 	r.life = r.rand.Uint64()
 	if err := r.openDisk(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, r.folder().removeIncoming())
 	}
 	return r, nil
 }
@@ -273,12 +273,12 @@ func (r *Replica) background(work func() error, done func()) {
 // Close releases the files without flushing. Every Host.Go work must have
 // finished; done functions that have not run yet do nothing afterwards.
 func (r *Replica) Close() error {
-	damaged, fetchFailed := isDamage(r.err), r.err != nil && r.incoming != nil
+	damaged, failed := isDamage(r.err), r.err != nil
 	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
 	r.stopLeading()
 	err := r.closeFiles()
-	if fetchFailed { // it may have filled the disk, which other replicas need too
-		err = errors.Join(err, r.cfg.FS.RemoveAll(r.folder().path(incomingName)))
+	if failed {
+		err = errors.Join(err, r.folder().removeIncoming())
 	}
 	if damaged && r.log != nil && r.hasPeers() {
 		return r.setAside(r.home)

@@ -183,6 +183,37 @@ func TestASnapshotThatFillsTheDiskIsRemovedAtOnce(t *testing.T) {
 	g.settle()
 }
 
+// The disk is full for as long as it holds what a killed transfer left. Either the replica cannot
+// open, or it opens and stops at its next write, and in both cases it never lives long.
+func TestWhatATransferLeftDoesNotKeepADiskFull(t *testing.T) {
+	for _, opens := range []bool{false, true} {
+		g := newGroup(t, 1, 3, smallLog)
+		g.leaveBehind(300)
+		g.start(3)
+		g.await("a file", func() bool { return len(g.files(3, "incoming/")) > 0 })
+		g.kill(3)
+		g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Offer != nil })
+		g.Node(3).Start(func(p *sim.Process) sim.Program {
+			p.OnDisk(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && !opens && len(g.files(3, "incoming/")) > 0 {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			program := newProc(g, 3, p)
+			p.Every(time.Second, func() {
+				if program.r != nil && len(g.files(3, "incoming/")) > 0 {
+					program.r.Fail(syscall.ENOSPC)
+				}
+			})
+			return program
+		})
+		g.await("the space to come back", func() bool { return len(g.files(3, "incoming/")) == 0 })
+		g.Net.Drop = nil
+		g.settle()
+	}
+}
+
 func TestAnOfferOutlastsALongLookAtTheFilesThatAreThere(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog)
 	g.leaveBehind(300)
