@@ -33,15 +33,21 @@ func open(t *testing.T, fs vfs.FS, dir string) *Store {
 	return s
 }
 
-// writeRound changes rows in three tables. Every third round has values big enough for blob files.
+// writeRound changes rows in three tables. Every third round has values big enough for blob files, and
+// to bypass the memtable. One round makes a file that takes more than one write.
 func writeRound(s *Store, round int) {
+	noise, random := make([]byte, bulkWriteBytes/64), rand.NewChaCha8([32]byte{})
+	for i := byte(0); round == 4 && i < 80; i++ {
+		_, _ = random.Read(noise) // never fails
+		s.Put([]byte{2, 16, i}, noise)
+	}
 	for table := byte(1); table <= 3; table++ {
 		for i := range 6 {
 			key := []byte{table, byte((round + i*i) % 16)}
 			if i == 5 {
 				s.Delete(key)
 			} else if i == 1 && round%3 == 0 {
-				s.Put(key, []byte(strings.Repeat(fmt.Sprint("big", round), 10*separateValues)))
+				s.Put(key, []byte(strings.Repeat(fmt.Sprint("big", round), 20<<10)))
 			} else {
 				s.Put(key, fmt.Append(nil, round, i))
 			}
