@@ -34,11 +34,13 @@ func Run(ctx context.Context) {
 	// The ballast keeps the runtime's goal far from a small heap too. Untouched, it takes no memory.
 	ballast := make([]byte, minGarbage)
 	defer runtime.KeepAlive(ballast)
+	ground := newGround()
 	defer debug.SetGCPercent(debug.SetGCPercent(backstopPercent))
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for {
+		ground.prepare()
 		metrics.Read(samples)
 		live, heap := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		if heap-live > max((live-minGarbage)/3, minGarbage) {

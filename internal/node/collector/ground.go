@@ -1,0 +1,58 @@
+package collector
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+)
+
+const (
+	// groundBytes is how much of the heap gets huge pages. Until it is used, it is only addresses.
+	groundBytes = 1 << 30
+	// maxAhead leaves room for the batch of a flush.
+	maxAhead = 64 << 20
+	hugePage = 2 << 20
+)
+
+// ground is the memory that the heap will grow into, in huge pages. A loop wakes with cold caches,
+// and with small pages it spends a seventh of its time on finding them.
+//
+// The first touch of a huge page can take milliseconds, so it is made from here, ahead of the heap,
+// which always takes the lowest free addresses.
+type ground struct {
+	start    uintptr
+	prepared int
+	held     []metrics.Sample
+}
+
+// newGround has the runtime map the memory, and hands it back for later allocations.
+func newGround() *ground {
+	start := mapGround()
+	debug.FreeOSMemory()
+	return &ground{start: start, held: []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}}
+}
+
+// mapGround goes piece by piece, since the kernel refuses any one mapping that exceeds its memory.
+func mapGround() (start uintptr) {
+	pieces := make([][]byte, groundBytes/minGarbage)
+	for i := range pieces {
+		pieces[i] = make([]byte, minGarbage)
+	}
+	for _, piece := range slices.Backward(pieces) {
+		start = preferHugePages(piece)
+	}
+	return start
+}
+
+func (g *ground) prepare() {
+	metrics.Read(g.held)
+	heap := -minGarbage // the ballast lies below the ground
+	for _, sample := range g.held {
+		heap += int(sample.Value.Uint64())
+	}
+	for ; g.prepared < min(heap+min(heap, maxAhead), groundBytes); g.prepared += hugePage {
+		populate(g.start+uintptr(g.prepared), hugePage)
+	}
+}
