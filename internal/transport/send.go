@@ -14,7 +14,7 @@ const (
 	// crowd is how many calls in one batch show that a connection is busy.
 	crowd = 2
 	// gatherTime is how long a busy connection lets its next batch grow.
-	gatherTime = 200 * time.Microsecond
+	gatherTime = 600 * time.Microsecond
 	// fullBatchBytes is a batch that would gain little from growing.
 	fullBatchBytes = 64 << 10
 	// maxReusedBytes bounds a send buffer that is kept for the next batch.
