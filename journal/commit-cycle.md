@@ -95,3 +95,27 @@ save about 0.7 ms a command, but needs a way to undo whole entries.
 The fixed cost of a cycle was thought to be 2.6 ms. A commit takes 0.65, and much of the rest was the delay that we had put there. We also expected
 the collector and flushes to make the tail at peak. Commands that met a collection were slower, but were only 3% of all, and
 the p99 of those that met nothing at all was nearly that of the whole. On the EPYC each hop between processes has a p99 of 4 to 10 ms, which is the wait for a core.
+
+## Later: the last seventh of the CPU
+
+The whole of `peak.json` then had a p99 of 18.6 ms, but cost 0.172 s of node CPU for 1,000 steps. So four ideas that had shown nothing on
+a crowded host, or in runs of a few seconds, were tried again on the quiet Xeon. The file was `peak.json` cut to 12 and 8 s, with waits of 3 to 9 s. Each
+figure is one run.
+
+| | node CPU-s for 1,000 steps | time to reserve p50 | p99 | node MB |
+|---|---|---|---|---|
+| as it was (the first run, and the eleventh) | 0.170, 0.165 | 11.0, 10.0 | 21.5, 17.9 | 340 |
+| huge pages | 0.162 | 9.7 | 16.8 | 461 |
+| clients gather for 400 µs, not 200 | 0.160 | 10.6 | 19.2 | 348 |
+| a profile-guided build | 0.168 | 10.6 | 19.6 | 332 |
+| 500 µs of timer slack for `sysmon` | 0.168 | 11.1 | 21.6 | 358 |
+| huge pages, the profile and the slack | 0.152 | 8.5 | 19.8 | 450 |
+| huge pages, the profile and 400 µs: without the slack, and with it | 0.153, 0.150 | 9.5, 9.3 | 16.5, 16.1 | 440 |
+| the same with 700 µs | 0.147, 0.145 | 10.4, 10.4 | 19.2, 16.1 | 450 |
+| **huge pages and 600 µs** | 0.145, 0.142, 0.148 | 9.7, 9.0, 10.2 | 15.1, 14.5, 20.4 | 450 |
+| that with the profile, in turn with it | 0.143, 0.144, 0.148 | 9.2, 9.6, 9.9 | 15.4, 15.7, 17.8 | 440 |
+
+Huge pages and the longer gathering stay. A command waits up to 3 ms for its entry anyway, so a client that sends a third as often
+costs it little, and every write that is saved would have woken a gateway and up to five leaders. An earlier try at this found
+nothing, when the loops were the bottleneck. The profile gains nothing. The slack can be set without a privilege, through
+`syscall.AllThreadsSyscall`, and it about halved `sysmon`'s time on followers. But that is 2% in all, for a trick that needs a dozen idle threads.

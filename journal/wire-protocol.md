@@ -43,7 +43,7 @@ takes so little time that they stay tiny, and the CPU goes to system calls and t
 | a goroutine writes | 15.9, 84, 372 | 43, 62, 195 | |
 | it yields once first | 14.8, 86, 337 | 43, 63, 197 | |
 | when busy, `time.Sleep(200µs)` between writes (`b76234c`) | 7.7, 294, 1,493 | 19, 301, 1,595 | 14,000/s |
-| **when busy, 200 µs on a timerfd** | 8.4, 247, 467 | 34, 202, 370 | 65,000/s |
+| **when busy, 200 µs on a timerfd** ([now 600](commit-cycle.md)) | 8.4, 247, 467 | 34, 202, 370 | 65,000/s |
 
 Yielding did nothing, and went. Pausing cut the cost at 200,000 a second from about 10 µs to 3 or 4, net of the
 schedule. But an otherwise idle Go process rounds a short sleep up to a millisecond, which shows in the p99, and
