@@ -58,6 +58,7 @@ reached the disk: finding them there took half of a follower's loop.
 
 Now each client waits in a line of its own, all that moves runs on gets three quarters of a crowded entry, and only a
 line that is a second long is refused. An SDK keeps 4,096 requests under way, and its other callers wait in order.
+(That is now 8,192: with 4,096, eight clients could no longer hold 40,000 steps, as the test of a leader's death needs.)
 Small, 11,000 bookings a second for 10 s and then 3,200:
 
 | | steps a second meanwhile, thousands | healthy again after |

@@ -16,7 +16,7 @@ const (
 	// again. Requests that can wait at the leader count less, and have as much room again, so that
 	// they never keep out the writes that they are waiting for.
 	laneBytes           = 16 << 20
-	requestBytes        = 4 << 10
+	requestBytes        = 2 << 10
 	waitingRequestBytes = 1 << 10
 	// idleSweeps is when the partition has forgotten an unused session, and so may the lane.
 	idleSweeps = int64(api.RetryWindow / sweepEvery)
