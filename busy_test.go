@@ -2,9 +2,11 @@ package keelson_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -69,5 +71,63 @@ func TestEveryoneOnABusyKeyGetsANumberOfTheirOwn(t *testing.T) {
 		if n != i {
 			t.Fatalf("in order, number %d is %d", i, n)
 		}
+	}
+}
+
+// Those who look at a version can take no turns. If every loser kept trying, the attempts for each
+// win would grow with the crowd, and slow down the very commits that it waits for.
+func TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin(t *testing.T) {
+	t.Parallel()
+	const crowd = 200
+	for _, kind := range []string{"transactions", "steps"} {
+		t.Run(kind, func(t *testing.T) {
+			cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 1})
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			client, err := keelson.Connect(ctx, keelson.Options{Addr: cluster.Addrs[0]})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { client.Close() })
+
+			counter, counting := keelson.NewKeys[int]("counter"), keelson.NewWorkflow[int, int]("count")
+			var attempts atomic.Int64
+			allHaveRead := make(chan struct{})
+			count := func(tx *keelson.Tx) (int, error) {
+				n, err := counter.Lookup(tx, "")
+				if attempts.Add(1) == crowd {
+					close(allHaveRead)
+				}
+				<-allHaveRead
+				return n.Value, errors.Join(err, counter.Put(tx, "", n.Value+1))
+			}
+			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+			counting.Handle(worker, func(run *keelson.Run, _ int) (int, error) { return keelson.Commit(run, "count", count) })
+			var working sync.WaitGroup
+			working.Go(func() { _ = worker.Run(ctx) })
+			defer func() { stop(); working.Wait() }()
+
+			var all errgroup.Group
+			for i := range crowd {
+				all.Go(func() error {
+					if kind == "transactions" {
+						return client.Transact(ctx, func(tx *keelson.Tx) error { return errorOf(count(tx)) })
+					}
+					return errorOf(counting.Execute(ctx, client, fmt.Sprint("run", i), 0))
+				})
+			}
+			if err := all.Wait(); err != nil {
+				t.Fatal(err)
+			}
+			if n, err := counter.Get(client.With(ctx), ""); n != crowd || err != nil {
+				t.Errorf("the count is %d (%v), want %d", n, err, crowd)
+			}
+			// Each has a first attempt and a last, and its win undoes the attempt in the other seat. The
+			// rest is for steps that a slow machine puts off.
+			t.Logf("%d attempts", attempts.Load())
+			if n := attempts.Load(); n > 5*crowd {
+				t.Errorf("%d wins took %d attempts, want at most %d", crowd, n, 5*crowd)
+			}
+		})
 	}
 }

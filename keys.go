@@ -48,7 +48,7 @@ func (k Keys[T]) entry(kv *api.KeyValue) (entry Entry[T], err error) {
 }
 
 // Get returns a key's value, or ErrNotFound. Transactions that Get and then write a busy key take
-// turns, and so rarely conflict. Those that Lookup its version cannot.
+// turns, and so rarely conflict. Of those that Lookup its version, only one can win in each commit.
 func (k Keys[T]) Get(s Scope, key string) (T, error) {
 	entry, err := k.read(s, key, false)
 	if err == nil && entry.Version == 0 {

@@ -45,6 +45,11 @@ func policyOf(options []StepOptions) worker.Policy {
 // [Result] of one of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
 func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...StepOptions) (T, error) {
 	var tx *Tx
+	defer func() {
+		if tx != nil {
+			tx.seat.Leave()
+		}
+	}()
 	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
 			tx = newTx(ctx, run.client, true)
@@ -61,8 +66,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...St
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {
 		if tx != nil {
-			tx.hints.ctx = ctx
-			tx.lost(conflict)
+			tx.lost(ctx, conflict)
 		}
 	})
 	return outcomeOf[T](run, event)

@@ -46,12 +46,14 @@ type Tx struct {
 	needsVersions bool
 	losses        int
 	pause         driver.Backoff
+	seat          *driver.Seat
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
 // again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
 func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	tx := newTx(ctx, c, false)
+	defer func() { tx.seat.Leave() }()
 	for {
 		cmd, failure := tx.run(fn)
 		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
@@ -63,9 +65,11 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 			tx.committed.Results = reply.Results
 			return failure
 		}
-		if !tx.lost(driver.Refusal(err)) {
+		refusal := driver.Refusal(err)
+		if refusal.GetCode() != api.Code_CODE_CONFLICT {
 			return publicError(err)
 		}
+		tx.lost(ctx, refusal)
 	}
 }
 
@@ -120,17 +124,17 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	return &api.Command{Conditions: tx.conditions, Effects: tx.effects}, failure
 }
 
-// lost tells whether a refusal calls for another run, and returns when it is time for it. Every
-// conflict does, since a Tx has no conditions but its reads.
-func (tx *Tx) lost(refusal *api.Error) bool {
-	if refusal.GetCode() != api.Code_CODE_CONFLICT {
-		return false
+// lost returns when it is time for another run, or ctx has ended. Every conflict calls for one, since
+// a Tx has no conditions but its reads.
+func (tx *Tx) lost(ctx context.Context, conflict *api.Error) {
+	tx.contended = conflict.Current.GetKey()
+	if c := tx.hints.client; tx.needsVersions && tx.contended != "" && !tx.seat.IsFor(tx.contended) {
+		tx.seat.Leave()
+		tx.seat = c.driver.TakeSeat(ctx, c.namespace, tx.contended)
 	}
-	tx.contended = refusal.Current.GetKey()
 	if tx.losses++; tx.losses > eagerReruns {
-		_ = tx.pause.Wait(tx.hints.ctx) // the next request looks at the context
+		_ = tx.pause.Wait(ctx) // the caller, or its next request, looks at the context
 	}
-	return true
 }
 
 // Context is that of the transaction or step.

@@ -44,6 +44,7 @@ type Driver struct {
 	calls    sync.Pool
 	lookouts lookouts
 	lines    lines
+	seats    seats
 
 	life     context.Context // ends at Close
 	end      context.CancelFunc

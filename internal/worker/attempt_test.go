@@ -1,7 +1,10 @@
 package worker
 
 import (
+	"context"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -33,4 +36,18 @@ func TestDelayDoublesUpToItsBoundAndIsSpread(t *testing.T) {
 			t.Errorf("after %d failures every delay is the same", failures)
 		}
 	}
+}
+
+// Otherwise the crowd on one key could use up a worker's credit, and keep out all other runs.
+func TestALoserThatWaitsTooLongToTryAgainIsPutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &step{Branch: &Branch{run: &run{ctx: t.Context()}}, conflicts: 1}
+		conflict := api.Errorf(api.Code_CODE_CONFLICT, "the key has changed")
+		if why := s.awaitRerun(conflict, func(context.Context, *api.Error) {}); why != "" {
+			t.Errorf("one that need not wait is put off: %s", why)
+		}
+		if why := s.awaitRerun(conflict, func(ctx context.Context, _ *api.Error) { <-ctx.Done() }); !strings.Contains(why, conflict.Message) {
+			t.Errorf("one that waits for ever is put off with %q, which should name the conflict", why)
+		}
+	})
 }
