@@ -277,3 +277,35 @@ full, the replica could not open, or stopped at its next write. So it never live
 Raft refused proposals for 600 ms, however soon it had caught up itself.
 
 **Fix.** An election forgets how far the peers had applied. `TestALeaderThatIsFarBehindDoesNotHandOverToTheDead`.
+
+## Losers on a busy key kept a slow cluster slow
+
+**Found by** `make chaos`, seed 23 for 150 s, with five nodes under the race detector on 8 cores. A run had not ended 90 s after the last
+fault, and its step had been put off after 32 conflicts in a row.
+
+**Cause.** We suspected that turns collapse once a round trip outlasts them. But these steps took no turns. They read with `Lookup`, and a
+swap on its way has no version to give. So they were on [plain retry](busy-keys.md#plain-retry): one win for each commit, while every
+loser tried again within 250 ms. That was 28 attempts for each win, on nodes that had no time to spare.
+
+**Fix.** A client has two seats for each key. A loser that needs versions tries again only while it has one, and the others wait in order
+(`driver/seat.go`). A seat runs out after 5 s, and a step that has waited as long is put off, so that it leaves the worker's memory.
+
+| the same command | steps of `rounds` | their attempts | a put's median in each 10 s, ms | last step, after the last fault |
+|---|---|---|---|---|
+| before | 2,922 | 82,035 | 89 to 698 | not within 90 s |
+| with seats | 5,432 | 29,617 | 46 to 231 | 64 s |
+| with seats, and the race detector in clients and workers too | 5,468 | 31,389 | not kept | 82 s |
+
+These are all the runs that were made. A seed does not fix the faults' timing, and both later runs had more faults and a longer load.
+`hot.json` takes turns and no seats. With 3 nodes, 2 partitions and 3,200 bookings a second on 8 cores, its p99 time to reserve was
+29.2, 29.7 and 37.4 ms before, and 29.8, 27.1 and 25.2 after, in alternate runs.
+
+**Tests.** In `TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin`, 200 wins took over 2,300 attempts, and now take 410 to 530.
+`TestASeatThatIsNeverLeftRunsOutAndItsKeyIsForgotten`, `TestALoserThatWaitsTooLongToTryAgainIsPutOff`.
+
+**Left.** The margin above is thin, and a slower machine can still miss the 90 s.
+- Such a key still passes one write for each commit, which was 3 to 8 a second there. More needs versions that are known before the commit.
+- A step is put off by half as long as it has been due, and a run's first step counts from the run's creation, even after a continue-as-new
+  or a delayed start. So the step that failed the run had been losing for 5 s, and was put off for 29, during which its key was nearly idle.
+  A worker is not told when a generation began.
+- Losers on a stream's end take no seats.

@@ -21,6 +21,9 @@ swaps are a round trip apart and not a commit. The log still judges every one (`
 Turns are only for keys that have seen a conflict. Giving them to all would put every transaction that reads one
 shared setting in a single line.
 
+Nor are they for readers that need the key's version. Those get one win for each commit, and
+[only a few of them try at a time](bugs.md#losers-on-a-busy-key-kept-a-slow-cluster-slow).
+
 ## Sharing a turn in the client
 
 A round trip takes 0.5 to 3 ms under load, which still caps a key. So a client asks for one turn for all of its
