@@ -190,6 +190,35 @@ func TestEachLieBreaksItsPromise(t *testing.T) {
 	}
 }
 
+// The delete comes first and could be one of an absent key, which is a dead end behind all the reads.
+func TestReadsThatWaitedOutAnOutageAreJudged(t *testing.T) {
+	record := []Op{
+		{Kind: Put, Call: 1, Return: 200},
+		{Kind: Put, Call: 100, Return: 110, Value: "a"},
+		{Kind: Get, Call: 300, Return: 301},
+		{Kind: Change, Return: 400, Value: "a", Number: 1},
+		{Kind: Change, Return: 401, Number: 2},
+		{Kind: Put, Call: 500, Return: 501, Value: "b"},
+		{Kind: Change, Return: 502, Value: "b", Number: 3},
+	}
+	for i := range Time(40) {
+		record = append(record, Op{Kind: Get, Call: 2 + i, Return: 200})
+	}
+	broken := func(more ...Op) []string {
+		all := slices.Concat(record, more)
+		for i := range all {
+			all[i].Outcome = Done
+		}
+		return Check(all)[Linearizable].Broken
+	}
+	if breaches := broken(Op{Kind: Get, Call: 450, Return: 700}); len(breaches) > 0 {
+		t.Errorf("a good record: %q", breaches)
+	}
+	if len(broken(Op{Kind: Get, Call: 450, Return: 700}, Op{Kind: Get, Call: 600, Return: 601})) == 0 {
+		t.Error("a stale read hid behind a longer one")
+	}
+}
+
 func TestARecordSurvivesAWriterThatWasKilledMidLine(t *testing.T) {
 	var file bytes.Buffer
 	want := goodStory().record()

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ type key struct {
 	changes  map[int][]Op      // by watcher
 	deletes  []uint64          // their versions, rising
 	values   []string          // by version, after the absence that it began with
-	reads    map[string]int    // linearizable ones, by value
+	reads    map[string]int    // those that the search must place, by value
 }
 
 func (c *checker) checkKeys() {
@@ -39,9 +40,6 @@ func (c *checker) learnKey(ops []Op) *key {
 	for _, op := range ops {
 		if op.Kind == Change {
 			k.changes[op.Client] = append(k.changes[op.Client], op)
-		}
-		if op.Kind == Get && op.Outcome == Done {
-			k.reads[op.Value]++
 		}
 		if op.Outcome != Done || op.Number == 0 {
 			continue
@@ -144,7 +142,7 @@ func (k *key) step(state, input, _ any) (bool, any) {
 }
 
 func (c *checker) checkLinearizable(k *key) {
-	var calls []porcupine.Operation
+	var ops []Op
 	for _, op := range k.ops {
 		write := op.Kind == Put || op.Kind == Swap
 		switch {
@@ -158,13 +156,38 @@ func (c *checker) checkLinearizable(k *key) {
 		default:
 			continue
 		}
+		ops = append(ops, op)
+	}
+	c.verdicts[Linearizable].Checked += len(ops)
+	var calls []porcupine.Operation
+	for _, op := range withoutEnclosingReads(ops) {
+		if op.Kind == Get {
+			k.reads[op.Value]++
+		}
 		calls = append(calls, porcupine.Operation{Input: op, Call: int64(op.Call), Return: int64(op.Return)})
 	}
-	c.verdicts[Linearizable].Checked += len(calls)
 	model := porcupine.Model{Init: func() any { return register{} }, Step: k.step}
 	if result := porcupine.CheckOperationsTimeout(model, calls, searchTimeout); result != porcupine.Ok {
 		c.fail(Linearizable, "no order of a key's operations explains their answers", k.ops[0].Name, result)
 	}
+}
+
+// withoutEnclosingReads drops each read whose time encloses that of another with the same answer. It
+// fits wherever that one does, so the verdict is the same. But after a wrong turn, the search would
+// try every subset of the reads that had waited out one outage.
+func withoutEnclosingReads(ops []Op) (kept []Op) {
+	slices.SortFunc(ops, func(a, b Op) int { return cmp.Compare(b.Call, a.Call) })
+	firstReturn := map[string]Time{} // by value, among the reads that began no earlier
+	for _, op := range ops {
+		if op.Kind == Get {
+			if inner, ok := firstReturn[op.Value]; ok && inner <= op.Return {
+				continue
+			}
+			firstReturn[op.Value] = op.Return
+		}
+		kept = append(kept, op)
+	}
+	return kept
 }
 
 func (c *checker) checkCounters() {
