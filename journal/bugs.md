@@ -309,3 +309,17 @@ These are all the runs that were made. A seed does not fix the faults' timing, a
   or a delayed start. So the step that failed the run had been losing for 5 s, and was put off for 29, during which its key was nearly idle.
   A worker is not told when a generation began.
 - Losers on a stream's end take no seats.
+
+## Small entries kept a large one out of the log
+
+**Found by** the simulator with tight limits, seeds 6 and 197: a run had not ended after two minutes without faults.
+
+Raft refuses an entry that would take the bytes in flight past a limit, unless nothing is in flight. With one entry at a time that never
+happened. Once entries overlapped, a large one met small ones every time, and the leader turned its requests away. It held a batch
+from another partition, and the small ones were steps that waited for that batch, and were being sent again. The real limit is 64 MiB, and
+four entries cannot reach it, but nothing tied the two together.
+
+**Fixed** by keeping such an entry, and proposing it before any other.
+
+**A wrong guess.** We first blamed the leader's queue, in which the relay shares a line with steps, and gave the relay its own. Seeds 6 and 197
+then passed, and 16 and 91 hung. Printing the answers to each batch showed the real cause, and that change was dropped.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type leader struct {
 
 	queue    queue
 	inFlight []*batch
+	// next is an entry for which the log has had no room yet.
+	next *batch
 	// opened is set by the term's first entry, which tells the views that there is a new leader.
 	opened bool
 	// proposedAt is when the last entry was made, and lastSize is its number of requests.
@@ -47,6 +50,7 @@ type leader struct {
 
 // batch is the requests of one entry, in the entry's order.
 type batch struct {
+	entry                    *viewpb.Entry // until it has an index
 	index                    uint64
 	relayed, commands, polls []*Request
 	proposedAt               time.Duration
@@ -81,32 +85,47 @@ func (l *leader) enqueue(r *Request) {
 func (l *leader) propose() time.Duration {
 	l.admitPolls()
 	for len(l.inFlight) < entriesInFlight {
-		if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
-			return wait
-		}
-		entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
-		b := &batch{proposedAt: l.host.Mono()}
-		fed := l.takeQueued(b, entry)
-		l.takePolls(b, entry, fed)
-		if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
-			if len(l.inFlight) > 0 {
-				break
-			}
-			if wait := l.untilDue(); wait > 0 && l.opened && entry.Config == nil {
+		if l.next == nil {
+			var wait time.Duration
+			if l.next, wait = l.gather(); l.next == nil {
 				return wait
 			}
 		}
-		entry.Delivered = l.courier.takeDelivered()
-
-		var err error
-		if b.index, err = l.Propose(api.Encode(entry)); err != nil {
-			l.turnAway(b, entry, err)
+		b := l.next
+		index, err := l.Propose(api.Encode(b.entry))
+		if errors.Is(err, replica.ErrBusy) {
+			break // It stays first, or small entries could keep out a large one for ever.
+		}
+		if l.next = nil; err != nil {
+			l.turnAway(b, err)
 			break
 		}
-		l.inFlight = append(l.inFlight, b)
 		l.opened, l.proposedAt, l.lastSize = true, l.host.Mono(), len(b.relayed)+len(b.commands)
+		b.index, b.entry = index, nil
+		l.inFlight = append(l.inFlight, b)
 	}
 	return replica.TickInterval
+}
+
+// gather makes the next entry, or says how long that can wait.
+func (l *leader) gather() (*batch, time.Duration) {
+	if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
+		return nil, wait
+	}
+	entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
+	b := &batch{entry: entry, proposedAt: l.host.Mono()}
+	fed := l.takeQueued(b, entry)
+	l.takePolls(b, entry, fed)
+	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
+		if len(l.inFlight) > 0 {
+			return nil, replica.TickInterval
+		}
+		if wait := l.untilDue(); wait > 0 && l.opened && entry.Config == nil {
+			return nil, wait
+		}
+	}
+	entry.Delivered = l.courier.takeDelivered()
+	return b, 0
 }
 
 // pace is how long after the last entry the next may be made.
@@ -158,13 +177,13 @@ func (l *leader) untilDue() time.Duration {
 }
 
 // turnAway refuses an entry that was not logged, as happens while leadership is being handed over.
-func (l *leader) turnAway(b *batch, entry *viewpb.Entry, cause error) {
+func (l *leader) turnAway(b *batch, cause error) {
 	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)
 	for _, r := range slices.Concat(b.relayed, b.commands, b.polls) {
 		l.refuse(r, err)
 		l.turns.settled(r.command)
 	}
-	l.courier.delivered = append(l.courier.delivered, entry.Delivered...)
+	l.courier.delivered = append(l.courier.delivered, b.entry.Delivered...)
 }
 
 // applied answers an entry's requests.
