@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
@@ -184,6 +185,23 @@ func TestRequestsShareAnEntryAndDoNotWaitLongForTheOneInFlight(t *testing.T) {
 	d.commit()
 	want(t, "entry of the second push", d.answers[second].Index, first+1)
 	want(t, "entry of the third push", d.answers[third].Index, first+1)
+}
+
+func TestAnEntryThatTheLogHasNoRoomForWaitsAndGoesFirst(t *testing.T) {
+	d := newDesk(t)
+	const unknownField = 1000
+	padded := protowire.AppendTag(api.Encode(&viewpb.Entry{Version: view.Version}), unknownField, protowire.BytesType)
+	for size := 1 << 20; size > 0; {
+		if _, err := d.p.Propose(protowire.AppendBytes(padded, make([]byte, size))); err != nil {
+			want(t, "refused for want of room", errors.Is(err, replica.ErrBusy), true)
+			size /= 2
+		}
+	}
+	first, second := d.send(push()), d.send(push())
+	want(t, "answers while there is no room", len(d.answers), 0)
+	d.pass(time.Second)
+	want(t, "both answered", d.reply(first) != nil && d.reply(second) != nil, true)
+	want(t, "entry of the second push", d.answers[second].Index, d.answers[first].Index+1)
 }
 
 func TestAWaitingPopSharesTheEntryOfItsPush(t *testing.T) {
