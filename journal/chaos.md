@@ -58,3 +58,50 @@ A step that is sent again meets its own record in the history, which is presumab
 - A lease is counted from before its pop was sent, and durations get 2 ms of slack. A smaller overlap passes.
 - A seed fixes the cluster's shape and the order of faults, and not the interleaving. To replay a run, use the simulator.
 - Forks, schedules, scans, redrives and retention are not among the workloads.
+
+## 2027-01-04: the check repeated after the work on speed
+
+By someone who wrote none of that work, on machines of 8 cores. `chaosrun` took 83 fresh seeds of 45 or 60 s, with 35.7 million operations
+and 2,584 faults. 34 of them ran on 26d4f0e or dea73d9. The other 49, with 20.9 million and 1,522, ran on the last code (4e05851 and 52ad004,
+which differ by a test), and all of those passed. 19 had the race detector on, and 16 had tiny limits edited into a copy.
+
+| promise | verdict | checked |
+|---|---|---|
+| 1. an acknowledged write survives | held | 4,606,455 |
+| a minority refuses | held; untried in 11 runs | 1,920 |
+| 2. keys are linearizable | held | 4,454,314 |
+| 3. a stream has one order | held | 9,954,430 |
+| 4. a recorded step runs once | held | 8,806,579 |
+| 5. a job has one holder | held | 856,320 |
+| 6. a lost disk catches up first | held | 1,061 |
+
+The checker's ten other verdicts held too. The simulator passed 1,000 fresh seeds on 26d4f0e, and on the last code 1,000 more and 1,000 with
+tight limits. It caught all 19 planted bugs on 26d4f0e.
+
+Bookings ran on three separate nodes with three partitions. Each run cut the real power of leaders, of a follower and twice of all three,
+and one node came back empty. In the last three runs that node lost power again in the middle of its snapshots.
+
+| code | bookings | power losses, cuts | audit | longest gap |
+|---|---|---|---|---|
+| 26d4f0e | 1,500,844, at 6,000 a second | 8, 5 | ok | 7.8 s |
+| 26d4f0e | 1,801,778, at 9,000, on trucks that fill up | 8, 7 | ok | 11.4 s |
+| 4e05851 | 450,797, at 3,000, with events of up to 3 kB | 7, 2 | **failed:** 4,873 timers early | |
+| 4e05851 | the same, with the clocks within 0.4 ms | 7, 2 | ok | 5.7 s |
+
+Three things failed:
+
+- **Seed 71002: the search for one key ran out of its minute.** It took a delete for one of an absent key, and then tried every subset of some
+  20 reads that had waited out an outage. It now leaves out a read whose time encloses that of an equal one. The same record then passed in
+  5 s, and 600 doctored copies of another key's record, 251 of them illegal, got the same verdicts as before.
+- **4 of the 1,000 tight seeds never drained on 26d4f0e:** small entries kept a large one out of the log (bugs.md). The fix passes the same 1,000.
+- **The early timers.** The three that were printed were early by under 0.4 ms. Our own script for the clocks had begun to swing: one leader's
+  ran 490 parts in a million fast, which is more than the 200 that log time makes up for, and later two of the three were ahead. We take that
+  for the cause. Every other check of that run passed.
+
+**Does the load reach the new code?** We counted, in four ordinary runs and four with tiny limits. The ordinary ones reach early answers, visits of
+both kinds, steps that come too early, a call recorded with its run's end, lazy followers, the row cache and rebuilt filters, from 80 to millions
+of times each. They **never filled an entry, so lines never took turns, and no snapshot kept a file** of an earlier transfer. With tiny limits both
+happened, 67,520 and 25 times. No run had a call and its run's end refused together. Entries in flight were not counted.
+
+**Not checked:** forks, schedules, scans, redrives, retention, full histories, writes over HTTP, and the ends of the retry windows.
+Of promise 6 real processes show only the answers, and votes are left to the simulator.

@@ -53,7 +53,7 @@ keeps a crash to one seed.
 **Each run has only some of the faults,** two in five on average, so that a rare pair meets often in the runs that have it. This was not compared with having all.
 
 **Tiny limits are an overlay.** A simulated load never fills an entry, a relay channel or a queue of requests. Rather than make options of
-17 constants, `SIM_TIGHT=1` edits them in a copy, as the planted bugs are. It has found nothing so far.
+17 constants, `SIM_TIGHT=1` edits them in a copy, as the planted bugs are. It has found one bug: small entries kept a large one out of the log.
 
 **Flushes are not as small as they could be.** To be repeatable, Pebble does not compact here, so every flush makes reads slower. With a flush
 every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent them opening tables. With 32 KiB and a lighter load, a seed takes about 2 s of CPU.
