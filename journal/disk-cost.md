@@ -34,6 +34,45 @@ the host or the nodes caused them. About 670 MB of a folder is the log, so 15 no
 
 The audit's gentle reading of streams once lost to a retention of 30 s, on an overloaded disk. It now reads at full width when it is late.
 
+## The whole hour, on 6f0032d
+
+`soak.json` ran once, unchanged, on eight virtual machines of 8 EPYC cores. Five held three nodes each, with 3 threads a node, one leader of a
+partition on each machine, and a partition's replicas on different ones. The other three held the benchmark; the generator and two workers; and the gateway and two workers.
+A round trip took at least 1.1 ms under load, and clocks were steered to about 0.5 ms of each other. A script sampled the nodes every 10 s, and its samples were
+put into the result for `tidewell plot footprint`.
+
+The audit of 57,615,256 bookings passed, with 2.09 million in flight, and there was no election. **Memory, disk and CPU level off. The p99 missed
+its target:** it should end within 20% of the first measured phase, and was 46% higher.
+
+| seconds | 600 to 1,200 | 1,200 to 3,000 | 3,000 to 3,600 | last against first |
+|---|---|---|---|---|
+| steps a second | 81,164 | 81,170 | 81,146 | |
+| time to reserve p50, ms | 43.8 | 42.2 | 44.5 | +2% |
+| time to reserve p99, ms | 145 | 145 | **213** | **+46%** |
+| the median second's p99, ms | 82 | 79 | 93 | +13% |
+| p99 of take, reserve, second leg, ms | 59, 84, 135 | 58, 83, 135 | 89, 120, 173 | +28 to 52% |
+| p99 of announce, wait, charge, give back, ms | 110, 47, 61, 77 | 106, 46, 59, 77 | 144, 78, 82, 113 | +32 to 65% |
+| nodes' CPU s for 1,000 steps | 0.212 | 0.202 | 0.209 | -1% |
+| most memory of a node, MB | 953 | 940 | 944 | -1% |
+| largest folder, MB | 2,402 | 2,441 | 2,412 | 0% |
+| most open files | 704 | 728 | 682 | |
+| CPU stolen by the hosts: mean and worst of the five, % | 1.4, 3.4 | 1.4, 3.5 | 1.9, 6.5 | |
+
+![Memory, disk and CPU over the hour](../docs/plots/soak.svg)
+
+No measured second was healthy by the benchmark's limits. Two things shaped the tail.
+
+- **The audit's own reading.** Of 236 measured seconds with a p99 over 150 ms, 218 lie 14 to 19 s after the start of a sweep of runs. A sweep that
+  is not done in 15 s turns to pages of 1,000 at the leader, and on this network 75 of the 100 sweeps had such a second. Hurrying more gently was not tried.
+- **A busy host.** From second 3,060 to 3,420 the worst machine lost 7 to 13% of its time, and the median second's p99 was 90 to 102 ms. In the last three
+  minutes it lost under 2%, and that figure was 77 to 79, below the first phase's. Minute by minute, the two correlate at 0.77.
+
+So we think that the rise is the host's and not the store's age, but one run cannot show it. Nor do we know why the p99 of second 2,469 was 1 s: little
+was stolen then, and the nodes logged nothing.
+
+The benchmark itself needed 12.6 GB of memory, the generator 2.2, and the gateway 2.6, with a ledger of 3.2. After the drain, the audit took 105 s and the figures
+over two minutes more.
+
 ## Fewer rewrites
 
 A node recorded every batch that it flushed and every read that reached Pebble, for 10 minutes. A throwaway program replayed that, and
