@@ -38,6 +38,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 **Speed**
 [the benchmark](benchmark.md) ·
 [the baseline](baseline.md) ·
+[earlier figures](earlier-figures.md) ·
 [batching](batching.md) ·
 [the commit cycle](commit-cycle.md) ·
 [busy keys](busy-keys.md) ·
