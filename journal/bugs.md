@@ -323,3 +323,14 @@ four entries cannot reach it, but nothing tied the two together.
 
 **A wrong guess.** We first blamed the leader's queue, in which the relay shares a line with steps, and gave the relay its own. Seeds 6 and 197
 then passed, and 16 and 91 hung. Printing the answers to each batch showed the real cause, and that change was dropped.
+
+## Other tests that failed during the work on speed
+
+- **`TestALeaderDiesWithFortyThousandStepsUnanswered` never got its steps out.** A driver had been cut to 4,096 requests under way for a
+  partition, so eight held too few. The driver now allows 8,192, and the test is unchanged.
+- **`TestLargeSnapshotUnderLoadIsSentOnce` failed its own precondition**, because transfers had become quicker. Its timing was changed: the
+  simulated disk is four times slower. Its assertions are the same, and a second person showed that it still catches a planted bug.
+- **Three overloaded runs with a retention of 30 s failed their audit**, whose reader had fallen behind retention. It now reads
+  faster when it is late (695e052). That has not been run under overload again.
+- **Still open: one audit on separate machines found early timers** ([chaos.md](chaos.md)). A leader's clock that ran 490 parts in a million fast is the
+  likely cause, but a run that passes with steady clocks does not prove it. The simulator should be given that drift.
