@@ -332,5 +332,15 @@ then passed, and 16 and 91 hung. Printing the answers to each batch showed the r
   simulated disk is four times slower. Its assertions are the same, and a second person showed that it still catches a planted bug.
 - **Three overloaded runs with a retention of 30 s failed their audit**, whose reader had fallen behind retention. It now reads
   faster when it is late (695e052). That has not been run under overload again.
-- **Still open: one audit on separate machines found early timers** ([chaos.md](chaos.md)). A leader's clock that ran 490 parts in a million fast is the
-  likely cause, but a run that passes with steady clocks does not prove it. The simulator should be given that drift.
+
+## A leader whose clock ran fast fired timers early
+
+**Found by** an audit on separate machines ([chaos.md](chaos.md)): 4,873 early timers, while a leader's clock was being slewed by 490 parts in a million.
+
+**Cause.** Log time ran on the leader's monotonic clock, and was held back only once a reading had proved it ahead, by 100 µs each time. Given
+that drift, a simulated group's log time was 5.6 ms ahead after a minute, and 17.4 ms with a follower down. Steady time was not held back at all,
+so leases ended early too. In that audit two of the three clocks were later ahead as well, which no rule can make up for.
+
+**Fixed** by allowing for drift beforehand ([log-time.md](log-time.md)). The same groups now trail by 0.07 and 0.33 ms.
+
+**Tests.** `TestADriftingLeaderEndsNoTimerAndNoLeaseEarly`. In the simulator, two servers in three now drift.

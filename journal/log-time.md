@@ -6,7 +6,7 @@ clock may be an hour wrong either way, and the whole group may be down for a whi
 
 One number cannot do both. After an outage log time has to jump, and a jump cuts short every lease that is being
 counted, unless that much time has really passed since the lease was granted. So a stamp has two clocks, `Time` and
-`Steady`. Within a term, both run at the rate of the leader's monotonic clock.
+`Steady`. Within a term, both run on the leader's monotonic clock.
 
 ## Reading the group's clocks
 
@@ -58,6 +58,6 @@ after the election, so the election's own length was lost. We guessed that this 
   logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
   Timers, delays, back-offs and TTLs are guarded against that too. Retention can then end early by that clock's error.
 - If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
-- Monotonic clocks are taken to run at nearly the true rate. One that runs fast would carry `Time` ahead by its
-  drift, for good, and did so on real machines ([bugs.md](bugs.md)). So each reading that proves `Time` ahead holds it back by up to
-  100 µs. `Steady` is not corrected.
+- A monotonic clock may be off by one part in a thousand, which is twice what Linux slews it by. Both of the log's clocks run that much slow, and the
+  ceiling that much fast. So `Time` trails by up to half a millisecond more until the next round, and a lease lasts 0.1% longer. We first
+  corrected `Time` afterwards, by 100 µs for each reading that proved it ahead. That made up for too little, and never for `Steady` ([bugs.md](bugs.md)).

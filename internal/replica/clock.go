@@ -11,9 +11,8 @@ const (
 	clockTicks = second / 2 // between two rounds of reading the group's clocks
 	// maxSkew is how far apart two clocks may be and both count as right.
 	maxSkew = int64(250 * time.Millisecond / time.Microsecond)
-	// maxSlew is how many microseconds one reading may hold log time back, if that is provably ahead.
-	// It makes up for a leader whose monotonic clock runs fast by up to 200 parts in a million.
-	maxSlew = 100
+	// A monotonic clock may gain or lose one part in driftParts, which is twice what Linux will slew it by.
+	driftParts = 1000
 )
 
 // Stamp is the time of an entry. Neither of its clocks ever goes back.
@@ -50,6 +49,7 @@ type clock struct {
 	offset  stamp
 	reached int64   // what a majority's clocks have reached
 	nearby  []int64 // for each reading from reached up: the most that a right clock shows, if that one is right
+	agedTo  int64   // the monotonic time up to which they allow for drift
 	heard   bool    // reached and offset.ceiling were measured in this term
 
 	// told is the latest time that this replica has stamped or told in its present term as leader.
@@ -80,7 +80,8 @@ func (c *clock) observe(entry position, at stamp, mono time.Duration) {
 // watched pass, or what the clocks prove to have passed if that is more.
 func (c *clock) takeOver(mono time.Duration) {
 	now := mono.Microseconds()
-	passed := now - c.seen
+	c.age(now)
+	passed := now - c.seen - mostDrift(now-c.seen)
 	if c.last.ceiling != 0 {
 		passed = max(passed, now+c.reached-c.last.ceiling-maxSkew)
 	}
@@ -89,8 +90,19 @@ func (c *clock) takeOver(mono time.Duration) {
 	c.offset.time = max(c.last.time+passed-now, c.reached)
 }
 
+// age moves each offset to its safe side, by as much as the monotonic clock may have drifted.
+func (c *clock) age(now int64) {
+	drift := mostDrift(now - c.agedTo)
+	c.agedTo += drift * driftParts
+	c.offset.time, c.offset.steady, c.reached = c.offset.time-drift, c.offset.steady-drift, c.reached-drift
+	c.offset.ceiling += drift
+}
+
+func mostDrift(elapsed int64) int64 { return (elapsed + driftParts - 1) / driftParts }
+
 func (c *clock) stamp(host Host) stamp {
 	now := host.Mono().Microseconds()
+	c.age(now)
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
 	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
 	c.told = max(c.told, c.last.time, now+c.offset.time)
@@ -160,6 +172,7 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	if len(round.nodes) < majority {
 		return
 	}
+	c.age(r.host.Mono().Microseconds())
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
 	c.reached, c.offset.ceiling = round.earliest[len(round.nodes)-majority], round.latest[majority-1]
@@ -167,6 +180,6 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	for _, earliest := range round.earliest[len(round.nodes)-majority:] {
 		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
 	}
-	c.offset.time = max(min(c.offset.time, c.offset.ceiling), c.offset.time-maxSlew, c.reached)
+	c.offset.time = max(c.offset.time, c.reached)
 	c.heard = true
 }

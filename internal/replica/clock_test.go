@@ -157,3 +157,22 @@ func TestAFastMonotonicClockDoesNotCarryLogTimeAhead(t *testing.T) {
 		t.Fatalf("log time is %v ahead of every clock", ahead)
 	}
 }
+
+// Linux slews a clock by up to 500 parts in a million. Every stamp is checked against the true time.
+func TestADriftingLeaderEndsNoTimerAndNoLeaseEarly(t *testing.T) {
+	for _, drift := range []time.Duration{490, -490} {
+		g := newGroup(t, 1, 3)
+		g.kill(g.ids...)
+		for _, id := range g.ids {
+			g.Node(id).Drift = drift
+		}
+		g.start(g.ids...)
+		for range 200 {
+			at, made := g.stamp()
+			if short := sim.Epoch.Add(made).Sub(time.UnixMicro(at.Time + at.Lag)); short > time.Microsecond {
+				t.Fatalf("with a drift of %d in a million, a delay counts from %v before the true time", drift, short)
+			}
+			g.Run(170 * time.Millisecond)
+		}
+	}
+}

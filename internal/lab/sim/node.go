@@ -15,6 +15,8 @@ type Node struct {
 	ID uint32
 	// Skew is how wrong its wall clock is.
 	Skew time.Duration
+	// Drift is how many parts in a million its monotonic clock gains. It must not change while a process runs.
+	Drift time.Duration
 	// WorkTime is how long work off the loop takes, both to start and to finish.
 	WorkTime Span
 

@@ -59,8 +59,11 @@ func (n *Node) Start(start func(*Process) Program) {
 // Wall reads the node's clock.
 func (p *Process) Wall() time.Time { return Epoch.Add(p.node.world.now + p.node.Skew) }
 
-// Mono runs at the true rate, from an arbitrary start.
-func (p *Process) Mono() time.Duration { return p.monoBase + p.node.world.now }
+// Mono runs from an arbitrary start.
+func (p *Process) Mono() time.Duration {
+	now := p.node.world.now
+	return p.monoBase + now + now*p.node.Drift/1_000_000
+}
 
 // Dead tells whether the process has died, which may be in the middle of a call on its loop.
 func (p *Process) Dead() bool { return p.dead.Load() }

@@ -99,6 +99,7 @@ func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
 	}
 	init := &api.Init{Partitions: uint32(s.partitions), Replicas: uint32(s.replicas)}
 	for id := range s.nodes {
+		w.Node(uint32(id + 1)).Drift = []time.Duration{490, 0, -490}[id%3]
 		init.Addrs = append(init.Addrs, fmt.Sprint("node:", id+1))
 	}
 	var err *api.Error
