@@ -159,8 +159,16 @@ type Partition struct {
 	// It owns [slot, slot_end).
 	Slot    uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	SlotEnd uint32 `protobuf:"varint,3,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
-	// The nodes that host its replicas.
-	Nodes         []uint32 `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// The nodes that should host its replicas.
+	Nodes []uint32 `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Nodes that hosted one before, and may still.
+	Leaving []uint32 `protobuf:"varint,5,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The version of the layout in which nodes last changed.
+	Placed uint64 `protobuf:"varint,6,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The partition that it was split from, or 0 if it is as old as the cluster.
+	Parent uint32 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
+	// It is about to be split, and its replicas should get ready.
+	Splitting     bool `protobuf:"varint,8,opt,name=splitting,proto3" json:"splitting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +229,34 @@ func (x *Partition) GetNodes() []uint32 {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Partition) GetLeaving() []uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
+func (x *Partition) GetPlaced() uint64 {
+	if x != nil {
+		return x.Placed
+	}
+	return 0
+}
+
+func (x *Partition) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Partition) GetSplitting() bool {
+	if x != nil {
+		return x.Splitting
+	}
+	return false
 }
 
 // Settings apply to the whole cluster.
@@ -308,7 +344,14 @@ type ReplicaStatus struct {
 	// Why it takes no part in its group, if it does not.
 	Problem string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Commands applied since the process started.
-	Commands      uint64 `protobuf:"varint,9,opt,name=commands,proto3" json:"commands,omitempty"`
+	Commands uint64 `protobuf:"varint,9,opt,name=commands,proto3" json:"commands,omitempty"`
+	// The newest Partition.placed that its group is known to have reached: a voter on each of the nodes, and no other member.
+	Placed uint64 `protobuf:"varint,10,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The slots that its state holds. While they differ from the layout's, a split is under way.
+	Slot    uint32 `protobuf:"varint,11,opt,name=slot,proto3" json:"slot,omitempty"`
+	SlotEnd uint32 `protobuf:"varint,12,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	// It still has rows to delete that went to the other half of a split.
+	Sweeping      bool `protobuf:"varint,13,opt,name=sweeping,proto3" json:"sweeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +447,34 @@ func (x *ReplicaStatus) GetCommands() uint64 {
 		return x.Commands
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetPlaced() uint64 {
+	if x != nil {
+		return x.Placed
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSweeping() bool {
+	if x != nil {
+		return x.Sweeping
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -758,17 +829,21 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"*\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"`\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc8\x01\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\x12\x14\n" +
-	"\x05nodes\x18\x04 \x03(\rR\x05nodes\"\xc6\x01\n" +
+	"\x05nodes\x18\x04 \x03(\rR\x05nodes\x12\x18\n" +
+	"\aleaving\x18\x05 \x03(\rR\aleaving\x12\x16\n" +
+	"\x06placed\x18\x06 \x01(\x04R\x06placed\x12\x16\n" +
+	"\x06parent\x18\a \x01(\rR\x06parent\x12\x1c\n" +
+	"\tsplitting\x18\b \x01(\bR\tsplitting\"\xc6\x01\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
 	"\x10run_retention_ms\x18\x03 \x01(\x03R\x0erunRetentionMs\x12.\n" +
-	"\x13stream_retention_ms\x18\x04 \x01(\x03R\x11streamRetentionMs\"\x91\x02\n" +
+	"\x13stream_retention_ms\x18\x04 \x01(\x03R\x11streamRetentionMs\"\xf4\x02\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -779,7 +854,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1a\n" +
-	"\bcommands\x18\t \x01(\x04R\bcommands\"\x9e\x01\n" +
+	"\bcommands\x18\t \x01(\x04R\bcommands\x12\x16\n" +
+	"\x06placed\x18\n" +
+	" \x01(\x04R\x06placed\x12\x12\n" +
+	"\x04slot\x18\v \x01(\rR\x04slot\x12\x19\n" +
+	"\bslot_end\x18\f \x01(\rR\aslotEnd\x12\x1a\n" +
+	"\bsweeping\x18\r \x01(\bR\bsweeping\"\x9e\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
