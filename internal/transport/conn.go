@@ -2,7 +2,7 @@
 //
 // A connection starts as an HTTP/1.1 upgrade, so it shares a port with the rest
 // of the API. After that each side sends messages, each behind its length as a
-// varint. A message of length zero is a ping, and is not delivered.
+// varint. A message of length zero is a ping, or begins a rest, and is not delivered.
 package transport
 
 import (
@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -50,8 +51,9 @@ var (
 // message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
 	socket   eagerSocket
-	in       reader // belongs to the goroutine that calls Receive
-	patience int    // in beats
+	in       reader                      // belongs to the goroutine that calls Receive
+	patience int                         // in beats
+	unneeded atomic.Pointer[func() bool] // see RestWhen
 
 	mu        sync.Mutex
 	out       []byte        // encoded, and not yet claimed
@@ -65,7 +67,9 @@ type Conn struct {
 	progress  chan struct{} // if not nil, closed when queued falls or err is set
 	meter     func(int)     // see Meter
 	pinger    *time.Timer   // nil in a Pipe
-	err       error         // why nothing more can be sent
+	rest      rest
+	rested    bool  // rest has changed since the last read deadline
+	err       error // why nothing more can be sent
 }
 
 type eagerSocket interface {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"time"
 )
 
 const (
@@ -26,7 +25,11 @@ var errBadLength = errors.New("peer sent a malformed message length")
 // that the peer closed the connection between two messages.
 func (c *Conn) Receive() ([][]byte, error) {
 	for {
+		resting := c.in.resting
 		msgs, err := c.in.split()
+		if c.in.resting != resting {
+			c.hearRest(c.in.resting)
+		}
 		if len(msgs) > 0 {
 			return msgs, nil
 		}
@@ -65,10 +68,11 @@ func (c *Conn) read() error {
 			return err
 		case n > 0:
 			return nil
+		case c.nextBeat():
+			silent = 0
 		case silent == c.patience:
 			return ErrSilent
 		}
-		_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
 	}
 }
 
@@ -96,6 +100,7 @@ type reader struct {
 	awaited int    // the size, with its prefix, of the message that buf starts with, if known
 	metered int    // the size of buf that the Conn's meter knows of
 	crowded bool   // the last read filled buf
+	resting bool   // the last that came was restBytes
 	err     error  // what ended the stream
 }
 
@@ -141,7 +146,9 @@ func (r *reader) split() ([][]byte, error) {
 func (r *reader) measure() (count, end int, err error) {
 	for {
 		size, n := binary.Uvarint(r.buf[end:])
-		r.awaited = 0
+		if r.awaited = 0; n > 0 {
+			r.resting = size == 0 && n == len(restBytes)
+		}
 		switch {
 		case n == 0:
 			return count, end, nil

@@ -100,6 +100,9 @@ func (c *Conn) enqueue(msgs []Message) (err error) {
 	c.queued += len(out) - len(c.out)
 	c.out, c.sent = out, true
 	c.calls++
+	if c.rest == restAsked {
+		c.setRest(awake)
+	}
 	return nil
 }
 
@@ -197,18 +200,22 @@ var pingBytes = []byte{0}
 
 // ping runs on every beat. An idle Conn also gives up its buffers here.
 func (c *Conn) ping() {
+	mayRest, signal := c.mayRest(), pingBytes // asked first, so that any later message shows in sent
 	c.mu.Lock()
-	idle := c.err == nil && !c.sent && !c.writing && c.queued == 0
+	idle := c.err == nil && c.rest == awake && !c.sent && !c.writing && c.queued == 0
 	if idle {
 		c.dropBuffers()
-		c.writing = true
+		if c.writing = true; mayRest {
+			c.setRest(restAsked)
+			signal = restBytes
+		}
 	}
-	if c.sent = false; c.err == nil {
+	if c.sent = false; c.err == nil && c.rest == awake {
 		c.pinger.Reset(beat)
 	}
 	c.mu.Unlock()
 	if idle {
-		_, err := c.socket.Write(pingBytes)
+		_, err := c.socket.Write(signal)
 		c.write(c.release(nil, err), 0)
 	}
 }

@@ -6,7 +6,7 @@ import "slices"
 // cost more than forwarding it. So the room for one batch serves the next, up to these sizes.
 const (
 	keptItems  = 64
-	keptGroups = 16
+	keptGroups = 128
 	// stackMessages is how many messages are sent without an allocation for their list.
 	stackMessages = 32
 )

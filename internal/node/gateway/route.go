@@ -20,14 +20,18 @@ const (
 	patience = 1500 * time.Millisecond
 	// redialDelay separates attempts on one node.
 	redialDelay = 50 * time.Millisecond
-	// A route that was not used for this long ends.
-	idleTime = time.Minute
+	// A route ends if it has no calls at a look. Looks are this far apart while it has a link, and while it seeks one.
+	linkedLooks  = 10 * time.Minute
+	seekingLooks = patience / 3
 )
 
 // route is the way to one target. It has no notion of who leads: it asks all of the partition's
 // nodes for a link and takes the first that is granted. When the link breaks, falls silent or is
 // closed by a deposed leader, it seeks another and sends again whatever is unanswered. That is
 // safe, since reads change nothing and commands apply once.
+//
+// Every leader may have a route to every other, so one without calls must cost no time. Its link
+// rests, and if that breaks the route ends, and does not seek.
 type route struct {
 	gateway *Gateway
 	to      Target
@@ -141,21 +145,52 @@ func (r *route) withdraw(from Sender) {
 }
 
 func (r *route) run() {
+	for {
+		if link := r.seekWhileWanted(); link != nil {
+			r.use(link)
+		}
+		if r.gateway.ctx.Err() != nil || r.end() {
+			return
+		}
+	}
+}
+
+// seekWhileWanted answers the calls that wait too long meanwhile, and returns nil once none is left.
+func (r *route) seekWhileWanted() *transport.Conn {
 	ctx, cancel := context.WithCancel(r.gateway.ctx)
 	defer cancel()
 	r.gateway.running.Go(func() {
-		r.tend(ctx)
-		cancel()
-	})
-	for link := r.seek(ctx); link != nil; link = r.seek(ctx) {
-		stop := context.AfterFunc(ctx, func() { link.Close() })
-		r.attach(link)
-		for r.receive(link) == nil {
+		defer cancel()
+		for pause(ctx, seekingLooks); ctx.Err() == nil && !r.isEmpty(); pause(ctx, seekingLooks) {
+			late, _ := r.remove(func(_ uint64, p pending) bool { return r.link == nil && time.Since(p.waitingSince) > patience })
+			refuse(late, api.Errorf(api.Code_CODE_UNAVAILABLE,
+				"partition %d has no leader that this node can reach: see `keelson cluster status`", r.to.Partition))
 		}
-		r.detach()
-		stop()
-		link.Close()
+	})
+	return r.seek(ctx)
+}
+
+// use returns when the link breaks, or the route has ended.
+func (r *route) use(link *transport.Conn) {
+	ctx, cancel := context.WithCancel(r.gateway.ctx)
+	defer cancel()
+	r.gateway.running.Go(func() {
+		defer link.Close()
+		for pause(ctx, linkedLooks); ctx.Err() == nil && !r.end(); {
+			pause(ctx, linkedLooks)
+		}
+	})
+	link.RestWhen(r.isEmpty)
+	r.attach(link)
+	for r.receive(link) == nil {
 	}
+	r.detach()
+}
+
+func (r *route) isEmpty() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.pending) == 0
 }
 
 // seek returns nil only when ctx ends.
@@ -272,35 +307,14 @@ func (r *route) passOn(reads []pending) {
 	}
 }
 
-// tend answers the calls that have waited too long for a link, and returns when the route is idle.
-func (r *route) tend(ctx context.Context) {
-	usedAt, usedTag := time.Now(), uint64(0)
-	for ctx.Err() == nil {
-		pause(ctx, patience/3)
-		r.mu.Lock()
-		linked, busy := r.link != nil, len(r.pending) > 0 || r.lastTag != usedTag
-		usedTag = r.lastTag
-		r.mu.Unlock()
-
-		switch {
-		case busy && !linked:
-			late, _ := r.remove(func(_ uint64, p pending) bool { return r.link == nil && time.Since(p.waitingSince) > patience })
-			refuse(late, api.Errorf(api.Code_CODE_UNAVAILABLE,
-				"partition %d has no leader that this node can reach: see `keelson cluster status`", r.to.Partition))
-		case busy:
-			usedAt = time.Now()
-		case time.Since(usedAt) > idleTime && r.end():
-			return
-		}
-	}
-}
-
+// end takes a route that has no calls out of use, and reports whether it has ended.
 func (r *route) end() bool {
 	r.gateway.mu.Lock()
 	defer r.gateway.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ended = len(r.pending) == 0; r.ended {
+	if !r.ended && len(r.pending) == 0 {
+		r.ended = true
 		delete(r.gateway.routes, r.to)
 	}
 	return r.ended
