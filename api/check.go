@@ -97,6 +97,11 @@ func (s *Settings) Check() *Error {
 	k.duration("stream retention", s.StreamRetentionMs)
 	k.require(min(s.WatchWindowMs, s.IdempotencyRetentionMs, s.RunRetentionMs) >= 1000,
 		"the watch window and the retentions of idempotency keys and runs must be at least 1s")
+	k.duration("time until a node is replaced", s.ReplaceAfterMs)
+	k.duration("time until the cluster is balanced", s.BalanceAfterMs)
+	k.duration("time until a partition is split", s.SplitAfterMs)
+	k.require(min(s.SplitCommandsPerS, s.SplitBytes) > 0,
+		"the load and the size at which a partition is split must be above 0: to have none split, set the time to 0")
 	return k.err
 }
 

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Duty is what an operator wants of a node.
+type Duty int32
+
+const (
+	// It takes its share of replicas.
+	Duty_DUTY_HOST Duty = 0
+	// It gives up its replicas, and stays a gateway.
+	Duty_DUTY_DRAIN Duty = 1
+	// It gives up its replicas, and then leaves the layout.
+	Duty_DUTY_REMOVE Duty = 2
+)
+
+// Enum value maps for Duty.
+var (
+	Duty_name = map[int32]string{
+		0: "DUTY_HOST",
+		1: "DUTY_DRAIN",
+		2: "DUTY_REMOVE",
+	}
+	Duty_value = map[string]int32{
+		"DUTY_HOST":   0,
+		"DUTY_DRAIN":  1,
+		"DUTY_REMOVE": 2,
+	}
+)
+
+func (x Duty) Enum() *Duty {
+	p := new(Duty)
+	*p = x
+	return p
+}
+
+func (x Duty) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Duty) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (Duty) Type() protoreflect.EnumType {
+	return &file_api_cluster_proto_enumTypes[0]
+}
+
+func (x Duty) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Duty.Descriptor instead.
+func (Duty) EnumDescriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 // Layout is the directory's one record: the nodes, who owns which slots, and the settings.
 type Layout struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -29,8 +82,10 @@ type Layout struct {
 	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// In slot order. The last is the directory, which has id 0 and the one slot above all others.
-	Partitions    []*Partition `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Settings      *Settings    `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Partitions []*Partition `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Settings   *Settings    `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// How many replicas each partition should have.
+	Replicas      uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,11 +155,23 @@ func (x *Layout) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Layout) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts from 1.
-	Id            uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Addr          string `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Id   uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Addr string `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	// The replicas of a partition are kept in different zones, as far as there are enough. May be empty.
+	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Duty Duty   `protobuf:"varint,4,opt,name=duty,proto3,enum=keelson.v1.Duty" json:"duty,omitempty"`
+	// It has been silent for Settings.replace_after_ms, and has not answered since.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +220,27 @@ func (x *Node) GetAddr() string {
 	return ""
 }
 
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetDuty() Duty {
+	if x != nil {
+		return x.Duty
+	}
+	return Duty_DUTY_HOST
+}
+
+func (x *Node) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type Partition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -168,7 +256,15 @@ type Partition struct {
 	// The partition that it was split from, or 0 if it is as old as the cluster.
 	Parent uint32 `protobuf:"varint,7,opt,name=parent,proto3" json:"parent,omitempty"`
 	// It is about to be split, and its replicas should get ready.
-	Splitting     bool `protobuf:"varint,8,opt,name=splitting,proto3" json:"splitting,omitempty"`
+	Splitting bool `protobuf:"varint,8,opt,name=splitting,proto3" json:"splitting,omitempty"`
+	// Those of nodes that are not yet known to vote. A move is under way while any are arriving or leaving.
+	Arriving []uint32 `protobuf:"varint,9,rep,packed,name=arriving,proto3" json:"arriving,omitempty"`
+	// It is to be split, and this slot will be the first of the new partition. 0 if not.
+	SplitAt uint32 `protobuf:"varint,10,opt,name=split_at,json=splitAt,proto3" json:"split_at,omitempty"`
+	// On both halves of a split, from when the layout has them until the split is over: the id of the other.
+	OtherHalf uint32 `protobuf:"varint,11,opt,name=other_half,json=otherHalf,proto3" json:"other_half,omitempty"`
+	// The size of the whole at its last split, until this half has been seen to be much smaller.
+	BytesAtSplit  uint64 `protobuf:"varint,12,opt,name=bytes_at_split,json=bytesAtSplit,proto3" json:"bytes_at_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +355,34 @@ func (x *Partition) GetSplitting() bool {
 	return false
 }
 
+func (x *Partition) GetArriving() []uint32 {
+	if x != nil {
+		return x.Arriving
+	}
+	return nil
+}
+
+func (x *Partition) GetSplitAt() uint32 {
+	if x != nil {
+		return x.SplitAt
+	}
+	return 0
+}
+
+func (x *Partition) GetOtherHalf() uint32 {
+	if x != nil {
+		return x.OtherHalf
+	}
+	return 0
+}
+
+func (x *Partition) GetBytesAtSplit() uint64 {
+	if x != nil {
+		return x.BytesAtSplit
+	}
+	return 0
+}
+
 // Settings apply to the whole cluster.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,6 +393,14 @@ type Settings struct {
 	RunRetentionMs int64 `protobuf:"varint,3,opt,name=run_retention_ms,json=runRetentionMs,proto3" json:"run_retention_ms,omitempty"`
 	// For streams without a retention of their own. 0 means for ever.
 	StreamRetentionMs int64 `protobuf:"varint,4,opt,name=stream_retention_ms,json=streamRetentionMs,proto3" json:"stream_retention_ms,omitempty"`
+	// How long a node may be silent before its replicas are made anew on others. 0 means for ever.
+	ReplaceAfterMs int64 `protobuf:"varint,5,opt,name=replace_after_ms,json=replaceAfterMs,proto3" json:"replace_after_ms,omitempty"`
+	// How long replicas or leaders may be spread unevenly before they are moved. 0 means for ever.
+	BalanceAfterMs int64 `protobuf:"varint,6,opt,name=balance_after_ms,json=balanceAfterMs,proto3" json:"balance_after_ms,omitempty"`
+	// How long a partition may be over one of the next two limits before it is split. 0 means for ever.
+	SplitAfterMs      int64 `protobuf:"varint,7,opt,name=split_after_ms,json=splitAfterMs,proto3" json:"split_after_ms,omitempty"`
+	SplitCommandsPerS int64 `protobuf:"varint,8,opt,name=split_commands_per_s,json=splitCommandsPerS,proto3" json:"split_commands_per_s,omitempty"`
+	SplitBytes        int64 `protobuf:"varint,9,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -331,6 +463,41 @@ func (x *Settings) GetStreamRetentionMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetReplaceAfterMs() int64 {
+	if x != nil {
+		return x.ReplaceAfterMs
+	}
+	return 0
+}
+
+func (x *Settings) GetBalanceAfterMs() int64 {
+	if x != nil {
+		return x.BalanceAfterMs
+	}
+	return 0
+}
+
+func (x *Settings) GetSplitAfterMs() int64 {
+	if x != nil {
+		return x.SplitAfterMs
+	}
+	return 0
+}
+
+func (x *Settings) GetSplitCommandsPerS() int64 {
+	if x != nil {
+		return x.SplitCommandsPerS
+	}
+	return 0
+}
+
+func (x *Settings) GetSplitBytes() int64 {
+	if x != nil {
+		return x.SplitBytes
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -351,9 +518,19 @@ type ReplicaStatus struct {
 	Slot    uint32 `protobuf:"varint,11,opt,name=slot,proto3" json:"slot,omitempty"`
 	SlotEnd uint32 `protobuf:"varint,12,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	// It still has rows to delete that went to the other half of a split.
-	Sweeping      bool `protobuf:"varint,13,opt,name=sweeping,proto3" json:"sweeping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sweeping bool `protobuf:"varint,13,opt,name=sweeping,proto3" json:"sweeping,omitempty"`
+	// Commands applied in a second, smoothed over about ten.
+	CommandsPerS uint64 `protobuf:"varint,14,opt,name=commands_per_s,json=commandsPerS,proto3" json:"commands_per_s,omitempty"`
+	// The size of its state on disk.
+	Bytes uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// On a leader: the nodes whose replicas are well behind its log.
+	Behind []uint32 `protobuf:"varint,16,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// On a leader: the slot at which a split would share out its latest commands most evenly, or 0
+	// if it cannot tell; and the percentage of them that the smaller half would get.
+	MiddleSlot         uint32 `protobuf:"varint,17,opt,name=middle_slot,json=middleSlot,proto3" json:"middle_slot,omitempty"`
+	SmallerHalfPercent uint32 `protobuf:"varint,18,opt,name=smaller_half_percent,json=smallerHalfPercent,proto3" json:"smaller_half_percent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -477,6 +654,41 @@ func (x *ReplicaStatus) GetSweeping() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetCommandsPerS() uint64 {
+	if x != nil {
+		return x.CommandsPerS
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetBehind() []uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetMiddleSlot() uint32 {
+	if x != nil {
+		return x.MiddleSlot
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetSmallerHalfPercent() uint32 {
+	if x != nil {
+		return x.SmallerHalfPercent
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -484,7 +696,9 @@ type NodeStatus struct {
 	ClusterId string           `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Replicas  []*ReplicaStatus `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Why the node could not be asked.
-	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// It has been told to stop, and is handing over what it leads.
+	Stopping      bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,10 +761,18 @@ func (x *NodeStatus) GetError() string {
 	return ""
 }
 
+func (x *NodeStatus) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 type ClusterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Operations    []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +821,138 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+// Operation is a change that the layout asks for, and that is not complete.
+type Operation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "drain", "remove" or "replace" for a node, "move" or "split" for a partition, or "replicas".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The id of that node or partition, or the number of replicas.
+	Subject uint32 `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	// How far it has come.
+	Progress string `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// What it needs in order to go on.
+	Waiting       string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation) Reset() {
+	*x = Operation{}
+	mi := &file_api_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation) ProtoMessage() {}
+
+func (x *Operation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation.ProtoReflect.Descriptor instead.
+func (*Operation) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Operation) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Operation) GetSubject() uint32 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *Operation) GetProgress() string {
+	if x != nil {
+		return x.Progress
+	}
+	return ""
+}
+
+func (x *Operation) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+type Operations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LayoutVersion uint64                 `protobuf:"varint,1,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	Operations    []*Operation           `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operations) Reset() {
+	*x = Operations{}
+	mi := &file_api_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operations) ProtoMessage() {}
+
+func (x *Operations) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operations.ProtoReflect.Descriptor instead.
+func (*Operations) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Operations) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *Operations) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
 // Init founds a cluster on running nodes, all of which must be empty.
 type Init struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -613,7 +967,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +979,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +992,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -669,13 +1023,18 @@ type Configure struct {
 	IdempotencyRetentionMs *int64                 `protobuf:"varint,2,opt,name=idempotency_retention_ms,json=idempotencyRetentionMs,proto3,oneof" json:"idempotency_retention_ms,omitempty"`
 	RunRetentionMs         *int64                 `protobuf:"varint,3,opt,name=run_retention_ms,json=runRetentionMs,proto3,oneof" json:"run_retention_ms,omitempty"`
 	StreamRetentionMs      *int64                 `protobuf:"varint,4,opt,name=stream_retention_ms,json=streamRetentionMs,proto3,oneof" json:"stream_retention_ms,omitempty"`
+	ReplaceAfterMs         *int64                 `protobuf:"varint,5,opt,name=replace_after_ms,json=replaceAfterMs,proto3,oneof" json:"replace_after_ms,omitempty"`
+	BalanceAfterMs         *int64                 `protobuf:"varint,6,opt,name=balance_after_ms,json=balanceAfterMs,proto3,oneof" json:"balance_after_ms,omitempty"`
+	SplitAfterMs           *int64                 `protobuf:"varint,7,opt,name=split_after_ms,json=splitAfterMs,proto3,oneof" json:"split_after_ms,omitempty"`
+	SplitCommandsPerS      *int64                 `protobuf:"varint,8,opt,name=split_commands_per_s,json=splitCommandsPerS,proto3,oneof" json:"split_commands_per_s,omitempty"`
+	SplitBytes             *int64                 `protobuf:"varint,9,opt,name=split_bytes,json=splitBytes,proto3,oneof" json:"split_bytes,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +1046,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +1059,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -731,6 +1090,254 @@ func (x *Configure) GetStreamRetentionMs() int64 {
 	return 0
 }
 
+func (x *Configure) GetReplaceAfterMs() int64 {
+	if x != nil && x.ReplaceAfterMs != nil {
+		return *x.ReplaceAfterMs
+	}
+	return 0
+}
+
+func (x *Configure) GetBalanceAfterMs() int64 {
+	if x != nil && x.BalanceAfterMs != nil {
+		return *x.BalanceAfterMs
+	}
+	return 0
+}
+
+func (x *Configure) GetSplitAfterMs() int64 {
+	if x != nil && x.SplitAfterMs != nil {
+		return *x.SplitAfterMs
+	}
+	return 0
+}
+
+func (x *Configure) GetSplitCommandsPerS() int64 {
+	if x != nil && x.SplitCommandsPerS != nil {
+		return *x.SplitCommandsPerS
+	}
+	return 0
+}
+
+func (x *Configure) GetSplitBytes() int64 {
+	if x != nil && x.SplitBytes != nil {
+		return *x.SplitBytes
+	}
+	return 0
+}
+
+// SetDuty drains a node, removes it, or takes either back.
+type SetDuty struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Duty  Duty                   `protobuf:"varint,2,opt,name=duty,proto3,enum=keelson.v1.Duty" json:"duty,omitempty"`
+	// Go ahead even if partitions will be spread over fewer zones.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDuty) Reset() {
+	*x = SetDuty{}
+	mi := &file_api_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDuty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDuty) ProtoMessage() {}
+
+func (x *SetDuty) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
+func (*SetDuty) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetDuty) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *SetDuty) GetDuty() Duty {
+	if x != nil {
+		return x.Duty
+	}
+	return Duty_DUTY_HOST
+}
+
+func (x *SetDuty) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type SetReplicas struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1, 3 or 5.
+	Replicas      uint32 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicas) Reset() {
+	*x = SetReplicas{}
+	mi := &file_api_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicas) ProtoMessage() {}
+
+func (x *SetReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
+func (*SetReplicas) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetReplicas) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+type Split struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The first slot of the new partition. 0 means the one that halves the load, or else the range.
+	At            uint32 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Split) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Split) GetAt() uint32 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+// HandOver asks a partition's leader to pass the lead on.
+type HandOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	ToNode        uint32                 `protobuf:"varint,2,opt,name=to_node,json=toNode,proto3" json:"to_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOver) Reset() {
+	*x = HandOver{}
+	mi := &file_api_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOver) ProtoMessage() {}
+
+func (x *HandOver) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
+func (*HandOver) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HandOver) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *HandOver) GetToNode() uint32 {
+	if x != nil {
+		return x.ToNode
+	}
+	return 0
+}
+
 // Vouch is an operator's word that a node's disk holds all that its replica ever acknowledged.
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -741,7 +1348,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +1360,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +1373,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -784,7 +1391,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1403,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1416,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -817,7 +1424,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\"\xd2\x01\n" +
+	"keelson.v1\"\xee\x01\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -826,10 +1433,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x15.keelson.v1.PartitionR\n" +
 	"partitions\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"*\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12\x1a\n" +
+	"\breplicas\x18\a \x01(\rR\breplicas\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xc8\x01\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
+	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xc4\x02\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -838,12 +1449,24 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\aleaving\x18\x05 \x03(\rR\aleaving\x12\x16\n" +
 	"\x06placed\x18\x06 \x01(\x04R\x06placed\x12\x16\n" +
 	"\x06parent\x18\a \x01(\rR\x06parent\x12\x1c\n" +
-	"\tsplitting\x18\b \x01(\bR\tsplitting\"\xc6\x01\n" +
+	"\tsplitting\x18\b \x01(\bR\tsplitting\x12\x1a\n" +
+	"\barriving\x18\t \x03(\rR\barriving\x12\x19\n" +
+	"\bsplit_at\x18\n" +
+	" \x01(\rR\asplitAt\x12\x1d\n" +
+	"\n" +
+	"other_half\x18\v \x01(\rR\totherHalf\x12$\n" +
+	"\x0ebytes_at_split\x18\f \x01(\x04R\fbytesAtSplit\"\x92\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
 	"\x10run_retention_ms\x18\x03 \x01(\x03R\x0erunRetentionMs\x12.\n" +
-	"\x13stream_retention_ms\x18\x04 \x01(\x03R\x11streamRetentionMs\"\xf4\x02\n" +
+	"\x13stream_retention_ms\x18\x04 \x01(\x03R\x11streamRetentionMs\x12(\n" +
+	"\x10replace_after_ms\x18\x05 \x01(\x03R\x0ereplaceAfterMs\x12(\n" +
+	"\x10balance_after_ms\x18\x06 \x01(\x03R\x0ebalanceAfterMs\x12$\n" +
+	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
+	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
+	"\vsplit_bytes\x18\t \x01(\x03R\n" +
+	"splitBytes\"\x9b\x04\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -859,42 +1482,96 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x06placed\x12\x12\n" +
 	"\x04slot\x18\v \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\f \x01(\rR\aslotEnd\x12\x1a\n" +
-	"\bsweeping\x18\r \x01(\bR\bsweeping\"\x9e\x01\n" +
+	"\bsweeping\x18\r \x01(\bR\bsweeping\x12$\n" +
+	"\x0ecommands_per_s\x18\x0e \x01(\x04R\fcommandsPerS\x12\x14\n" +
+	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06behind\x18\x10 \x03(\rR\x06behind\x12\x1f\n" +
+	"\vmiddle_slot\x18\x11 \x01(\rR\n" +
+	"middleSlot\x120\n" +
+	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\"\xba\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x125\n" +
 	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.ReplicaStatusR\breplicas\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"i\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
+	"\bstopping\x18\x05 \x01(\bR\bstopping\"\xa0\x01\n" +
 	"\rClusterStatus\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.keelson.v1.NodeStatusR\x05nodes\"X\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.keelson.v1.NodeStatusR\x05nodes\x125\n" +
+	"\n" +
+	"operations\x18\x03 \x03(\v2\x15.keelson.v1.OperationR\n" +
+	"operations\"o\n" +
+	"\tOperation\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\rR\asubject\x12\x1a\n" +
+	"\bprogress\x18\x03 \x01(\tR\bprogress\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\tR\awaiting\"j\n" +
+	"\n" +
+	"Operations\x12%\n" +
+	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x125\n" +
+	"\n" +
+	"operations\x18\x02 \x03(\v2\x15.keelson.v1.OperationR\n" +
+	"operations\"X\n" +
 	"\x04Init\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\xb9\x02\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\"\x84\x05\n" +
 	"\tConfigure\x12+\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03H\x00R\rwatchWindowMs\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03H\x01R\x16idempotencyRetentionMs\x88\x01\x01\x12-\n" +
 	"\x10run_retention_ms\x18\x03 \x01(\x03H\x02R\x0erunRetentionMs\x88\x01\x01\x123\n" +
-	"\x13stream_retention_ms\x18\x04 \x01(\x03H\x03R\x11streamRetentionMs\x88\x01\x01B\x12\n" +
+	"\x13stream_retention_ms\x18\x04 \x01(\x03H\x03R\x11streamRetentionMs\x88\x01\x01\x12-\n" +
+	"\x10replace_after_ms\x18\x05 \x01(\x03H\x04R\x0ereplaceAfterMs\x88\x01\x01\x12-\n" +
+	"\x10balance_after_ms\x18\x06 \x01(\x03H\x05R\x0ebalanceAfterMs\x88\x01\x01\x12)\n" +
+	"\x0esplit_after_ms\x18\a \x01(\x03H\x06R\fsplitAfterMs\x88\x01\x01\x124\n" +
+	"\x14split_commands_per_s\x18\b \x01(\x03H\aR\x11splitCommandsPerS\x88\x01\x01\x12$\n" +
+	"\vsplit_bytes\x18\t \x01(\x03H\bR\n" +
+	"splitBytes\x88\x01\x01B\x12\n" +
 	"\x10_watch_window_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x13\n" +
 	"\x11_run_retention_msB\x16\n" +
-	"\x14_stream_retention_ms\"%\n" +
+	"\x14_stream_retention_msB\x13\n" +
+	"\x11_replace_after_msB\x13\n" +
+	"\x11_balance_after_msB\x11\n" +
+	"\x0f_split_after_msB\x17\n" +
+	"\x15_split_commands_per_sB\x0e\n" +
+	"\f_split_bytes\"Y\n" +
+	"\aSetDuty\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12$\n" +
+	"\x04duty\x18\x02 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\")\n" +
+	"\vSetReplicas\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\"5\n" +
+	"\x05Split\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\rR\x02at\"A\n" +
+	"\bHandOver\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
+	"\ato_node\x18\x02 \x01(\rR\x06toNode\"%\n" +
 	"\x05Vouch\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\"\a\n" +
-	"\x05Empty2\xc6\x02\n" +
+	"\x05Empty*6\n" +
+	"\x04Duty\x12\r\n" +
+	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
+	"\n" +
+	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
+	"\vDUTY_REMOVE\x10\x022\xd8\x04\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
 	"\vLocalStatus\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.NodeStatus\x122\n" +
 	"\tGetLayout\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Layout\x128\n" +
 	"\tConfigure\x12\x15.keelson.v1.Configure\x1a\x14.keelson.v1.Settings\x12-\n" +
-	"\x05Vouch\x12\x11.keelson.v1.Vouch\x1a\x11.keelson.v1.EmptyB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x05Vouch\x12\x11.keelson.v1.Vouch\x1a\x11.keelson.v1.Empty\x123\n" +
+	"\bHandOver\x12\x14.keelson.v1.HandOver\x1a\x11.keelson.v1.Empty\x122\n" +
+	"\aSetDuty\x12\x13.keelson.v1.SetDuty\x1a\x12.keelson.v1.Layout\x12:\n" +
+	"\vSetReplicas\x12\x17.keelson.v1.SetReplicas\x1a\x12.keelson.v1.Layout\x12.\n" +
+	"\x05Split\x12\x11.keelson.v1.Split\x1a\x12.keelson.v1.Layout\x12;\n" +
+	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.OperationsB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_cluster_proto_rawDescOnce sync.Once
@@ -908,45 +1585,67 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 	return file_api_cluster_proto_rawDescData
 }
 
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_cluster_proto_goTypes = []any{
-	(*Layout)(nil),        // 0: keelson.v1.Layout
-	(*Node)(nil),          // 1: keelson.v1.Node
-	(*Partition)(nil),     // 2: keelson.v1.Partition
-	(*Settings)(nil),      // 3: keelson.v1.Settings
-	(*ReplicaStatus)(nil), // 4: keelson.v1.ReplicaStatus
-	(*NodeStatus)(nil),    // 5: keelson.v1.NodeStatus
-	(*ClusterStatus)(nil), // 6: keelson.v1.ClusterStatus
-	(*Init)(nil),          // 7: keelson.v1.Init
-	(*Configure)(nil),     // 8: keelson.v1.Configure
-	(*Vouch)(nil),         // 9: keelson.v1.Vouch
-	(*Empty)(nil),         // 10: keelson.v1.Empty
+	(Duty)(0),             // 0: keelson.v1.Duty
+	(*Layout)(nil),        // 1: keelson.v1.Layout
+	(*Node)(nil),          // 2: keelson.v1.Node
+	(*Partition)(nil),     // 3: keelson.v1.Partition
+	(*Settings)(nil),      // 4: keelson.v1.Settings
+	(*ReplicaStatus)(nil), // 5: keelson.v1.ReplicaStatus
+	(*NodeStatus)(nil),    // 6: keelson.v1.NodeStatus
+	(*ClusterStatus)(nil), // 7: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 8: keelson.v1.Operation
+	(*Operations)(nil),    // 9: keelson.v1.Operations
+	(*Init)(nil),          // 10: keelson.v1.Init
+	(*Configure)(nil),     // 11: keelson.v1.Configure
+	(*SetDuty)(nil),       // 12: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 13: keelson.v1.SetReplicas
+	(*Split)(nil),         // 14: keelson.v1.Split
+	(*HandOver)(nil),      // 15: keelson.v1.HandOver
+	(*Vouch)(nil),         // 16: keelson.v1.Vouch
+	(*Empty)(nil),         // 17: keelson.v1.Empty
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	1,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
-	2,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
-	3,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	1,  // 3: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	4,  // 4: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	0,  // 5: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	5,  // 6: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	7,  // 7: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	10, // 8: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	10, // 9: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	10, // 10: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	8,  // 11: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	9,  // 12: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	0,  // 13: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	6,  // 14: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	5,  // 15: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	0,  // 16: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	3,  // 17: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	10, // 18: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
+	3,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
+	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
+	0,  // 3: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
+	2,  // 4: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	5,  // 5: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	1,  // 6: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	6,  // 7: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	8,  // 8: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	8,  // 9: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 10: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	10, // 11: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	17, // 12: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	17, // 13: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	17, // 14: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	11, // 15: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	16, // 16: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	15, // 17: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	12, // 18: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	13, // 19: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	14, // 20: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	17, // 21: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	1,  // 22: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	7,  // 23: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	6,  // 24: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 25: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 26: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	17, // 27: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	17, // 28: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 29: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 30: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 31: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	9,  // 32: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -954,19 +1653,20 @@ func file_api_cluster_proto_init() {
 	if File_api_cluster_proto != nil {
 		return
 	}
-	file_api_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_cluster_proto_goTypes,
 		DependencyIndexes: file_api_cluster_proto_depIdxs,
+		EnumInfos:         file_api_cluster_proto_enumTypes,
 		MessageInfos:      file_api_cluster_proto_msgTypes,
 	}.Build()
 	File_api_cluster_proto = out.File

@@ -70,6 +70,11 @@ func DefaultSettings() *Settings {
 		WatchWindowMs:          (10 * time.Minute).Milliseconds(),
 		IdempotencyRetentionMs: (24 * time.Hour).Milliseconds(),
 		RunRetentionMs:         (24 * time.Hour).Milliseconds(),
+		ReplaceAfterMs:         (5 * time.Minute).Milliseconds(),
+		BalanceAfterMs:         time.Minute.Milliseconds(),
+		SplitAfterMs:           (5 * time.Minute).Milliseconds(),
+		SplitCommandsPerS:      30_000,
+		SplitBytes:             32 << 30,
 	}
 }
 

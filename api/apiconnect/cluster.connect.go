@@ -45,6 +45,16 @@ const (
 	ClusterConfigureProcedure = "/keelson.v1.Cluster/Configure"
 	// ClusterVouchProcedure is the fully-qualified name of the Cluster's Vouch RPC.
 	ClusterVouchProcedure = "/keelson.v1.Cluster/Vouch"
+	// ClusterHandOverProcedure is the fully-qualified name of the Cluster's HandOver RPC.
+	ClusterHandOverProcedure = "/keelson.v1.Cluster/HandOver"
+	// ClusterSetDutyProcedure is the fully-qualified name of the Cluster's SetDuty RPC.
+	ClusterSetDutyProcedure = "/keelson.v1.Cluster/SetDuty"
+	// ClusterSetReplicasProcedure is the fully-qualified name of the Cluster's SetReplicas RPC.
+	ClusterSetReplicasProcedure = "/keelson.v1.Cluster/SetReplicas"
+	// ClusterSplitProcedure is the fully-qualified name of the Cluster's Split RPC.
+	ClusterSplitProcedure = "/keelson.v1.Cluster/Split"
+	// ClusterListOperationsProcedure is the fully-qualified name of the Cluster's ListOperations RPC.
+	ClusterListOperationsProcedure = "/keelson.v1.Cluster/ListOperations"
 )
 
 // ClusterClient is a client for the keelson.v1.Cluster service.
@@ -59,6 +69,14 @@ type ClusterClient interface {
 	Configure(context.Context, *api.Configure) (*api.Settings, error)
 	// Vouch is about the node that is called.
 	Vouch(context.Context, *api.Vouch) (*api.Empty, error)
+	// HandOver is about the node that is called.
+	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
+	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
+	SetDuty(context.Context, *api.SetDuty) (*api.Layout, error)
+	SetReplicas(context.Context, *api.SetReplicas) (*api.Layout, error)
+	Split(context.Context, *api.Split) (*api.Layout, error)
+	// ListOperations is a part of Status, and asks only the nodes that are concerned.
+	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
 }
 
 // NewClusterClient constructs a client for the keelson.v1.Cluster service. By default, it uses the
@@ -108,17 +126,52 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(clusterMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		handOver: connect.NewClient[api.HandOver, api.Empty](
+			httpClient,
+			baseURL+ClusterHandOverProcedure,
+			connect.WithSchema(clusterMethods.ByName("HandOver")),
+			connect.WithClientOptions(opts...),
+		),
+		setDuty: connect.NewClient[api.SetDuty, api.Layout](
+			httpClient,
+			baseURL+ClusterSetDutyProcedure,
+			connect.WithSchema(clusterMethods.ByName("SetDuty")),
+			connect.WithClientOptions(opts...),
+		),
+		setReplicas: connect.NewClient[api.SetReplicas, api.Layout](
+			httpClient,
+			baseURL+ClusterSetReplicasProcedure,
+			connect.WithSchema(clusterMethods.ByName("SetReplicas")),
+			connect.WithClientOptions(opts...),
+		),
+		split: connect.NewClient[api.Split, api.Layout](
+			httpClient,
+			baseURL+ClusterSplitProcedure,
+			connect.WithSchema(clusterMethods.ByName("Split")),
+			connect.WithClientOptions(opts...),
+		),
+		listOperations: connect.NewClient[api.Empty, api.Operations](
+			httpClient,
+			baseURL+ClusterListOperationsProcedure,
+			connect.WithSchema(clusterMethods.ByName("ListOperations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // clusterClient implements ClusterClient.
 type clusterClient struct {
-	init        *connect.Client[api.Init, api.Layout]
-	status      *connect.Client[api.Empty, api.ClusterStatus]
-	localStatus *connect.Client[api.Empty, api.NodeStatus]
-	getLayout   *connect.Client[api.Empty, api.Layout]
-	configure   *connect.Client[api.Configure, api.Settings]
-	vouch       *connect.Client[api.Vouch, api.Empty]
+	init           *connect.Client[api.Init, api.Layout]
+	status         *connect.Client[api.Empty, api.ClusterStatus]
+	localStatus    *connect.Client[api.Empty, api.NodeStatus]
+	getLayout      *connect.Client[api.Empty, api.Layout]
+	configure      *connect.Client[api.Configure, api.Settings]
+	vouch          *connect.Client[api.Vouch, api.Empty]
+	handOver       *connect.Client[api.HandOver, api.Empty]
+	setDuty        *connect.Client[api.SetDuty, api.Layout]
+	setReplicas    *connect.Client[api.SetReplicas, api.Layout]
+	split          *connect.Client[api.Split, api.Layout]
+	listOperations *connect.Client[api.Empty, api.Operations]
 }
 
 // Init calls keelson.v1.Cluster.Init.
@@ -175,6 +228,51 @@ func (c *clusterClient) Vouch(ctx context.Context, req *api.Vouch) (*api.Empty, 
 	return nil, err
 }
 
+// HandOver calls keelson.v1.Cluster.HandOver.
+func (c *clusterClient) HandOver(ctx context.Context, req *api.HandOver) (*api.Empty, error) {
+	response, err := c.handOver.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetDuty calls keelson.v1.Cluster.SetDuty.
+func (c *clusterClient) SetDuty(ctx context.Context, req *api.SetDuty) (*api.Layout, error) {
+	response, err := c.setDuty.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetReplicas calls keelson.v1.Cluster.SetReplicas.
+func (c *clusterClient) SetReplicas(ctx context.Context, req *api.SetReplicas) (*api.Layout, error) {
+	response, err := c.setReplicas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Split calls keelson.v1.Cluster.Split.
+func (c *clusterClient) Split(ctx context.Context, req *api.Split) (*api.Layout, error) {
+	response, err := c.split.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOperations calls keelson.v1.Cluster.ListOperations.
+func (c *clusterClient) ListOperations(ctx context.Context, req *api.Empty) (*api.Operations, error) {
+	response, err := c.listOperations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterHandler is an implementation of the keelson.v1.Cluster service.
 type ClusterHandler interface {
 	Init(context.Context, *api.Init) (*api.Layout, error)
@@ -187,6 +285,14 @@ type ClusterHandler interface {
 	Configure(context.Context, *api.Configure) (*api.Settings, error)
 	// Vouch is about the node that is called.
 	Vouch(context.Context, *api.Vouch) (*api.Empty, error)
+	// HandOver is about the node that is called.
+	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
+	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
+	SetDuty(context.Context, *api.SetDuty) (*api.Layout, error)
+	SetReplicas(context.Context, *api.SetReplicas) (*api.Layout, error)
+	Split(context.Context, *api.Split) (*api.Layout, error)
+	// ListOperations is a part of Status, and asks only the nodes that are concerned.
+	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
 }
 
 // NewClusterHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -232,6 +338,36 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(clusterMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterHandOverHandler := connect.NewUnaryHandlerSimple(
+		ClusterHandOverProcedure,
+		svc.HandOver,
+		connect.WithSchema(clusterMethods.ByName("HandOver")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterSetDutyHandler := connect.NewUnaryHandlerSimple(
+		ClusterSetDutyProcedure,
+		svc.SetDuty,
+		connect.WithSchema(clusterMethods.ByName("SetDuty")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterSetReplicasHandler := connect.NewUnaryHandlerSimple(
+		ClusterSetReplicasProcedure,
+		svc.SetReplicas,
+		connect.WithSchema(clusterMethods.ByName("SetReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterSplitHandler := connect.NewUnaryHandlerSimple(
+		ClusterSplitProcedure,
+		svc.Split,
+		connect.WithSchema(clusterMethods.ByName("Split")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterListOperationsHandler := connect.NewUnaryHandlerSimple(
+		ClusterListOperationsProcedure,
+		svc.ListOperations,
+		connect.WithSchema(clusterMethods.ByName("ListOperations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.Cluster/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterInitProcedure:
@@ -246,6 +382,16 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterConfigureHandler.ServeHTTP(w, r)
 		case ClusterVouchProcedure:
 			clusterVouchHandler.ServeHTTP(w, r)
+		case ClusterHandOverProcedure:
+			clusterHandOverHandler.ServeHTTP(w, r)
+		case ClusterSetDutyProcedure:
+			clusterSetDutyHandler.ServeHTTP(w, r)
+		case ClusterSetReplicasProcedure:
+			clusterSetReplicasHandler.ServeHTTP(w, r)
+		case ClusterSplitProcedure:
+			clusterSplitHandler.ServeHTTP(w, r)
+		case ClusterListOperationsProcedure:
+			clusterListOperationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -277,4 +423,24 @@ func (UnimplementedClusterHandler) Configure(context.Context, *api.Configure) (*
 
 func (UnimplementedClusterHandler) Vouch(context.Context, *api.Vouch) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Vouch is not implemented"))
+}
+
+func (UnimplementedClusterHandler) HandOver(context.Context, *api.HandOver) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.HandOver is not implemented"))
+}
+
+func (UnimplementedClusterHandler) SetDuty(context.Context, *api.SetDuty) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.SetDuty is not implemented"))
+}
+
+func (UnimplementedClusterHandler) SetReplicas(context.Context, *api.SetReplicas) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.SetReplicas is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Split(context.Context, *api.Split) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Split is not implemented"))
+}
+
+func (UnimplementedClusterHandler) ListOperations(context.Context, *api.Empty) (*api.Operations, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.ListOperations is not implemented"))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,9 @@ import (
 // These verbs use no Driver, since they must also work on a node that belongs to no cluster yet.
 
 func (g *globals) clusterCommand() *cobra.Command {
-	return noun("cluster", "Found, inspect and configure the cluster", g.clusterInit(), g.clusterStatus(), g.clusterConfigure(), g.clusterVouch())
+	return noun("cluster", "Found, inspect, configure and reshape the cluster",
+		g.clusterInit(), g.clusterStatus(), g.clusterConfigure(), g.clusterVouch(),
+		g.clusterDrain(), g.clusterUndrain(), g.clusterRemove(), g.clusterSplit(), g.clusterReplicas())
 }
 
 // administer makes a call of the Cluster service on one node after the other, until one answers.
@@ -74,62 +75,41 @@ func summary(layout *api.Layout) string {
 	return fmt.Sprintf("cluster %s: %d nodes, %d partitions", layout.ClusterId, len(layout.Nodes), len(layout.DataPartitions()))
 }
 
-func (g *globals) clusterStatus() *cobra.Command {
-	return g.bareVerb("status", cobra.NoArgs, "Show every replica, and what it waits for", "  keelson cluster status\n  keelson cluster status --json",
-		func(s *session, _ []string) error {
-			status, err := administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
-			if err != nil {
-				return err
-			}
-			if err := s.print(status, "%s\n", summary(status.Layout)); err != nil || s.json {
-				return err
-			}
-			return s.printReplicas(status)
-		})
+// setting is a flag of the verb configure: a duration, or else a number.
+type setting struct {
+	name, usage string
+	change      **int64
+	value       func(*api.Settings) int64
+	isNumber    bool
 }
 
-func (s *session) printReplicas(status *api.ClusterStatus) error {
-	nodes := map[uint32]*api.NodeStatus{}
-	for _, node := range status.Nodes {
-		nodes[node.Node.GetId()] = node
+func settingsOf(c *api.Configure) []setting {
+	type of = api.Settings
+	return []setting{
+		{"watch-window", "how far back a watch can resume", &c.WatchWindowMs, (*of).GetWatchWindowMs, false},
+		{"idempotency-retention", "how long an idempotency key is remembered", &c.IdempotencyRetentionMs, (*of).GetIdempotencyRetentionMs, false},
+		{"run-retention", "how long a run is kept after it has ended", &c.RunRetentionMs, (*of).GetRunRetentionMs, false},
+		{"stream-retention", "how long records are kept, unless their stream says otherwise; 0 is for ever", &c.StreamRetentionMs, (*of).GetStreamRetentionMs, false},
+		{"replace-after", "how long a node may be silent before it is replaced; 0 is for ever", &c.ReplaceAfterMs, (*of).GetReplaceAfterMs, false},
+		{"balance-after", "how long replicas and leaders may be spread unevenly; 0 is for ever, and switches the balancer off", &c.BalanceAfterMs, (*of).GetBalanceAfterMs, false},
+		{"split-after", "how long a partition may be too busy or too large before it is split; 0 is for ever", &c.SplitAfterMs, (*of).GetSplitAfterMs, false},
+		{"split-commands-per-s", "the load above which a partition is too busy", &c.SplitCommandsPerS, (*of).GetSplitCommandsPerS, true},
+		{"split-bytes", "the size above which a partition is too large", &c.SplitBytes, (*of).GetSplitBytes, true},
 	}
-	t := newTable(s.out)
-	t.row("PARTITION", "SLOTS", "NODE", "ADDRESS", "ROLE", "TERM", "APPLIED", "PROBLEM")
-	for _, p := range status.Layout.Partitions {
-		name, slots := fmt.Sprint(p.Id), fmt.Sprintf("%d-%d", p.Slot, p.SlotEnd-1)
-		if p.Slot == api.DirectorySlot {
-			name, slots = "directory", ""
-		}
-		for _, id := range slices.Sorted(slices.Values(p.Nodes)) {
-			replica := &api.ReplicaStatus{Role: "unreachable", Problem: nodes[id].GetError()}
-			for _, r := range nodes[id].GetReplicas() {
-				if r.Partition == p.Id {
-					replica = r
-				}
-			}
-			t.row(name, slots, id, status.Layout.Addr(id), replica.Role, replica.Term, replica.AppliedIndex, replica.Problem)
-		}
-	}
-	return t.Flush()
 }
 
 func (g *globals) clusterConfigure() *cobra.Command {
 	var change api.Configure
-	settings := []struct {
-		name, usage string
-		change      **int64
-		value       func(*api.Settings) int64
-	}{
-		{"watch-window", "how far back a watch can resume", &change.WatchWindowMs, (*api.Settings).GetWatchWindowMs},
-		{"idempotency-retention", "how long an idempotency key is remembered", &change.IdempotencyRetentionMs, (*api.Settings).GetIdempotencyRetentionMs},
-		{"run-retention", "how long a run is kept after it has ended", &change.RunRetentionMs, (*api.Settings).GetRunRetentionMs},
-		{"stream-retention", "how long records are kept, unless their stream says otherwise; 0 is for ever", &change.StreamRetentionMs, (*api.Settings).GetStreamRetentionMs},
-	}
-	cmd := g.bareVerb("configure", cobra.NoArgs, "Change settings, and show them all", "  keelson cluster configure --watch-window 1h --run-retention 168h",
+	settings := settingsOf(&change)
+	cmd := g.bareVerb("configure", cobra.NoArgs, "Change settings, and show them all",
+		"  keelson cluster configure --watch-window 1h --run-retention 168h\n  keelson cluster configure --balance-after 0",
 		func(s *session, _ []string) error {
 			for _, setting := range settings {
-				d, _ := s.cmd.Flags().GetDuration(setting.name)
-				*setting.change = given(s, setting.name, api.Millis(d))
+				value, _ := s.cmd.Flags().GetInt64(setting.name)
+				if d, _ := s.cmd.Flags().GetDuration(setting.name); !setting.isNumber {
+					value = api.Millis(d)
+				}
+				*setting.change = given(s, setting.name, value)
 			}
 			now, err := administer(s, apiconnect.ClusterClient.Configure, &change)
 			if err != nil {
@@ -137,13 +117,18 @@ func (g *globals) clusterConfigure() *cobra.Command {
 			}
 			var fields []field
 			for _, setting := range settings {
-				d := time.Duration(setting.value(now)) * time.Millisecond
-				fields = append(fields, field{setting.name, choose(d == 0, "for ever", d.String())})
+				value := setting.value(now)
+				duration := choose(value == 0, "for ever", (time.Duration(value) * time.Millisecond).String())
+				fields = append(fields, field{setting.name, choose[any](setting.isNumber, value, duration)})
 			}
 			return s.printFields(now, fields...)
 		})
 	for _, setting := range settings {
-		cmd.Flags().Duration(setting.name, 0, setting.usage)
+		if setting.isNumber {
+			cmd.Flags().Int64(setting.name, 0, setting.usage)
+		} else {
+			cmd.Flags().Duration(setting.name, 0, setting.usage)
+		}
 	}
 	return cmd
 }

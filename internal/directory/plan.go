@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // ID is the directory's own partition id.
@@ -22,8 +23,7 @@ const ID = 0
 // MaxPartitions leaves every partition of a new cluster room to be split.
 const MaxPartitions = api.Slots / 4
 
-// Plan lays out a new cluster. Each partition gets an equal range of slots and the next nodes in
-// turn, of which the first leads at first.
+// Plan lays out a new cluster. Each partition gets an equal range of slots.
 func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	nodes, partitions, replicas := uint32(len(init.Addrs)), cmp.Or(init.Partitions, 1), init.Replicas
 	if replicas == 0 {
@@ -34,24 +34,15 @@ func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	if err := checkPlan(init.Addrs, partitions, replicas); err != nil {
 		return nil, err
 	}
-	layout := &api.Layout{ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, Settings: api.DefaultSettings()}
+	layout := &api.Layout{ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, Replicas: replicas, Settings: api.DefaultSettings()}
 	for i, addr := range init.Addrs {
 		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Addr: addr})
 	}
-	led := make([]int, nodes+1)
-	place := func(id, slot, end, first uint32) {
-		p := &api.Partition{Id: id, Slot: slot, SlotEnd: end}
-		for i := range replicas {
-			p.Nodes = append(p.Nodes, (first+i)%nodes+1)
-		}
-		slices.SortStableFunc(p.Nodes, func(a, b uint32) int { return led[a] - led[b] })
-		led[p.Nodes[0]]++
-		layout.Partitions = append(layout.Partitions, p)
-	}
 	for i := range partitions {
-		place(i+1, i*api.Slots/partitions, (i+1)*api.Slots/partitions, i*replicas)
+		layout.Partitions = append(layout.Partitions, &api.Partition{Id: i + 1, Slot: i * api.Slots / partitions, SlotEnd: (i + 1) * api.Slots / partitions})
 	}
-	place(ID, api.DirectorySlot, api.DirectorySlot+1, 0)
+	layout.Partitions = append(layout.Partitions, &api.Partition{Id: ID, Slot: api.DirectorySlot, SlotEnd: api.DirectorySlot + 1})
+	placement.Spread(layout)
 	return layout, nil
 }
 

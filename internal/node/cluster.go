@@ -4,17 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/hosting"
 )
-
-// configureTime bounds a change of the settings whose caller named no deadline.
-const configureTime = 30 * time.Second
 
 // clusterService is the node as the Cluster service.
 type clusterService struct{ *Node }
@@ -45,73 +39,32 @@ func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.Nod
 	return status, nil
 }
 
-func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterStatus, error) {
-	m := s.member.Load()
-	if m == nil {
-		return nil, errEmpty
-	}
-	layout := m.layout.Load()
-	statuses := make([]*api.NodeStatus, len(layout.Nodes))
-	var all errgroup.Group
-	all.SetLimit(askingAtOnce)
-	for i, node := range layout.Nodes {
-		ask := s.clusterClient(node.Addr).LocalStatus
-		if node.Id == m.id {
-			ask = s.LocalStatus
-		}
-		all.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, askTime)
-			defer cancel()
-			status, err := ask(ctx, &api.Empty{})
-			switch {
-			case err != nil:
-				status = &api.NodeStatus{Node: node, Error: err.Error()}
-			case status.ClusterId != layout.ClusterId:
-				status = &api.NodeStatus{Node: node, Error: "the node at this address is empty, or belongs to another cluster"}
-			}
-			statuses[i] = status
-			return nil
-		})
-	}
-	return &api.ClusterStatus{Layout: layout, Nodes: statuses}, all.Wait()
-}
-
-func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*api.Settings, error) {
-	m := s.member.Load()
-	if m == nil {
-		return nil, errEmpty
-	}
-	ctx, cancel := context.WithTimeout(ctx, configureTime)
-	defer cancel()
-	layout, err := directory.Change(ctx, m.trusted, func(layout *api.Layout) *api.Error {
-		settings := layout.Settings
-		setIfGiven(&settings.WatchWindowMs, change.WatchWindowMs)
-		setIfGiven(&settings.IdempotencyRetentionMs, change.IdempotencyRetentionMs)
-		setIfGiven(&settings.RunRetentionMs, change.RunRetentionMs)
-		setIfGiven(&settings.StreamRetentionMs, change.StreamRetentionMs)
-		return settings.Check()
-	})
+func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
+	hosted, err := s.hosted(vouch.Partition)
 	if err != nil {
 		return nil, err
 	}
-	m.setLayout(layout)
-	return layout.Settings, nil
+	return &api.Empty{}, hosted.Vouch(ctx)
 }
 
-func setIfGiven(setting, given *int64) {
-	if given != nil {
-		*setting = *given
+func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {
+	hosted, err := s.hosted(h.Partition)
+	if err != nil {
+		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	return &api.Empty{}, hosted.HandOverTo(ctx, h.ToNode)
 }
 
-func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
+func (s clusterService) hosted(partition uint32) (*hosting.Hosted, error) {
 	m := s.member.Load()
 	if m == nil {
 		return nil, errEmpty
 	}
-	hosted := m.replicas[vouch.Partition]
+	hosted := m.replicas[partition]
 	if hosted == nil {
-		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.id, vouch.Partition)
+		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.id, partition)
 	}
-	return &api.Empty{}, hosted.Vouch(ctx)
+	return hosted, nil
 }

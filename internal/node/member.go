@@ -72,6 +72,9 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 		return err
 	}
 	m.following.Go(func() { directory.Follow(n.ctx, m.trusted, m.setLayout) })
+	if hosted := m.replicas[directory.ID]; hosted != nil {
+		m.following.Go(func() { m.control(hosted) })
+	}
 	n.member.Store(m)
 	n.logger.Info("the node is part of a cluster", "cluster", layout.ClusterId, "node", m.id, "replicas", len(m.replicas))
 	return nil

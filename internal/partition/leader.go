@@ -21,6 +21,7 @@ import (
 // what Apply gave, so none is sent before a majority has the entry on disk.
 type leader struct {
 	*Partition
+	sample slotSample
 
 	queue    queue
 	inFlight []*batch
@@ -64,6 +65,9 @@ func newLeader(p *Partition) *leader {
 }
 
 func (l *leader) submit(r *Request) {
+	if r.command != nil && r.command.WaitMs == 0 {
+		l.sample.add(r.command.Slot)
+	}
 	switch {
 	case r.command.GetWaitMs() > 0:
 		l.submitPoll(r)

@@ -38,7 +38,9 @@ type Partition struct {
 	leader *leader // nil on a follower
 	out    outbox
 
+	store    *store.Store
 	commands uint64
+	rate     rate
 }
 
 // Open starts from what is in cfg.Dir.
@@ -148,7 +150,7 @@ var (
 type machine Partition
 
 func (m *machine) Load(s *store.Store) {
-	m.views = view.New(s)
+	m.store, m.views = s, view.New(s)
 	m.reads.woken = append(m.reads.woken, m.reads.parked.takeAny(every)...)
 }
 

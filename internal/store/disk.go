@@ -33,6 +33,7 @@ type disk struct {
 	lock    *pebble.Lock
 	db      *pebble.DB
 	flushes uint64
+	bytes   atomic.Uint64 // of its files, as of the last flush
 
 	idleSince time.Time   // the end of the last flush
 	leisure   atomic.Bool // flushes and compactions have time to spare
@@ -57,6 +58,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	if err != nil {
 		return nil, 0, errors.Join(cmp.Or(g.err(), markDamage(err)), d.lock.Close())
 	}
+	d.measure()
 	digest, err = d.readStamp()
 	if err = cmp.Or(g.err(), err, d.findBlobFiles()); err != nil {
 		return nil, 0, errors.Join(err, d.close())
@@ -156,9 +158,15 @@ func (d *disk) write(f *Flush) error {
 	return d.mark(d.dir)
 }
 
+func (d *disk) measure() *pebble.Metrics {
+	m := d.db.Metrics()
+	d.bytes.Store(uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize)
+	return m
+}
+
 // steer sets how the next compactions work, and waits for them if they are far behind.
 func (d *disk) steer() {
-	m := d.db.Metrics()
+	m := d.measure()
 	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
 	d.leisure.Store(time.Since(d.idleSince) > leisureFlushGap && m.Levels[0].Sublevels <= leisureDepth)
 	for m.Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {

@@ -91,6 +91,9 @@ func (s *Store) Close() error {
 	return s.disk.close()
 }
 
+// Bytes is the size of what has been flushed, as of the last flush.
+func (s *Store) Bytes() uint64 { return s.disk.bytes.Load() }
+
 // Get returns the key's value, which must not be changed and stays valid for ever. An empty one
 // is nil wherever it was found, or replicas could tell what each of them has flushed.
 func (s *Store) Get(key []byte) (value []byte, ok bool) {

@@ -19,6 +19,9 @@ import (
 // reopenDelay is how long a replica that has stopped, for a full disk say, stays closed.
 const reopenDelay = time.Second
 
+// behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.
+const behindEntries = 256
+
 // Config is what a hosted replica needs from its node.
 type Config struct {
 	Replica replica.Config
@@ -131,6 +134,14 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
 			Problem: s.Waiting, Commands: l.partition.Commands(),
 		}
+		load := l.partition.Load()
+		status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
+		status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
+		for _, m := range s.Members {
+			if s.Role == replica.RoleLeader && m.Match+behindEntries < s.Commit {
+				status.Behind = append(status.Behind, m.Node)
+			}
+		}
 		if s.Mismatch != "" {
 			status.Problem = s.Mismatch
 		}
@@ -153,6 +164,38 @@ func (h *Hosted) HandOver(ctx context.Context) {
 		return
 	}
 	h.await(ctx, func(l *loop) bool { return l == nil || !l.leading })
+}
+
+// HandOverTo is HandOver with the successor named.
+func (h *Hosted) HandOverTo(ctx context.Context, node uint32) error {
+	if err := h.call(ctx, func(l *loop) { l.partition.HandOver() }); err != nil {
+		return err
+	}
+	if !h.await(ctx, func(l *loop) bool { return l == nil || !l.leading }) {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d did not take the lead: it may be down or behind", node)
+	}
+	return nil
+}
+
+// WhileLeading calls work each time that the replica begins to lead, with a context that ends when
+// it ceases to. It returns when ctx ends or the replica is closed.
+func (h *Hosted) WhileLeading(ctx context.Context, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		<-h.stopped
+		cancel()
+	}()
+	leading := func(l *loop) bool { return l != nil && l.leading }
+	for h.await(ctx, leading) && ctx.Err() == nil {
+		term, end := context.WithCancel(ctx)
+		go func() {
+			h.await(term, func(l *loop) bool { return !leading(l) })
+			end()
+		}()
+		work(term)
+		end()
+	}
 }
 
 // await reports whether ready came to hold, under the lock, before ctx ended.

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+)
+
+// statusRows bounds each table of the status. Of a longer one, only the rows that need attention are shown.
+const statusRows = 40
+
+func (g *globals) clusterStatus() *cobra.Command {
+	var all bool
+	cmd := g.bareVerb("status", cobra.NoArgs, "Show the nodes, the replicas and the operations, and what each waits for",
+		"  keelson cluster status\n  keelson cluster status --all\n  keelson cluster status --json",
+		func(s *session, _ []string) error {
+			status, err := administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
+			if err != nil {
+				return err
+			}
+			if err := s.print(status, "%s", summary(status.Layout)); err != nil || s.json {
+				return err
+			}
+			for _, list := range []listing{nodeListing(status), replicaListing(status), operationListing(status)} {
+				if err := list.print(s, all); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	cmd.Flags().BoolVar(&all, "all", false, "show every row of a large cluster")
+	return cmd
+}
+
+// listing is one table of the status.
+type listing struct {
+	of     string
+	header []any
+	// notable are those of rows that need attention.
+	rows, notable [][]any
+}
+
+func (l *listing) add(notable bool, cells ...any) {
+	if l.rows = append(l.rows, cells); notable {
+		l.notable = append(l.notable, cells)
+	}
+}
+
+func (l *listing) print(s *session, all bool) error {
+	if len(l.rows) == 0 {
+		return nil
+	}
+	t, shown := newTable(s.out), l.rows
+	t.row()
+	if len(l.rows) > statusRows && !all {
+		shown = l.notable[:min(len(l.notable), statusRows)]
+		t.row(fmt.Sprintf("%d %s, of which %d need attention and %d are shown (--all shows all)", len(l.rows), l.of, len(l.notable), len(shown)))
+	}
+	if len(shown) > 0 {
+		t.row(l.header...)
+	}
+	for _, cells := range shown {
+		t.row(cells...)
+	}
+	return t.Flush()
+}
+
+func nodeListing(status *api.ClusterStatus) listing {
+	l := listing{of: "nodes", header: []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "PROBLEM"}}
+	replicas := map[uint32]int{}
+	for _, p := range status.Layout.Partitions {
+		for _, id := range slices.Concat(p.Nodes, p.Leaving) {
+			replicas[id]++
+		}
+	}
+	for _, n := range status.Nodes {
+		leads := 0
+		for _, r := range n.Replicas {
+			leads += choose(r.Role == "leader", 1, 0)
+		}
+		state := nodeState(n, replicas[n.Node.Id])
+		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, n.Error)
+	}
+	return l
+}
+
+func nodeState(n *api.NodeStatus, replicas int) string {
+	switch {
+	case n.Node.Duty == api.Duty_DUTY_REMOVE:
+		return "leaving"
+	case n.Node.Duty == api.Duty_DUTY_DRAIN:
+		return choose(replicas > 0, "draining", "drained")
+	case n.Node.Lost:
+		return "lost"
+	case n.Error != "":
+		return "silent"
+	}
+	return choose(n.Stopping, "stopping", "up")
+}
+
+func replicaListing(status *api.ClusterStatus) listing {
+	l := listing{of: "replicas", header: []any{"PARTITION", "SLOTS", "NODE", "ROLE", "TERM", "APPLIED", "COMMANDS/S", "MIB", "PROBLEM"}}
+	nodes := map[uint32]*api.NodeStatus{}
+	for _, n := range status.Nodes {
+		nodes[n.Node.Id] = n
+	}
+	for _, p := range status.Layout.Partitions {
+		name, slots := fmt.Sprint(p.Id), fmt.Sprintf("%d-%d", p.Slot, p.SlotEnd-1)
+		if p.Slot == api.DirectorySlot {
+			name, slots = "directory", ""
+		}
+		for _, id := range slices.Sorted(slices.Values(slices.Concat(p.Nodes, p.Leaving))) {
+			r := &api.ReplicaStatus{Role: choose(nodes[id].Error == "", "absent", "unreachable")}
+			if i := slices.IndexFunc(nodes[id].Replicas, func(r *api.ReplicaStatus) bool { return r.Partition == p.Id }); i >= 0 {
+				r = nodes[id].Replicas[i]
+			}
+			problem := choose(slices.Contains(p.Leaving, id), "leaving", r.Problem)
+			l.add(problem != "" || r.Role != "leader" && r.Role != "follower",
+				name, slots, id, r.Role, r.Term, r.AppliedIndex, r.CommandsPerS, r.Bytes>>20, problem)
+		}
+	}
+	return l
+}
+
+func operationListing(status *api.ClusterStatus) listing {
+	l := listing{of: "operations", header: []any{"OPERATION", "PROGRESS", "WAITING FOR"}}
+	for _, op := range status.Operations {
+		subject := fmt.Sprint("node ", op.Subject)
+		switch op.Kind {
+		case "move", "split":
+			subject = partitionName(op.Subject)
+		case "replicas":
+			subject = fmt.Sprint(op.Subject)
+		}
+		l.add(true, op.Kind+" "+subject, op.Progress, op.Waiting)
+	}
+	return l
+}

@@ -1,0 +1,155 @@
+package directory
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// The controller's pace slows as the cluster grows, so that its cost does not grow.
+const (
+	// It decides once a round, and asks the nodes that an operation concerns as often.
+	shortestRound = 250 * time.Millisecond
+	roundPerNode  = time.Millisecond
+	// It asks the other nodes in one round of so many.
+	roundsPerSurvey = 8
+	// askingAtOnce bounds its questions, and actTime a change of the layout or a hand-over.
+	askingAtOnce = 256
+	actTime      = 5 * time.Second
+)
+
+// Cluster is the world as the controller sees it.
+type Cluster interface {
+	// Layout is the newest that is known here, and SetLayout makes another known.
+	Layout() *api.Layout
+	SetLayout(*api.Layout)
+	// Ask has a time-out of its own, and gives a status with an Error for a node that does not answer.
+	Ask(ctx context.Context, node *api.Node) *api.NodeStatus
+	HandOver(ctx context.Context, leader uint32, to *api.HandOver) error
+}
+
+// controller runs placement: it asks, decides and acts, round after round. It never waits for an
+// answer, so that silent nodes do not slow it down, and decides on the latest that it has.
+type controller struct {
+	cluster Cluster
+	driver  *driver.Driver
+	logger  *slog.Logger
+	planner placement.Planner
+	rounds  uint32
+
+	asks sync.WaitGroup
+	mu   sync.Mutex
+	// asking has the nodes to which a question is on its way.
+	asking   map[uint32]bool
+	statuses placement.Statuses
+}
+
+// Control carries out the layout's operations and keeps the cluster balanced, until ctx ends. It
+// should run where the directory is led. d must be trusted with the directory.
+func Control(ctx context.Context, cluster Cluster, d *driver.Driver, logger *slog.Logger) {
+	c := &controller{cluster: cluster, driver: d, logger: logger, asking: map[uint32]bool{}, statuses: placement.Statuses{}}
+	defer c.asks.Wait()
+	for informed := false; ; c.rounds++ {
+		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)
+		c.survey(ctx, cluster.Layout())
+		select {
+		case <-time.After(round):
+		case <-ctx.Done():
+			return
+		}
+		layout, statuses := cluster.Layout(), c.latest()
+		// Time is counted in rounds, so that a controller which was paused blames nobody for it.
+		if informed = informed || len(statuses) >= len(layout.Nodes); informed {
+			c.act(ctx, layout, c.planner.Decide(layout, statuses, round))
+		}
+	}
+}
+
+// survey sends this round's questions.
+func (c *controller) survey(ctx context.Context, layout *api.Layout) {
+	concerned := map[uint32]bool{}
+	for _, id := range placement.Concerned(layout) {
+		concerned[id] = true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known := make(placement.Statuses, len(layout.Nodes))
+	for _, n := range layout.Nodes {
+		status := c.statuses[n.Id]
+		if status != nil {
+			known[n.Id] = status
+		}
+		due := status == nil || concerned[n.Id] || (n.Id+c.rounds)%roundsPerSurvey == 0
+		if due && !c.asking[n.Id] && len(c.asking) < askingAtOnce {
+			c.asking[n.Id] = true
+			c.asks.Go(func() { c.ask(ctx, n) })
+		}
+	}
+	c.statuses = known
+}
+
+func (c *controller) ask(ctx context.Context, n *api.Node) {
+	status := c.cluster.Ask(ctx, n)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.statuses[n.Id] = status
+	delete(c.asking, n.Id)
+}
+
+func (c *controller) latest() placement.Statuses {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.statuses)
+}
+
+var errOvertaken = api.Errorf(api.Code_CODE_CONFLICT, "the layout has changed meanwhile")
+
+func (c *controller) act(ctx context.Context, layout *api.Layout, decision placement.Decision) {
+	ctx, cancel := context.WithTimeout(ctx, actTime)
+	defer cancel()
+	if next := decision.Layout; next != nil {
+		var newer *api.Layout
+		_, err := Change(ctx, c.driver, func(current *api.Layout) *api.Error {
+			if current.Version != layout.Version {
+				newer = current
+				return errOvertaken
+			}
+			current.Nodes, current.Partitions = next.Nodes, next.Partitions
+			return nil
+		})
+		if newer != nil {
+			c.cluster.SetLayout(newer)
+			return
+		} else if err != nil {
+			c.logger.Warn("the controller cannot change the layout", "error", err)
+			return
+		}
+		c.cluster.SetLayout(next)
+	}
+	for _, note := range decision.Notes {
+		c.logger.Info(note, "layout", c.cluster.Layout().Version)
+	}
+	var all sync.WaitGroup
+	for _, h := range decision.HandOvers {
+		all.Go(func() { c.handOver(ctx, layout, h) })
+	}
+	all.Wait()
+}
+
+// handOver also asks both nodes anew, so that the next round knows who leads.
+func (c *controller) handOver(ctx context.Context, layout *api.Layout, h placement.HandOver) {
+	if err := c.cluster.HandOver(ctx, h.From, &api.HandOver{Partition: h.Partition, ToNode: h.To}); err != nil {
+		c.logger.Warn("a lead was not handed over", "partition", h.Partition, "error", err)
+	}
+	for _, n := range layout.Nodes {
+		if n.Id == h.From || n.Id == h.To {
+			c.ask(ctx, n)
+		}
+	}
+}

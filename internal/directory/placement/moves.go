@@ -1,0 +1,237 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// A move copies a whole replica from its leader, so only so many are under way at once.
+const (
+	MovesPerNode    = 2
+	MovesPerCluster = 32
+)
+
+// markLost gives up on nodes that stay silent. If half of the cluster is, the fault is more likely
+// to be in our own hearing, or to be one that new replicas cannot mend: then nobody's time runs.
+func (r *round) markLost() {
+	expected, heard := 0, 0
+	for _, n := range r.nodes {
+		if n.answers() {
+			heard++
+		}
+		if n.answers() || n.wanted() {
+			expected++
+		}
+	}
+	for _, n := range r.layout.Nodes {
+		switch n := r.nodes[n.Id]; {
+		case n.Lost && n.answers():
+			n.Lost = false
+			r.change("node %d answers again", n.Id)
+		case !n.Lost && n.silent() && 2*heard > expected && r.lasted(finding{what: "silent", node: n.Id}, r.layout.Settings.ReplaceAfterMs):
+			n.Lost = true
+			r.change("node %d is lost: %s", n.Id, n.status.Error)
+		}
+	}
+}
+
+func (r *round) finishMoves() {
+	for _, g := range r.groups {
+		if g.moving() && slices.ContainsFunc(g.members, func(n *node) bool { return n.replica(g.Id).GetPlaced() >= g.Placed }) {
+			r.countMove(g, -1)
+			g.Arriving, g.Leaving = nil, nil
+			r.change("%v has arrived on nodes %v", g, g.Nodes)
+		}
+	}
+}
+
+// repair begins the moves that the layout calls for: first those that bring back redundancy.
+func (r *round) repair() {
+	for _, g := range r.groups {
+		if from := g.broken(); from != nil {
+			r.replace(g, from)
+		}
+	}
+	for _, g := range r.groups {
+		unwanted := slices.IndexFunc(g.members, func(n *node) bool { return !n.wanted() })
+		switch want := int(r.layout.Replicas); {
+		case len(g.members) == want && unwanted < 0 || g.obstacle() != "":
+		case len(g.members) < want:
+			r.grow(g, want)
+		case len(g.members) > want:
+			r.shrink(g, want)
+		default:
+			r.replace(g, g.members[unwanted])
+		}
+	}
+}
+
+// broken is a node whose replica is neither wanted nor of any use. Replacing it cannot weaken the
+// group, so that need not wait for the others to be well, nor for a move or split that it holds up.
+func (g *group) broken() *node {
+	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd {
+		return nil
+	}
+	for _, n := range g.members {
+		if !n.wanted() && (n.silent() || n.answers() && !g.well(n) && g.OtherHalf == 0) {
+			return n
+		}
+	}
+	return nil
+}
+
+func (r *round) replace(g *group, from *node) {
+	if len(g.members) > int(r.layout.Replicas) && from.silent() {
+		r.move(g, "it has too many replicas", []*node{from}, nil)
+	} else if to := r.freeTarget(g, from); to != nil && r.hasRoom(g) {
+		r.move(g, "node "+choose(from.Lost, "lost", "drained"), []*node{from}, []*node{to})
+	}
+}
+
+// freeTarget settles for a heavier node if the lightest is busy, but not for a worse zone.
+func (r *round) freeTarget(g *group, from *node) *node {
+	ideal := r.target(g, from, anyNode)
+	if ideal == nil {
+		return nil
+	}
+	for _, fit := range []func(*node) bool{(*node).ready, (*node).hasRoom} {
+		if to := r.target(g, from, fit); to != nil && g.inZone(to.Zone, from) == g.inZone(ideal.Zone, from) {
+			return to
+		}
+	}
+	return nil
+}
+
+// grow adds all that are missing in one move, so that a group of one does not stay a group of two.
+func (r *round) grow(g *group, want int) {
+	var added []*node
+	for len(g.members) < want && r.hasRoom(g) {
+		to := r.freeTarget(g, nil)
+		if to == nil {
+			break
+		}
+		g.add(to)
+		added = append(added, to)
+	}
+	complete := len(g.members) == want
+	for _, n := range added {
+		g.drop(n)
+	}
+	if complete {
+		r.move(g, "it has too few replicas", nil, added)
+	}
+}
+
+func (r *round) shrink(g *group, want int) {
+	if !r.hasRoom(g) {
+		return
+	}
+	var dropped []*node
+	for len(g.members) > want {
+		worst := slices.MaxFunc(g.members, func(a, b *node) int {
+			return cmp.Or(
+				compareBools(!a.wanted(), !b.wanted()), cmp.Compare(g.inZone(a.Zone, a), g.inZone(b.Zone, b)),
+				cmp.Compare(a.load, b.load), compareBools(a != g.leader, b != g.leader))
+		})
+		g.drop(worst)
+		dropped = append(dropped, worst)
+	}
+	for _, n := range dropped {
+		g.add(n)
+	}
+	r.move(g, "it has too many replicas", dropped, nil)
+}
+
+func (n *node) hasRoom() bool { return n.moves < MovesPerNode }
+func (n *node) ready() bool   { return n.hasRoom() && !n.ailing }
+
+// hasRoom tells whether the cluster and g's leader have room for a move of g, in place of any that it is making.
+func (s *survey) hasRoom(g *group) bool {
+	s.countMove(g, -1)
+	defer s.countMove(g, 1)
+	return s.moves < MovesPerCluster && g.leader.hasRoom()
+}
+
+// move changes where g should be. The group does the rest, and keeps its old voters until the new ones vote.
+func (r *round) move(g *group, why string, from, to []*node) {
+	r.countMove(g, -1)
+	for _, n := range from {
+		g.drop(n)
+		g.Nodes, g.Arriving, g.Leaving = without(g.Nodes, n.Id), without(g.Arriving, n.Id), append(g.Leaving, n.Id)
+	}
+	for _, n := range to {
+		g.add(n)
+		g.Nodes, g.Arriving, g.Leaving = append(g.Nodes, n.Id), append(g.Arriving, n.Id), without(g.Leaving, n.Id)
+	}
+	g.Placed = r.layout.Version
+	r.countMove(g, 1)
+	r.sortOpen()
+	r.change("%v moves %s: %s", g, g.course(), why)
+}
+
+// retire takes the nodes that are being removed out of the layout, once no partition names them.
+func (r *round) retire() {
+	held := r.holdings()
+	r.layout.Nodes = slices.DeleteFunc(r.layout.Nodes, func(n *api.Node) bool {
+		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0
+		if gone {
+			r.change("node %d is removed", n.Id)
+		}
+		return gone
+	})
+}
+
+// holdings are the groups that still name each node which is not wanted.
+func (s *survey) holdings() map[uint32][]*group {
+	held := map[uint32][]*group{}
+	for _, g := range s.groups {
+		for _, id := range slices.Concat(g.Nodes, g.Leaving) {
+			if !s.nodes[id].wanted() {
+				held[id] = append(held[id], g)
+			}
+		}
+	}
+	return held
+}
+
+// Spread gives the partitions of a new cluster their nodes. The first of each leads at first.
+func Spread(layout *api.Layout) {
+	statuses := Statuses{}
+	for _, n := range layout.Nodes {
+		statuses[n.Id] = new(api.NodeStatus)
+	}
+	for _, p := range layout.Partitions {
+		p.Nodes = nil
+	}
+	s := newSurvey(layout, statuses)
+	for _, g := range s.groups {
+		if g.Slot == api.DirectorySlot {
+			// It weighs next to nothing, and is easiest to find on the first nodes.
+			slices.SortFunc(s.open, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
+		}
+		for range layout.Replicas {
+			g.add(s.target(g, nil, anyNode))
+		}
+		s.sortOpen()
+		slices.SortStableFunc(g.members, func(a, b *node) int { return a.leads - b.leads })
+		g.members[0].leads++
+		for _, n := range g.members {
+			g.Nodes = append(g.Nodes, n.Id)
+		}
+	}
+}
+
+func without(ids []uint32, id uint32) []uint32 {
+	return slices.DeleteFunc(ids, func(other uint32) bool { return other == id })
+}
+
+func compareBools(a, b bool) int { return choose(a, 1, 0) - choose(b, 1, 0) }
+
+func choose[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
+}

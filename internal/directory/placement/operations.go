@@ -1,0 +1,115 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+)
+
+const (
+	ownTurn   = "its turn"
+	spareNode = "a spare node: add one with `keelson node --join`"
+)
+
+// Concerned are the nodes whose statuses tell how the operations are getting on.
+func Concerned(layout *api.Layout) []uint32 {
+	concerned := map[uint32]bool{}
+	for _, g := range newSurvey(layout, nil).groups {
+		if g.moving() || g.SplitAt != 0 || g.OtherHalf != 0 || len(g.members) != int(layout.Replicas) ||
+			slices.ContainsFunc(g.members, func(n *node) bool { return !n.wanted() }) {
+			for _, id := range slices.Concat(g.Nodes, g.Leaving) {
+				concerned[id] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(concerned))
+}
+
+// Operations lists what the layout asks for and the cluster has not done. Which they are depends
+// on the layout alone, and the statuses only explain.
+func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operation) {
+	s := newSurvey(layout, statuses)
+	list := func(kind string, subject uint32, progress, waiting string) {
+		operations = append(operations, &api.Operation{Kind: kind, Subject: subject, Progress: progress, Waiting: waiting})
+	}
+	usable, _ := capacity(layout, nil)
+	held, short := s.holdings(), usable < int(layout.Replicas)
+	for _, n := range layout.Nodes {
+		if groups := held[n.Id]; len(groups) > 0 || n.Duty == api.Duty_DUTY_REMOVE {
+			kind := map[api.Duty]string{api.Duty_DUTY_HOST: "replace", api.Duty_DUTY_DRAIN: "drain", api.Duty_DUTY_REMOVE: "remove"}[n.Duty]
+			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waitingOf(groups, short))
+		}
+	}
+	// A move that changes the number of replicas has more on one side than on the other.
+	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool {
+		return len(g.Nodes) == int(layout.Replicas) && len(g.Arriving) == len(g.Leaving)
+	})
+	if len(resized) > 0 {
+		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), waitingOf(resized, short))
+	}
+	for _, g := range s.groups {
+		if g.moving() {
+			list("move", g.Id, g.course(), g.arrival())
+		}
+		switch {
+		case g.Splitting:
+			list("split", g.Id, fmt.Sprint("2 of 3: getting ready to split at slot ", g.SplitAt), cmp.Or(g.unwell(), "its replicas to flush"))
+		case g.SplitAt != 0:
+			list("split", g.Id, fmt.Sprint("1 of 3: to be split at slot ", g.SplitAt), cmp.Or(g.obstacle(), ownTurn))
+		case g.OtherHalf > g.Id:
+			upper := s.group(g.OtherHalf)
+			list("split", g.Id, fmt.Sprintf("3 of 3: slots %d-%d go to %v", upper.Slot, upper.SlotEnd-1, upper), cmp.Or(g.unsplit(), upper.unsplit(), ownTurn))
+		}
+	}
+	return operations
+}
+
+// waitingOf is what stands between groups and the moves that they need.
+func waitingOf(groups []*group, short bool) string {
+	if i := slices.IndexFunc(groups, (*group).moving); i >= 0 {
+		return groups[i].obstacle()
+	}
+	for _, g := range groups {
+		switch obstacle := g.obstacle(); {
+		case g.leader == nil:
+			return fmt.Sprint("a leader of ", g)
+		case short:
+			return spareNode
+		case obstacle != "" && g.broken() == nil:
+			return obstacle
+		}
+	}
+	return ownTurn
+}
+
+// course says where a move goes.
+func (g *group) course() string {
+	var parts []string
+	for _, side := range []struct {
+		word  string
+		nodes []uint32
+	}{{"from", g.Leaving}, {"to", g.Arriving}} {
+		if len(side.nodes) > 0 {
+			ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(side.nodes), "[]"), " ", ", ")
+			parts = append(parts, side.word+choose(len(side.nodes) > 1, " nodes ", " node ")+ids)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+// arrival is what a move waits for.
+func (g *group) arrival() string {
+	if g.leader == nil {
+		return fmt.Sprint("a leader of ", g)
+	}
+	for _, n := range g.members {
+		if trouble := g.trouble(n); trouble != "" && slices.Contains(g.Arriving, n.Id) {
+			return fmt.Sprintf("node %d, which %s", n.Id, trouble)
+		}
+	}
+	return "the group to change its members"
+}

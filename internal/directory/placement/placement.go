@@ -1,0 +1,90 @@
+// Package placement decides where replicas and leaders go, and when partitions split. It is a
+// function of the layout and of what the nodes report, with no clock, goroutine or connection.
+//
+// Wishes and unfinished work are all in the layout, and each decision is one change of it. So
+// whoever decides can be replaced at any moment, and two who decide at once do no harm, since only
+// one of their changes is accepted. Statuses may be stale: that can cost a needless move, and no more.
+package placement
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+// Statuses holds the latest from each node, by its id. That of a silent node has an Error, and a
+// node that has not been asked has none.
+type Statuses map[uint32]*api.NodeStatus
+
+// Decision is what to do now.
+type Decision struct {
+	// Layout is the next version, or nil if nothing is to change.
+	Layout    *api.Layout
+	HandOvers []HandOver
+	// Notes say what was decided and why, for the log.
+	Notes []string
+}
+
+// HandOver moves a partition's lead from one node to another.
+type HandOver struct{ Partition, From, To uint32 }
+
+// Planner remembers only how long each of its findings has held, so that it acts on none that
+// passes. A new one, which is the zero value, counts afresh.
+type Planner struct {
+	held map[finding]time.Duration
+}
+
+// finding is something that will be acted on if it lasts.
+type finding struct {
+	what            string
+	partition, node uint32
+}
+
+// round is one Decide. Its survey is of a copy of the layout, which it edits.
+type round struct {
+	*survey
+	Decision
+	elapsed      time.Duration
+	before, held map[finding]time.Duration
+	changed      bool
+}
+
+// Decide changes neither layout nor statuses. elapsed is the time since the last call.
+//
+// What is urgent comes first, since each move uses up room for others.
+func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Duration) Decision {
+	next := proto.CloneOf(layout)
+	next.Version++
+	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}}
+	r.markLost()
+	r.finishMoves()
+	r.advanceSplits()
+	r.repair()
+	r.retire()
+	r.proposeSplits()
+	r.balanceReplicas()
+	r.balanceLeaders()
+	if p.held = r.held; r.changed {
+		r.Layout = next
+	}
+	return r.Decision
+}
+
+// lasted notes that f holds now, and tells whether it has held in every round for ms. 0 is never.
+func (r *round) lasted(f finding, ms int64) bool {
+	held, known := r.before[f]
+	if known {
+		held += r.elapsed
+	}
+	r.held[f] = held
+	return ms > 0 && held.Milliseconds() >= ms
+}
+
+// change is called for each edit of the layout.
+func (r *round) change(format string, args ...any) {
+	r.changed = true
+	r.Notes = append(r.Notes, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,228 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// A replica weighs 1 for being there, and 1 more for each of these. A lead weighs the same, but for size.
+const (
+	commandsPerWeight = 2000
+	bytesPerWeight    = 2 << 30
+	// directoryWeight is below leastGain, so the directory is never moved just to even things out.
+	directoryWeight = 0.25
+)
+
+// survey joins a layout to the statuses.
+type survey struct {
+	layout *api.Layout
+	nodes  map[uint32]*node
+	groups []*group
+	// open are the nodes that can take a replica, lightest first, and zones are theirs.
+	open  []*node
+	zones []string
+	// moves counts those under way.
+	moves int
+}
+
+type node struct {
+	*api.Node
+	status *api.NodeStatus
+	// load is the weight of the replicas that it should have, and led that of its leads.
+	load, led       float64
+	replicas, leads int
+	// moves counts those in which it sends or receives a replica.
+	moves int
+	// ailing is set if a replica that it has had for some time is not well.
+	ailing bool
+}
+
+type group struct {
+	*api.Partition
+	// members are the layout's Nodes.
+	members []*node
+	// leader and its report are nil if no node says that it leads.
+	leader             *node
+	report             *api.ReplicaStatus
+	weight, leadWeight float64
+}
+
+func newSurvey(layout *api.Layout, statuses Statuses) *survey {
+	s := &survey{layout: layout, nodes: make(map[uint32]*node, len(layout.Nodes))}
+	for _, n := range layout.Nodes {
+		s.nodes[n.Id] = &node{Node: n, status: statuses[n.Id]}
+	}
+	for _, p := range layout.Partitions {
+		s.groups = append(s.groups, s.newGroup(p))
+	}
+	for _, n := range layout.Nodes {
+		if n := s.nodes[n.Id]; n.wanted() && n.answers() && !n.status.Stopping {
+			s.open, s.zones = append(s.open, n), append(s.zones, n.Zone)
+		}
+	}
+	slices.Sort(s.zones)
+	s.zones = slices.Compact(s.zones)
+	s.sortOpen()
+	return s
+}
+
+func (s *survey) newGroup(p *api.Partition) *group {
+	g := &group{Partition: p}
+	var figures *api.ReplicaStatus
+	for _, id := range slices.Concat(p.Nodes, p.Leaving) {
+		r := s.nodes[id].replica(p.Id)
+		if r.GetRole() == "leader" && r.Term >= g.report.GetTerm() {
+			g.leader, g.report = s.nodes[id], r
+		}
+		figures = cmp.Or(g.report, figures, r)
+	}
+	g.leadWeight = 1 + float64(figures.GetCommandsPerS())/commandsPerWeight
+	g.weight = g.leadWeight + float64(figures.GetBytes())/bytesPerWeight
+	if p.Slot == api.DirectorySlot {
+		g.weight, g.leadWeight = directoryWeight, directoryWeight
+	}
+	for _, id := range p.Nodes {
+		n := s.nodes[id]
+		g.add(n)
+		n.ailing = n.ailing || !g.well(n) && !slices.Contains(p.Arriving, id) && p.OtherHalf == 0
+	}
+	if g.leader != nil {
+		g.leader.led += g.leadWeight
+		g.leader.leads++
+	}
+	s.countMove(g, 1)
+	return g
+}
+
+// countMove adds g's move to those under way, or takes it away again. One that has no leader or
+// waits for a silent node costs nothing, and must not hold up the others.
+func (s *survey) countMove(g *group, n int) {
+	if !g.moving() || g.leader == nil || slices.ContainsFunc(g.Arriving, func(id uint32) bool { return !s.nodes[id].answers() }) {
+		return
+	}
+	s.moves += n
+	g.leader.moves += n
+	for _, id := range g.Arriving {
+		if id != g.leader.Id {
+			s.nodes[id].moves += n
+		}
+	}
+}
+
+func (s *survey) sortOpen() {
+	slices.SortFunc(s.open, func(a, b *node) int { return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.Id, b.Id)) })
+}
+
+// target is where a further replica of g should go, once from has left it: the lightest fit node
+// of those in the zones that have the fewest. It may be nil, and so may from.
+func (s *survey) target(g *group, from *node, fit func(*node) bool) (best *node) {
+	fewest := len(g.members)
+	for _, zone := range s.zones {
+		if fewest = min(fewest, g.inZone(zone, from)); fewest == 0 {
+			break
+		}
+	}
+	least := len(g.members) + 1
+	for _, n := range s.open {
+		if crowd := g.inZone(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && fit(n) {
+			if best, least = n, crowd; crowd == fewest {
+				break
+			}
+		}
+	}
+	return best
+}
+
+func anyNode(*node) bool { return true }
+
+func (n *node) wanted() bool  { return n.Duty == api.Duty_DUTY_HOST && !n.Lost }
+func (n *node) answers() bool { return n.status != nil && n.status.Error == "" }
+func (n *node) silent() bool  { return n.status.GetError() != "" }
+
+func (n *node) replica(partition uint32) *api.ReplicaStatus {
+	for _, r := range n.status.GetReplicas() {
+		if r.Partition == partition {
+			return r
+		}
+	}
+	return nil
+}
+
+func (g *group) String() string {
+	if g.Slot == api.DirectorySlot {
+		return "the directory"
+	}
+	return fmt.Sprint("partition ", g.Id)
+}
+
+func (g *group) add(n *node) {
+	g.members = append(g.members, n)
+	n.load += g.weight
+	n.replicas++
+}
+
+func (g *group) drop(n *node) {
+	g.members = slices.DeleteFunc(g.members, func(m *node) bool { return m == n })
+	n.load -= g.weight
+	n.replicas--
+}
+
+// inZone counts g's replicas in a zone, apart from that on one node. Nodes that name none share none.
+func (g *group) inZone(zone string, apartFrom *node) (count int) {
+	for _, n := range g.members {
+		if zone != "" && n.Zone == zone && n != apartFrom {
+			count++
+		}
+	}
+	return count
+}
+
+func (g *group) moving() bool { return len(g.Arriving)+len(g.Leaving) > 0 }
+
+func (g *group) well(n *node) bool { return g.trouble(n) == "" }
+
+// trouble is what keeps n's replica of g from being a voter that is up to date.
+func (g *group) trouble(n *node) string {
+	switch r := n.replica(g.Id); {
+	case !n.answers():
+		return "does not answer"
+	case n.status.Stopping:
+		return "is stopping"
+	case r == nil:
+		return "has not opened its replica"
+	case r.Problem != "":
+		return "says: " + r.Problem
+	case r.Role != "leader" && r.Role != "follower":
+		return "is a " + r.Role
+	case slices.Contains(g.report.GetBehind(), n.Id):
+		return "is behind the leader"
+	}
+	return ""
+}
+
+// unwell is what g waits for, unless it has a leader and all of its replicas are well.
+func (g *group) unwell() string {
+	for _, n := range g.members {
+		if trouble := g.trouble(n); trouble != "" {
+			return fmt.Sprintf("node %d, which %s", n.Id, trouble)
+		}
+	}
+	if g.leader == nil {
+		return fmt.Sprint("a leader of ", g)
+	}
+	return ""
+}
+
+// obstacle is why no move of g may begin, unless it is to repair a replica.
+func (g *group) obstacle() string {
+	switch {
+	case g.moving():
+		return fmt.Sprint("the move of ", g)
+	case g.Splitting || g.OtherHalf != 0:
+		return fmt.Sprint("the split of ", g)
+	}
+	return g.unwell()
+}

@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// An operator's wish is an edit of the layout. Each of these makes one, unless it cannot come true.
+
+// SetDuty drains a node, removes it, or takes either back.
+func SetDuty(layout *api.Layout, wish *api.SetDuty) *api.Error {
+	i := slices.IndexFunc(layout.Nodes, func(n *api.Node) bool { return n.Id == wish.Node })
+	switch _, known := api.Duty_name[int32(wish.Duty)]; {
+	case i < 0:
+		return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no node %d: see `keelson cluster status`", wish.Node)
+	case !known:
+		return api.Errorf(api.Code_CODE_INVALID, "there is no duty %d", wish.Duty)
+	}
+	n := layout.Nodes[i]
+	if wish.Duty != api.Duty_DUTY_HOST && n.Duty == api.Duty_DUTY_HOST {
+		nodes, zones := capacity(layout, n)
+		_, zonesNow := capacity(layout, nil)
+		switch replicas := int(layout.Replicas); {
+		case nodes < replicas:
+			return api.Errorf(api.Code_CODE_INVALID, "without node %d, %d nodes could hold replicas, and each partition needs %d: "+
+				"first add one with `keelson node --join`%s", n.Id, nodes, replicas, choose(replicas > 1, ", or lower that with `keelson cluster replicas`", ""))
+		case zones < min(zonesNow, replicas) && !wish.Force:
+			return api.Errorf(api.Code_CODE_INVALID, "without node %d, the %d replicas of each partition would have to share %d zones: "+
+				"first add a node in zone %q or in a new one, or confirm with --force", n.Id, replicas, zones, n.Zone)
+		}
+	}
+	n.Duty = wish.Duty
+	return nil
+}
+
+// SetReplicas raises or lowers the number of replicas of every partition, and of the directory.
+func SetReplicas(layout *api.Layout, replicas uint32) *api.Error {
+	if replicas != 1 && replicas != 3 && replicas != 5 {
+		return api.Errorf(api.Code_CODE_INVALID, "a partition has 1, 3 or 5 replicas, not %d", replicas)
+	}
+	if nodes, _ := capacity(layout, nil); nodes < int(replicas) {
+		return api.Errorf(api.Code_CODE_INVALID, "%d replicas need as many nodes, and %d can hold one: "+
+			"add more with `keelson node --join`", replicas, nodes)
+	}
+	layout.Replicas = replicas
+	return nil
+}
+
+// Split has a partition split. Statuses need only be those of its nodes, and serve to find its middle.
+func Split(layout *api.Layout, statuses Statuses, wish *api.Split) *api.Error {
+	switch g := newSurvey(layout, statuses).group(wish.Partition); {
+	case g == nil:
+		return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no partition %d: see `keelson cluster status`", wish.Partition)
+	case g.Slot == api.DirectorySlot:
+		return api.Errorf(api.Code_CODE_INVALID, "partition %d is the directory, which holds one key and is never split", g.Id)
+	case g.SlotEnd-g.Slot < 2:
+		return api.Errorf(api.Code_CODE_INVALID, "partition %d has only slot %d, and a slot cannot be divided: "+
+			"spread its names over more routes", g.Id, g.Slot)
+	case g.OtherHalf != 0 || g.SplitAt != 0 && wish.At != 0 && wish.At != g.SplitAt:
+		return api.Errorf(api.Code_CODE_CONFLICT, "partition %d is being split already: wait until `keelson cluster status` no longer shows that", g.Id)
+	case wish.At != 0 && (wish.At <= g.Slot || wish.At >= g.SlotEnd):
+		return api.Errorf(api.Code_CODE_INVALID, "partition %d cannot be split at slot %d: name one from %d to %d", g.Id, wish.At, g.Slot+1, g.SlotEnd-1)
+	default:
+		g.SplitAt = cmp.Or(wish.At, g.SplitAt, g.loadMiddle(), g.rangeMiddle())
+		return nil
+	}
+}
+
+// capacity counts the nodes that may hold replicas, apart from one, and their zones.
+func capacity(layout *api.Layout, apartFrom *api.Node) (nodes, zones int) {
+	seen := map[string]bool{}
+	for _, n := range layout.Nodes {
+		if n == apartFrom || n.Duty != api.Duty_DUTY_HOST || n.Lost {
+			continue
+		}
+		if nodes++; n.Zone == "" || !seen[n.Zone] {
+			zones++
+		}
+		seen[n.Zone] = true
+	}
+	return nodes, zones
+}
