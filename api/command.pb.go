@@ -1227,6 +1227,8 @@ type Query struct {
 	SlotEnd     uint32      `protobuf:"varint,3,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=keelson.v1.Consistency" json:"consistency,omitempty"`
 	MinIndex    uint64      `protobuf:"varint,5,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The partition whose log min_index counts in. Any other answers MOVED. 0 lets any answer.
+	Partition uint32 `protobuf:"varint,22,opt,name=partition,proto3" json:"partition,omitempty"`
 	// How long a query that can wait may do so. After that it answers with what there is.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	Turn   Turn   `protobuf:"varint,20,opt,name=turn,proto3,enum=keelson.v1.Turn" json:"turn,omitempty"`
@@ -1313,6 +1315,13 @@ func (x *Query) GetConsistency() Consistency {
 func (x *Query) GetMinIndex() uint64 {
 	if x != nil {
 		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *Query) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -1939,6 +1948,8 @@ type Answer struct {
 	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The log index that the reply reflects: the least min_index for later stale reads of the partition.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Whose log that is. Around a split, it may not be the one that the caller's layout names.
+	Partition uint32 `protobuf:"varint,7,opt,name=partition,proto3" json:"partition,omitempty"`
 	// With tag 0: first on each connection, and whenever it changes.
 	Layout *Layout `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// The node sent the call more than once, and an earlier copy went unanswered. So, just as after
@@ -1997,6 +2008,13 @@ func (x *Answer) GetReply() []byte {
 func (x *Answer) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Answer) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -2108,13 +2126,14 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xda\a\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xf8\a\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\x129\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x17.keelson.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\x12\x17\n" +
+	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\x12\x1c\n" +
+	"\tpartition\x18\x16 \x01(\rR\tpartition\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12$\n" +
 	"\x04turn\x18\x14 \x01(\x0e2\x10.keelson.v1.TurnR\x04turn\x12\x1b\n" +
 	"\tends_turn\x18\x15 \x01(\x04R\bendsTurn\x12#\n" +
@@ -2160,11 +2179,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\fR\x05relay\"\xa2\x01\n" +
+	"\x05relay\x18\x06 \x01(\fR\x05relay\"\xc0\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12*\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tpartition\x18\a \x01(\rR\tpartition\x12*\n" +
 	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
 	"\x06behind\x18\x06 \x01(\bR\x06behind*X\n" +

@@ -795,9 +795,11 @@ type QueueInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ready uint64                 `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Delayed, or behind another job with the same order key.
-	Waiting       uint64 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Leased        uint64 `protobuf:"varint,3,opt,name=leased,proto3" json:"leased,omitempty"`
-	Dead          uint64 `protobuf:"varint,4,opt,name=dead,proto3" json:"dead,omitempty"`
+	Waiting uint64 `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Leased  uint64 `protobuf:"varint,3,opt,name=leased,proto3" json:"leased,omitempty"`
+	Dead    uint64 `protobuf:"varint,4,opt,name=dead,proto3" json:"dead,omitempty"`
+	// The counts may include jobs of other slots, as they do for a while around a split. Ask again.
+	Overcounted   bool `protobuf:"varint,5,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *QueueInfo) GetDead() uint64 {
 		return x.Dead
 	}
 	return 0
+}
+
+func (x *QueueInfo) GetOvercounted() bool {
+	if x != nil {
+		return x.Overcounted
+	}
+	return false
 }
 
 // ListDead lists one slot range's dead letters by number.
@@ -1044,12 +1053,13 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +
 	"\rDescribeQueue\x12\x14\n" +
-	"\x05queue\x18\x01 \x01(\tR\x05queue\"g\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\"\x89\x01\n" +
 	"\tQueueInfo\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x04R\x05ready\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\x04R\x06leased\x12\x12\n" +
-	"\x04dead\x18\x04 \x01(\x04R\x04dead\"L\n" +
+	"\x04dead\x18\x04 \x01(\x04R\x04dead\x12 \n" +
+	"\vovercounted\x18\x05 \x01(\bR\vovercounted\"L\n" +
 	"\bListDead\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +

@@ -102,8 +102,11 @@ func (x *Renew) GetWorkflows() []string {
 }
 
 type RenewResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Where the partition's slots ended. If that is lower than when the lease was opened, the
+	// partition has been split, and the same request must go to this slot as well.
+	SlotEnd       uint32 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +144,13 @@ func (*RenewResult) Descriptor() ([]byte, []int) {
 func (x *RenewResult) GetLease() uint64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *RenewResult) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
 	}
 	return 0
 }
@@ -1343,9 +1353,10 @@ const file_api_workers_proto_rawDesc = "" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
 	"\agive_up\x18\x03 \x01(\bR\x06giveUp\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x1c\n" +
-	"\tworkflows\x18\x05 \x03(\tR\tworkflows\"#\n" +
+	"\tworkflows\x18\x05 \x03(\tR\tworkflows\">\n" +
 	"\vRenewResult\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\x04R\x05lease\"\xa3\x01\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
+	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\"\xa3\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +

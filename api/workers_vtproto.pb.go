@@ -118,6 +118,11 @@ func (m *RenewResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlotEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotEnd))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Lease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lease))
 		i--
@@ -1267,6 +1272,9 @@ func (m *RenewResult) SizeVT() (n int) {
 	if m.Lease != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lease))
 	}
+	if m.SlotEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1939,6 +1947,25 @@ func (m *RenewResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotEnd", wireType)
+			}
+			m.SlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotEnd |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4793,6 +4820,25 @@ func (m *RenewResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotEnd", wireType)
+			}
+			m.SlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotEnd |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

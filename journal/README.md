@@ -9,7 +9,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [snapshots](snapshots.md) ·
 [getting over a fault](recovery.md) ·
 [log time](log-time.md) ·
-[old and empty disks](old-disks.md), with the proof
+[old and empty disks](old-disks.md), with the proof ·
+[splits](splits.md)
 
 **The views**
 [their storage](view-storage.md) ·

@@ -42,10 +42,11 @@ type call struct {
 
 // answer is how an attempt ended.
 type answer struct {
-	heard  bool
-	reply  []byte
-	index  uint64
-	resent bool
+	heard     bool
+	reply     []byte
+	index     uint64
+	partition uint32 // whose log index counts in
+	resent    bool
 }
 
 func (d *Driver) newCall(slot, waitMs uint32) *call {
@@ -143,7 +144,9 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 		d.note(c.link, lane, false)
 		return nil, nil
 	}
-	d.lane(c.wire.Slot).saw(a.index)
+	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
+		answerer.saw(a.index)
+	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
 	// So neither proves anything.
 	if code := reply.Error.GetCode(); code == api.Code_CODE_UNAVAILABLE {

@@ -54,8 +54,9 @@ type Driver struct {
 
 // routes is a layout with a lane for each partition. It is replaced, never changed.
 type routes struct {
-	layout *api.Layout
-	lanes  map[uint32]*lane
+	layout   *api.Layout
+	lanes    map[uint32]*lane
+	replaced chan struct{}
 }
 
 // Connect returns once a node has told it the cluster's layout. It keeps trying until ctx ends, or
@@ -79,7 +80,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	}
 	d := &Driver{opts: opts}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
-	d.routes.Store(new(routes))
+	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.lookouts.all = map[[2]string]*lookout{}
 	first, err := d.dial(ctx, opts.Addrs)
 	if err != nil {
@@ -93,6 +94,12 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 
 // Layout is the newest that any node has sent. It must not be changed.
 func (d *Driver) Layout() *api.Layout { return d.routes.Load().layout }
+
+// FollowLayout is Layout, with a channel that is closed when there is a newer one.
+func (d *Driver) FollowLayout() (*api.Layout, <-chan struct{}) {
+	routes := d.routes.Load()
+	return routes.layout, routes.replaced
+}
 
 // Addr is the address of the node that the Driver is connected to, or last was.
 func (d *Driver) Addr() string { return d.link.Load().addr }
@@ -121,7 +128,7 @@ func (d *Driver) learn(layout *api.Layout) {
 	if old.layout != nil && layout.Version <= old.layout.Version {
 		return
 	}
-	next := &routes{layout: layout, lanes: make(map[uint32]*lane, len(layout.Partitions))}
+	next := &routes{layout: layout, lanes: make(map[uint32]*lane, len(layout.Partitions)), replaced: make(chan struct{})}
 	for id, lane := range old.lanes {
 		next.lanes[id] = lane
 	}
@@ -131,6 +138,7 @@ func (d *Driver) learn(layout *api.Layout) {
 		}
 	}
 	d.routes.Store(next)
+	close(old.replaced)
 }
 
 // lane is that of the slot's owner, or nil if there is no such slot.

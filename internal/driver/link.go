@@ -124,7 +124,7 @@ func (d *Driver) receive(l *link) {
 			if a.Layout != nil {
 				d.learn(a.Layout)
 			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {
-				lane.deliver(a.Tag, answer{heard: true, reply: a.Reply, index: a.Index, resent: a.Resent})
+				lane.deliver(a.Tag, answer{heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, resent: a.Resent})
 			}
 		}
 	}

@@ -136,8 +136,8 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 		return nil, err
 	}
 	var pause Backoff
-	for least := q.MinIndex; ; {
-		reply, err := d.ask(ctx, q, least)
+	for {
+		reply, err := d.ask(ctx, q)
 		if !moved(err) || !d.whole(span{q.Slot, q.SlotEnd}) {
 			return reply, err
 		}
@@ -145,7 +145,7 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	}
 }
 
-func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api.Reply, error) {
+func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	lane := d.lane(q.Slot)
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
@@ -160,7 +160,10 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, leastIndex uint64) (*api
 	defer d.recycle(c)
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
 	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
-		q.MinIndex = max(leastIndex, lane.index.Load())
+		if q.Partition != 0 && q.Partition != lane.partition {
+			q.MinIndex = 0 // A new half begins with all that the old one ever had of its slots.
+		}
+		q.Partition, q.MinIndex = lane.partition, max(q.MinIndex, lane.index.Load())
 	}
 	c.wire.Query = c.encode(q)
 	return d.settle(ctx, lane, c)

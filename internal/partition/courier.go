@@ -102,9 +102,9 @@ func (c *courier) channelTo(to *api.Partition) *channel {
 
 // send sends the channel's next batch.
 func (c *courier) send(ch *channel) {
-	batch := &viewpb.RelayBatch{From: c.id, Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd}
+	batch := &viewpb.RelayBatch{Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd}
 	if ch.sent > 0 {
-		batch.After = ch.queue[ch.sent-1].Number
+		batch.After, batch.AfterFrom = ch.queue[ch.sent-1].Number, ch.queue[ch.sent-1].From
 	}
 	first := ch.sent
 	for size := 0; ch.sent < min(len(ch.queue), first+entryRequests) && size < entryBytes; ch.sent++ {

@@ -53,6 +53,7 @@ type leader struct {
 type batch struct {
 	entry                    *viewpb.Entry // until it has an index
 	index                    uint64
+	child                    uint32 // the new half, if the entry is a split
 	relayed, commands, polls []*Request
 	proposedAt               time.Duration
 }
@@ -96,7 +97,7 @@ func (l *leader) propose() time.Duration {
 			}
 		}
 		b := l.next
-		index, err := l.Propose(api.Encode(b.entry))
+		index, err := l.log(b)
 		if errors.Is(err, replica.ErrBusy) {
 			break // It stays first, or small entries could keep out a large one for ever.
 		}
@@ -111,10 +112,20 @@ func (l *leader) propose() time.Duration {
 	return replica.TickInterval
 }
 
+func (l *leader) log(b *batch) (index uint64, err error) {
+	if b.child != 0 {
+		return l.ProposeFork(b.child, api.Encode(b.entry))
+	}
+	return l.Propose(api.Encode(b.entry))
+}
+
 // gather makes the next entry, or says how long that can wait.
 func (l *leader) gather() (*batch, time.Duration) {
 	if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
 		return nil, wait
+	}
+	if b := l.splitEntry(); b != nil {
+		return b, 0
 	}
 	entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
 	b := &batch{entry: entry, proposedAt: l.host.Mono()}
@@ -160,13 +171,15 @@ func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
 
 // newConfig is what the layout says about this partition, if the views don't know that yet.
 func (l *leader) newConfig() *viewpb.Config {
-	if l.layout.Version <= l.views.Config().LayoutVersion {
+	known := l.views.Config()
+	if l.layout.Version <= known.LayoutVersion && known.Partition == l.id {
 		return nil
 	}
-	own := l.layout.Partition(l.id)
-	return &viewpb.Config{
-		LayoutVersion: l.layout.Version, Partition: l.id, Slot: own.Slot, SlotEnd: own.SlotEnd, Settings: l.layout.Settings,
+	config := &viewpb.Config{LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings}
+	if known.LayoutVersion == 0 {
+		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))
 	}
+	return config
 }
 
 // untilDue is how long the partition can do without an entry, if no request comes.

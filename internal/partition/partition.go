@@ -41,11 +41,13 @@ type Partition struct {
 	store    *store.Store
 	commands uint64
 	rate     rate
+	// slotEnd is as of the last Advance.
+	slotEnd uint32
 }
 
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
-	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot()}}
+	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot()}, out: outbox{partition: cfg.Group}}
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
 		return nil, err
@@ -56,6 +58,7 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 // SetLayout takes a newer layout.
 func (p *Partition) SetLayout(layout *api.Layout) {
 	p.layout = layout
+	p.expectSplit()
 	if p.leader != nil {
 		p.leader.courier = newCourier(p)
 	}
@@ -106,6 +109,10 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 	applied, leader := p.Applied(), p.leader
 	err = p.Replica.Advance()
 	p.out.flush()
+	if _, end := p.Slots(); end != p.slotEnd {
+		p.slotEnd = end
+		p.expectSplit()
+	}
 	if p.Pending() || p.Applied() != applied || p.leader != leader || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
 		wait = 0
 	}
@@ -151,7 +158,7 @@ type machine Partition
 
 func (m *machine) Load(s *store.Store) {
 	m.store, m.views = s, view.New(s)
-	m.reads.woken = append(m.reads.woken, m.reads.parked.takeAny(every)...)
+	m.reads.wakeAll()
 }
 
 func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
@@ -165,6 +172,9 @@ func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 	}
 	if m.leader != nil {
 		m.leader.applied(index, applied)
+	}
+	if applied.Split {
+		(*Partition)(m).afterSplit()
 	}
 }
 

@@ -32,6 +32,8 @@ func (p *Partition) admitReads() {
 		case rs.confirming+len(linearizable)+len(rs.early) >= parkedRequests,
 			r.query.WaitMs > 0 && rs.parked.len() >= parkedRequests:
 			p.refuse(r, errOverloaded)
+		case r.query.Partition != 0 && r.query.Partition != p.id:
+			p.refuse(r, api.Errorf(api.Code_CODE_MOVED, "the read is for partition %d, and came to %d", r.query.Partition, p.id))
 		case consistency == api.Consistency_CONSISTENCY_STALE:
 			rs.early = append(rs.early, r)
 		case p.leader == nil:
@@ -69,6 +71,8 @@ func (rs *reads) admit(r *Request) {
 	r.deadline += waitOf(r.query.WaitMs)
 	rs.woken = append(rs.woken, r)
 }
+
+func (rs *reads) wakeAll() { rs.woken = append(rs.woken, rs.parked.takeAny(every)...) }
 
 func (p *Partition) answerReads() {
 	rs, now := &p.reads, p.host.Mono()

@@ -90,15 +90,16 @@ func waitOf(ms uint32) time.Duration {
 
 // outbox gathers the answers of one Advance, so that each caller gets them in one write.
 type outbox struct {
-	callers []Caller
-	answers map[Caller][]*api.Answer
+	partition uint32
+	callers   []Caller
+	answers   map[Caller][]*api.Answer
 }
 
 func (o *outbox) add(r *Request, answer *api.Answer) {
 	if o.answers == nil {
 		o.answers = map[Caller][]*api.Answer{}
 	}
-	answer.Tag = r.tag
+	answer.Tag, answer.Partition = r.tag, o.partition
 	earlier := o.answers[r.caller]
 	if earlier == nil {
 		o.callers = append(o.callers, r.caller)

@@ -24,6 +24,7 @@ const (
 	kindProposal kind = iota // the body is the Machine's
 	kindMembers              // the body is the new table
 	kindDigest               // replicas compare their state here
+	kindFork                 // the body is a child's id, and then the Machine's
 )
 
 func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
@@ -39,7 +40,7 @@ func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
 	if b[0] > format {
 		return 0, at, nil, newerFormat(uint32(b[0]))
 	}
-	if len(b) < headerBytes || kind(b[1]) > kindDigest {
+	if len(b) < headerBytes || kind(b[1]) > kindFork {
 		return 0, at, nil, fmt.Errorf("%w: malformed entry", errDamaged)
 	}
 	at.time = int64(binary.BigEndian.Uint64(b[2:]))
@@ -89,7 +90,7 @@ func (r *Replica) apply() {
 	if r.soft.RaftState == raft.StateFollower {
 		deadline = r.host.Mono() + followerApplyTime
 	}
-	for len(batch.Entries) > 0 && r.err == nil && !r.flushIsBehind() {
+	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() {
 		e := batch.Entries[0]
 		batch.Entries = batch.Entries[1:]
 		if err := r.applyEntry(e); err != nil {
@@ -134,6 +135,10 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	case kindProposal:
 		r.digests.stale = true
 		r.machine.Apply(here.index, at.inTerm(here.term), body)
+	case kindFork:
+		r.digests.stale = true
+		r.applyFork(binary.BigEndian.Uint32(body))
+		r.machine.Apply(here.index, at.inTerm(here.term), body[4:])
 	case kindMembers:
 		members := new(replicapb.Members)
 		if err := members.UnmarshalVT(body); err != nil {

@@ -58,6 +58,10 @@ type Config struct {
 	// Peers are the nodes that host the group; it may include this one.
 	Peers []NodeID
 
+	// Deliver must call Settle with the child's Config, while that replica is not open, and then have
+	// it opened. It runs off the loop. Only a group that forks needs it.
+	Deliver func(*Offspring) error
+
 	// Witness lets a restarted replica take part without hearing from all its peers.
 	Witness Witness
 	Logger  *slog.Logger

@@ -78,12 +78,18 @@ func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
 	if len(homes)+len(damaged) > 0 {
 		return fmt.Errorf("found a group in %s: %w", dir, ErrFounded)
 	}
+	return f.found(home{memberID(1, node), newRand().Uint64()}, &replicapb.State{Members: members})
+}
+
+// found makes the folder of a member that has applied nothing.
+func (f folder) found(h home, state *replicapb.State) error {
 	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
-	s, err := store.Open(fs, stateDir, store.Options{})
+	s, err := store.Open(f.fs, stateDir, store.Options{})
 	if err != nil {
 		return err
 	}
-	putState(s, &replicapb.State{Format: format, Applied: start.proto(), Members: members})
+	state.Format, state.Applied = format, start.proto()
+	putState(s, state)
 	flush := s.Freeze()
 	if err = flush.Write(); err == nil {
 		s.Finish(flush)
@@ -91,7 +97,7 @@ func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
 	if err := errors.Join(err, s.Close()); err != nil {
 		return err
 	}
-	return f.makeHome(home{memberID(1, node), newRand().Uint64()}, stateDir, start, raftlog.Options{})
+	return f.makeHome(h, stateDir, start, raftlog.Options{})
 }
 
 // ErrFounded is Found's refusal of a folder that already holds a member.
@@ -275,6 +281,7 @@ func (r *Replica) loadState() error {
 	r.flusher = flusher{flushed: r.applied.index}
 	r.scheduleFlush()
 	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
+	r.loadForks(state)
 	r.setMembers(state.Members)
 	return nil
 }
@@ -285,6 +292,7 @@ func (r *Replica) loadState() error {
 func (r *Replica) run() {
 	r.testify(r.mark())
 	r.writer.kept = r.last().index
+	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
 	if term, err := r.log.Term(r.applied.index); err != nil || term != r.applied.term {
 		r.log.Reset(r.applied.index, r.applied.term)
 		r.writer.kept = r.applied.index

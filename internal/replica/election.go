@@ -89,7 +89,7 @@ func (r *Replica) mayCampaign() bool {
 // tickWatchdog takes leadership away from a stalled disk. Raft would not: its
 // heartbeats need no disk. If handing over fails, the replica is muted.
 func (r *Replica) tickWatchdog() {
-	if r.flushIsBehind() {
+	if r.awaitsFlush() {
 		r.flusher.heldTicks++
 	}
 	if r.stallTicks() == handOverTicks {

@@ -52,7 +52,8 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if r.wants(offer) {
 		r.startIncoming(offer)
 	} else if offer.To == r.home.member {
-		// We have it all. To an append from below its commit index, Raft answers by
+		r.commitHeldFork(offer)
+		// If we have it all: to an append from below its commit index, Raft answers by
 		// acknowledging that index, which is what the leader is waiting to hear.
 		r.receiveRaft(from, &replicapb.Raft{Type: uint32(raftpb.MsgApp), From: offer.From, To: offer.To, Term: offer.Term})
 	}
@@ -67,6 +68,9 @@ func wellFormedOffer(offer *replicapb.Offer) bool {
 
 // wants reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
 func (r *Replica) wants(offer *replicapb.Offer) bool {
+	if r.forks.due != nil || r.heldFork(offer) != nil {
+		return false
+	}
 	if r.standsAside() {
 		return findMember(offer.State.Members, offer.To).Ticket == r.doubt.ticket
 	}

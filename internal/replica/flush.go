@@ -23,11 +23,17 @@ type flusher struct {
 
 func (r *Replica) scheduleFlush() {
 	r.flusher.dueTick = r.ticks + flushTicks + r.rand.Int64N(flushTicks)
+	if r.forks.eager {
+		r.flusher.dueTick = r.ticks + eagerFlushTicks
+	}
 	r.flusher.dueBytes = r.cfg.FlushBytes*3/4 + r.rand.IntN(r.cfg.FlushBytes/2+1)
 }
 
 // flushIsBehind is the back-pressure that bounds the store's memory.
 func (r *Replica) flushIsBehind() bool { return r.store.Dirty() > 2*r.cfg.FlushBytes }
+
+// awaitsFlush is true while nothing may be applied.
+func (r *Replica) awaitsFlush() bool { return r.flushIsBehind() || r.forks.due != nil }
 
 func (r *Replica) startFlush() {
 	f := &r.flusher
@@ -35,10 +41,11 @@ func (r *Replica) startFlush() {
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
-	snapshots := r.unmadeSnapshots()
-	if !due && len(snapshots) == 0 {
+	snapshots, child := r.unmadeSnapshots(), r.forks.due
+	if !due && len(snapshots) == 0 && child == nil {
 		return
 	}
+	r.forks.due = nil
 	r.scheduleFlush()
 	state := r.state()
 	putState(r.store, state)
@@ -49,9 +56,16 @@ func (r *Replica) startFlush() {
 		for i := 0; i < len(snapshots) && err == nil; i++ {
 			err = flush.Checkpoint(snapshots[i].dir)
 		}
-		return err
+		if child == nil || err != nil {
+			return err
+		}
+		if err := flush.Checkpoint(child.state); err != nil {
+			return err
+		}
+		return child.deliver(r.cfg)
 	}, func() {
 		r.store.Finish(flush)
+		r.forks.unsettled = r.forks.due != nil
 		f.running, f.flushed, f.heldTicks = false, state.Applied.Index, 0
 		for _, s := range snapshots {
 			r.inspectSnapshot(s, state)
@@ -96,7 +110,7 @@ func (r *Replica) state() *replicapb.State {
 	last := r.clock.last
 	return &replicapb.State{
 		Format: format, Applied: r.applied.proto(), Members: r.members,
-		Time: last.time, Steady: last.steady, Ceiling: last.ceiling,
+		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
 	}
 }
 

@@ -29,7 +29,13 @@ func (r *Replica) startInstall() {
 	}
 	in.busy = true
 	joining, dir, stateDir := h != r.home, f.path(incomingName), f.path(h.name(), stateName(at.index))
+	blanks := r.skippedForks(in.offer)
 	r.background(func() (err error) {
+		for _, blank := range blanks {
+			if err = blank.deliver(r.cfg); err != nil {
+				return err
+			}
+		}
 		if err = syncDir(f.fs, dir); err != nil {
 			return err
 		}

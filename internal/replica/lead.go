@@ -35,12 +35,16 @@ type read struct {
 // Propose logs data, which it copies. If Apply gets the returned index before
 // Lead(false), it is this proposal. An error means that nothing was logged.
 func (r *Replica) Propose(data []byte) (index uint64, err error) {
+	return r.proposeForMachine(kindProposal, data)
+}
+
+func (r *Replica) proposeForMachine(k kind, body []byte) (index uint64, err error) {
 	if !r.leader.leading || r.err != nil {
 		return 0, ErrNotLeader
 	}
 	err = ErrNotLeader // the result, if Raft fails to read the log
 	defer r.catch()
-	return r.propose(kindProposal, data)
+	return r.propose(k, body)
 }
 
 func (r *Replica) propose(k kind, body []byte) (uint64, error) {

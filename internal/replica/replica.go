@@ -66,6 +66,7 @@ type Replica struct {
 	election election
 	clock    clock
 	digests  digests
+	forks    forks
 
 	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven
@@ -189,7 +190,7 @@ func (r *Replica) Pending() bool {
 	if r.err != nil || r.raft == nil {
 		return false
 	}
-	return r.mayApply() && !r.flushIsBehind() || len(r.leader.unsent) > 0 || r.raft.HasReady()
+	return r.mayApply() && !r.awaitsFlush() || len(r.leader.unsent) > 0 || r.raft.HasReady()
 }
 
 // drain carries out all that Raft asks for, except applying.

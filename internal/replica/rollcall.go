@@ -70,7 +70,7 @@ func (r *Replica) standsAside() bool { return r.doubt != nil && !r.doubt.resumed
 
 // mayElect reports whether this replica may help a log that ends at last to lead.
 func (r *Replica) mayElect(last position) bool {
-	return r.doubt == nil || r.doubt.resumed && !last.before(r.doubt.floor)
+	return !last.before(r.forks.born) && (r.doubt == nil || r.doubt.resumed && !last.before(r.doubt.floor))
 }
 
 // Vouch is an operator's word that no node which has yet to report holds
@@ -242,6 +242,7 @@ func (r *Replica) resume() {
 	for _, report := range d.reports {
 		d.term, r.servesFrom = max(d.term, report.Term), max(r.servesFrom, report.Commit)
 	}
+	r.forks.newAbove = max(r.forks.newAbove, d.floor.index)
 	// From here on it acknowledges things that the witness does not hear of.
 	r.cfg.Witness.Store(witness.Mark{})
 	if d.term > hard.GetTerm() || hard.GetVote() == raft.None {

@@ -42,8 +42,9 @@ func (r *Replica) startRaft() {
 	hard := r.log.HardState()
 	r.raft, r.term, r.commit = node, hard.GetTerm(), hard.GetCommit()
 	r.election = election{leaderSeen: r.ticks}
-	if r.members.List[0].Id == r.home.member {
-		r.hurry(0)
+	// Clients wait for a child's first leader, so its founders do not count on the first of them.
+	if rank := slices.Index(r.members.List, findMember(r.members, r.home.member)); rank == 0 || rank > 0 && r.forks.newborn {
+		r.hurry(rank)
 	}
 }
 

@@ -208,10 +208,8 @@ func TestAGroupIsBounded(t *testing.T) {
 
 func TestSlotsOfOtherPartitionsAreRefused(t *testing.T) {
 	p := newPartition(t)
-	stale, config := p.config(), p.config()
-	config.SlotEnd = api.NameSlot(api.DefaultNamespace, "k")
-	p.apply(&viewpb.Entry{Config: config})
-	p.apply(&viewpb.Entry{Config: stale})
+	p.apply(&viewpb.Entry{Split: &viewpb.Split{Partition: 2, Slot: api.NameSlot(api.DefaultNamespace, "k"), SlotEnd: api.Slots}})
+	p.apply(&viewpb.Entry{Config: p.config()}) // made before the split was applied
 	put := p.send(&api.Command{Effects: []*api.Effect{effect(&api.Put{Key: "k"})}})
 	for _, reply := range []*api.Reply{put, p.answer(&api.Get{Key: "k"}), p.answer(new(api.Scan))} {
 		if reply.Error.GetCode() != api.Code_CODE_MOVED {

@@ -162,7 +162,7 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_DescribeGroup:
 		return &api.Reply{Kind: &api.Reply_Group{Group: stream.DescribeGroup(tx, kind.DescribeGroup)}}, 0, nil
 	case *api.Query_DescribeQueue:
-		info, wait := queue.Describe(tx, kind.DescribeQueue)
+		info, wait := queue.Describe(tx, slots, kind.DescribeQueue)
 		return &api.Reply{Kind: &api.Reply_Queue{Queue: info}}, wait, nil
 	case *api.Query_ListDead:
 		return &api.Reply{Kind: &api.Reply_ListDead{ListDead: queue.ListDead(tx, slots, kind.ListDead)}}, 0, nil
@@ -237,6 +237,15 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return workflow.Due(tx, row, at, executeGuarded)
 	}
 	return 1
+}
+
+// uncount is for a row that a split has given away.
+func uncount(tx *state.Tx, row state.Key) {
+	_ = guarded(tx, func() *api.Error {
+		queue.Uncount(tx, row)
+		workflow.Uncount(tx, row)
+		return nil
+	})
 }
 
 func work(tx *state.Tx, poll *api.Command) int {

@@ -56,6 +56,8 @@ type Applied struct {
 	Woken   []state.Topic
 	// Behind says that it left deadlines that were due.
 	Behind bool
+	// Split says that the partition has given up some of its slots.
+	Split bool
 }
 
 // New continues from the state in s.
@@ -68,8 +70,14 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 
 // NextDue gives the times before which no deadline and no chore needs an entry.
 func (m *Machine) NextDue() (deadline, chore int64) {
+	if m.tx.Sweeping() {
+		return 0, 0
+	}
 	return m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.Chores)
 }
+
+// Sweeping tells whether rows of the other half of a split are left.
+func (m *Machine) Sweeping() bool { return m.tx.Sweeping() }
 
 // Apply applies one entry. An error means that this code cannot, and that nothing has changed.
 func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
@@ -86,6 +94,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 
 	m.replyBytes = 0
 	tx.Begin(at, term)
+	if out.Split = entry.Split != nil; out.Split {
+		tx.Cede(entry.Split)
+		out.Woken = tx.End()
+		return out, nil
+	}
 	if entry.Config != nil {
 		configure(tx, entry.Config)
 	}
@@ -109,6 +122,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		out.Polls = append(out.Polls, m.command(poll, true))
 	}
 	m.sessions.Close(tx)
+	tx.Sweep(uncount)
 	out.Woken = tx.End()
 	return out, nil
 }

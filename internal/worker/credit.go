@@ -86,28 +86,34 @@ func (c *callSlots) give(name string) {
 
 // runCount is a wait group whose wait has a limit, since a workflow's code may never return.
 type runCount struct {
-	mu   sync.Mutex
-	n    int
-	none chan struct{}
+	mu      sync.Mutex
+	n       int
+	emptied chan struct{}
 }
 
 func (c *runCount) add(n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.n += n; c.n == 0 && c.none != nil {
-		close(c.none)
-		c.none = nil
+	if c.n += n; c.n == 0 && c.emptied != nil {
+		close(c.emptied)
+		c.emptied = nil
 	}
 }
 
-func (c *runCount) awaitNone(limit time.Duration) {
-	none := make(chan struct{})
+// none is closed when there are no runs.
+func (c *runCount) none() <-chan struct{} {
+	defer c.add(0)
 	c.mu.Lock()
-	c.none = none
-	c.mu.Unlock()
-	c.add(0)
+	defer c.mu.Unlock()
+	if c.emptied == nil {
+		c.emptied = make(chan struct{})
+	}
+	return c.emptied
+}
+
+func (c *runCount) awaitNone(limit time.Duration) {
 	select {
-	case <-none:
+	case <-c.none():
 	case <-time.After(limit):
 	}
 }

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"runtime"
 	"slices"
@@ -22,10 +23,16 @@ import (
 //     finished or yielded, even one that is said to be lost, since a pause leaves it with its
 //     worker until then. If the worker cannot be sure of that, it ends the lease.
 //   - The lease ends here before the partition is told so.
+//   - If the partition is split, both halves have the lease, and a renewal counts once both have
+//     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
 	*worker
-	slot uint32
-	id   uint64
+	// The partition had the slots from slot to below slotEnd when the lease was opened.
+	slot, slotEnd uint32
+	// split is closed once it is known to have fewer.
+	split     chan struct{}
+	noteSplit sync.Once
+	id        uint64
 	// ctx ends with the lease, and takes its runs along.
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -40,23 +47,37 @@ type lease struct {
 	runs   runCount
 }
 
-// holdLease opens a lease and works under it. It returns why the lease ended.
-func (w *worker) holdLease(ctx context.Context, slot uint32) error {
-	l := &lease{worker: w, slot: slot, opened: time.Now()}
+var errSplit = errors.New("the partition was split")
+
+// openLease takes out a lease on the partition that begins at a slot.
+func (w *worker) openLease(ctx context.Context, slot uint32) (*lease, error) {
+	l := &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{})}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
-	id, err := l.renew(ctx, &api.Renew{Worker: w.Name, Workflows: slices.Sorted(maps.Keys(w.Handlers))})
+	result, err := l.renew(ctx, &api.Renew{Worker: w.Name, Workflows: slices.Sorted(maps.Keys(w.Handlers))})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	l.id = id
+	l.id, l.slotEnd = result.GetLease(), result.GetSlotEnd()
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	return l, nil
+}
 
-	var loops sync.WaitGroup
+// work claims runs until the lease or ctx ends.
+func (l *lease) work(ctx context.Context) {
+	var loops, claims sync.WaitGroup
 	loops.Go(func() { l.end(l.keepRenewing()) })
 	for range parkedClaims {
-		loops.Go(l.keepClaiming)
+		claims.Go(l.keepClaiming)
 	}
+	loops.Go(func() {
+		claims.Wait()
+		select {
+		case <-l.runs.none():
+			l.end(errSplit) // or else it is ending in any case
+		case <-l.ctx.Done():
+		}
+	})
 	select {
 	case <-l.ctx.Done():
 	case <-ctx.Done():
@@ -65,15 +86,14 @@ func (w *worker) holdLease(ctx context.Context, slot uint32) error {
 	}
 	l.giveUp()
 	loops.Wait()
-	if w.isStopping() {
+	if l.isStopping() {
 		l.runs.awaitNone(stopGrace)
 	}
-	return context.Cause(l.ctx)
 }
 
-func (l *lease) do(ctx context.Context, effect *api.Effect, wait time.Duration) (*api.Result, error) {
+func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait time.Duration) (*api.Result, error) {
 	reply, err := l.Driver.Do(ctx, &api.Command{
-		Namespace: l.Namespace, Slot: l.slot, WaitMs: uint32(Millis(wait)), Effects: []*api.Effect{effect},
+		Namespace: l.Namespace, Slot: slot, WaitMs: uint32(Millis(wait)), Effects: []*api.Effect{effect},
 	})
 	if err != nil {
 		return nil, err
@@ -81,16 +101,26 @@ func (l *lease) do(ctx context.Context, effect *api.Effect, wait time.Duration) 
 	return reply.Results[0], nil
 }
 
-func (l *lease) renew(ctx context.Context, renew *api.Renew) (id uint64, err error) {
+// tellAll sends a Renew to each partition that has some of the lease's slots.
+func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
+	for slot := l.slot; ; {
+		result, err := l.do(ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
+		if slot = result.GetRenew().GetSlotEnd(); err != nil || slot >= l.slotEnd {
+			return result.GetRenew(), err
+		}
+		l.noteSplit.Do(func() { close(l.split) })
+	}
+}
+
+func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
 	renew.LeaseMs = Millis(leaseTime)
 	sent := time.Since(l.opened)
-	result, err := l.do(ctx, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
-	if err != nil {
-		return 0, err
+	result, err := l.tellAll(ctx, renew)
+	if err == nil {
+		l.good.Store(int64(sent + leaseTime - leaseSlack))
+		close(*l.renewed.Swap(new(make(chan struct{}))))
 	}
-	l.good.Store(int64(sent + leaseTime - leaseSlack))
-	close(*l.renewed.Swap(new(make(chan struct{}))))
-	return result.GetRenew().GetLease(), nil
+	return result, err
 }
 
 // leaseSlack covers clocks that run at different rates, and log time's rounding.
@@ -109,7 +139,7 @@ func (l *lease) keepRenewing() error {
 func (l *lease) giveUp() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(l.ctx), stopGrace)
 	defer cancel()
-	_, _ = l.do(ctx, &api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Lease: l.id, GiveUp: true}}}, 0)
+	_, _ = l.tellAll(ctx, &api.Renew{Lease: l.id, GiveUp: true})
 }
 
 func (l *lease) left() time.Duration {
@@ -134,11 +164,11 @@ func (l *lease) check(ctx context.Context) bool {
 func (l *lease) keepClaiming() {
 	for {
 		limit := l.credit.reserve(l.ctx)
-		if limit == 0 || l.isStopping() {
+		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
 		}
 		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
-		result, err := l.do(l.ctx, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, api.MaxWait)
+		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, api.MaxWait)
 		if err != nil {
 			l.end(err) // The claim may have taken runs that this worker will never hear of.
 			return
@@ -181,14 +211,14 @@ func (l *lease) release(r *run) {
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "cause", failure.Message)
 	}
-	_, err := l.do(l.ctx, r.parting, 0)
+	_, err := l.do(l.ctx, l.slot, r.parting, 0)
 	finish, refusal := r.parting.GetFinish(), driver.Refusal(err)
 	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {
 		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
-		_, err = l.do(l.ctx, r.parting, 0)
+		_, err = l.do(l.ctx, l.slot, r.parting, 0)
 	}
 	if finish != nil && err != nil {
-		_, err = l.do(l.ctx, r.handBack(), 0)
+		_, err = l.do(l.ctx, l.slot, r.handBack(), 0)
 	}
 	if err != nil && !isGone(driver.Refusal(err)) {
 		l.end(err)

@@ -56,6 +56,8 @@ type Config struct {
 type worker struct {
 	Config
 	calls callSlots
+	// running counts the goroutines of partitions and of leases.
+	running sync.WaitGroup
 	// stopping is closed once no further step may start.
 	stopping <-chan struct{}
 }
@@ -68,26 +70,29 @@ func Run(ctx context.Context, config Config) error {
 	w := &worker{Config: config, stopping: ctx.Done()}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
 
-	var partitions sync.WaitGroup
 	var failure error
 	var failed sync.Once
 	served := map[uint32]bool{}
 	for ctx.Err() == nil {
-		for _, partition := range w.Driver.Layout().DataPartitions() {
+		layout, changed := w.Driver.FollowLayout()
+		for _, partition := range layout.DataPartitions() {
 			if served[partition.Id] {
 				continue
 			}
 			served[partition.Id] = true
-			partitions.Go(func() {
+			w.running.Go(func() {
 				if err := w.serve(ctx, partition); err != nil {
 					failed.Do(func() { failure = err })
 					stop()
 				}
 			})
 		}
-		sleep(ctx, renewEvery)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
-	partitions.Wait()
+	w.running.Wait()
 	return failure
 }
 
@@ -97,6 +102,9 @@ func (w *worker) serve(ctx context.Context, partition *api.Partition) error {
 		err := w.holdLease(ctx, partition.Slot)
 		if ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, errSplit) {
+			continue
 		}
 		code := driver.Refusal(err).GetCode()
 		if code == api.Code_CODE_INVALID || code == api.Code_CODE_TOO_LARGE || errors.Is(err, driver.ErrClosed) {
@@ -109,9 +117,26 @@ func (w *worker) serve(ctx context.Context, partition *api.Partition) error {
 	}
 }
 
-func (w *worker) isStopping() bool {
+// holdLease opens a lease, and returns why the next is needed.
+func (w *worker) holdLease(ctx context.Context, slot uint32) error {
+	l, err := w.openLease(ctx, slot)
+	if err != nil {
+		return err
+	}
+	w.running.Go(func() { l.work(ctx) })
 	select {
-	case <-w.stopping:
+	case <-l.split:
+		return errSplit
+	case <-l.ctx.Done():
+		return context.Cause(l.ctx)
+	}
+}
+
+func (w *worker) isStopping() bool { return isClosed(w.stopping) }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
 		return true
 	default:
 		return false

@@ -54,6 +54,20 @@ func readSession(header http.Header) (stale bool, s session, err error) {
 	return stale, s, nil
 }
 
+// allowStale lets a follower answer a query, unless the session has seen a split that the layout has not.
+func (s session) allowStale(q *api.Query, layout *api.Layout) {
+	known := 0
+	for _, p := range layout.Partitions {
+		if _, ok := s[p.Id]; ok {
+			known++
+		}
+	}
+	if q.Address(); known == len(s) {
+		q.Partition = layout.Owner(q.Slot).GetId()
+		q.Consistency, q.MinIndex = api.Consistency_CONSISTENCY_STALE, s[q.Partition]
+	}
+}
+
 // with is the header for the session, once it has also seen indexes.
 func (s session) with(indexes map[uint32]uint64) string {
 	for partition, index := range indexes {

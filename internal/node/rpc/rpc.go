@@ -149,8 +149,7 @@ func perform(ctx context.Context, effect *api.Effect) (*api.Empty, error) {
 func ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	c := callerOf(ctx)
 	if q.Namespace = c.namespace; c.stale {
-		q.Address()
-		q.Consistency, q.MinIndex = api.Consistency_CONSISTENCY_STALE, c.session[c.Layout().Owner(q.Slot).GetId()]
+		c.session.allowStale(q, c.Layout())
 	}
 	return c.Ask(ctx, q)
 }

@@ -922,9 +922,13 @@ type State struct {
 	Applied *Position              `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
 	Members *Members               `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
 	// The stamp of the last applied entry.
-	Time          int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	Steady        int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
-	Ceiling       int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Time    int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Steady  int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
+	Ceiling int64 `protobuf:"varint,6,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	// Those that the group has logged, oldest first.
+	Forks []*Fork `protobuf:"bytes,10,rep,name=forks,proto3" json:"forks,omitempty"`
+	// Set in a blank member's state, which holds nothing: the entry at which its group began.
+	Born          *Position `protobuf:"bytes,11,opt,name=born,proto3" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1005,81 @@ func (x *State) GetCeiling() int64 {
 	return 0
 }
 
+func (x *State) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *State) GetBorn() *Position {
+	if x != nil {
+		return x.Born
+	}
+	return nil
+}
+
+// Fork is an entry at which another group began, with a copy of this one's state.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Child         uint32                 `protobuf:"varint,1,opt,name=child,proto3" json:"child,omitempty"`
+	At            *Position              `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	Founders      *Members               `protobuf:"bytes,3,opt,name=founders,proto3" json:"founders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Fork) GetChild() uint32 {
+	if x != nil {
+		return x.Child
+	}
+	return 0
+}
+
+func (x *Fork) GetAt() *Position {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Fork) GetFounders() *Members {
+	if x != nil {
+		return x.Founders
+	}
+	return nil
+}
+
 // Members is the group's table of members. A change logs the whole new table.
 type Members struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1013,7 +1092,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1104,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1117,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Members) GetVersion() uint32 {
@@ -1069,7 +1148,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1160,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1173,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1199,14 +1278,21 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05_wall\"0\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xce\x01\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xaa\x02\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
 	"\amembers\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\x03R\x06steady\x12\x18\n" +
-	"\aceiling\x18\x06 \x01(\x03R\aceiling\"P\n" +
+	"\aceiling\x18\x06 \x01(\x03R\aceiling\x12+\n" +
+	"\x05forks\x18\n" +
+	" \x03(\v2\x15.keelson.replica.ForkR\x05forks\x12-\n" +
+	"\x04born\x18\v \x01(\v2\x19.keelson.replica.PositionR\x04born\"}\n" +
+	"\x04Fork\x12\x14\n" +
+	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
+	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
+	"\bfounders\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\bfounders\"P\n" +
 	"\aMembers\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12+\n" +
 	"\x04list\x18\x02 \x03(\v2\x17.keelson.replica.MemberR\x04list\"f\n" +
@@ -1228,7 +1314,7 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Message)(nil),  // 0: keelson.replica.Message
 	(*Raft)(nil),     // 1: keelson.replica.Raft
@@ -1243,8 +1329,9 @@ var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Clock)(nil),    // 10: keelson.replica.Clock
 	(*Digest)(nil),   // 11: keelson.replica.Digest
 	(*State)(nil),    // 12: keelson.replica.State
-	(*Members)(nil),  // 13: keelson.replica.Members
-	(*Member)(nil),   // 14: keelson.replica.Member
+	(*Fork)(nil),     // 13: keelson.replica.Fork
+	(*Members)(nil),  // 14: keelson.replica.Members
+	(*Member)(nil),   // 15: keelson.replica.Member
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
@@ -1257,19 +1344,23 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	11, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
 	2,  // 8: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
 	5,  // 9: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	13, // 10: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	14, // 10: keelson.replica.Report.members:type_name -> keelson.replica.Members
 	5,  // 11: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
 	12, // 12: keelson.replica.Offer.state:type_name -> keelson.replica.State
 	7,  // 13: keelson.replica.Offer.files:type_name -> keelson.replica.File
 	8,  // 14: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
 	5,  // 15: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	13, // 16: keelson.replica.State.members:type_name -> keelson.replica.Members
-	14, // 17: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 16: keelson.replica.State.members:type_name -> keelson.replica.Members
+	13, // 17: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	5,  // 18: keelson.replica.State.born:type_name -> keelson.replica.Position
+	5,  // 19: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	14, // 20: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	15, // 21: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1284,7 +1375,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -221,14 +221,29 @@ func held(tx *state.Tx, lease string) (*job, *api.Error) {
 }
 
 // Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.
-func Describe(tx *state.Tx, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
+func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
 	var counts viewpb.QueueCounts
 	tx.Load(countsKey(tx, q.Queue), &counts)
 	info = &api.QueueInfo{
 		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
 	}
+	// All of a single-route namespace lies in any slots that it is asked about.
+	own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}
+	info.Overcounted = !tx.QueuesSwept() || slots != own && !api.SingleRoute(tx.Namespace)
 	if info.Ready == 0 {
 		wait = Topic(tx.Namespace, q.Queue)
 	}
 	return info, wait
+}
+
+// Uncount takes a row that a split has given away out of the queue's counts, if it is in them.
+func Uncount(tx *state.Tx, row state.Key) {
+	if ready.Uncount(tx, lines, row); row.Table() != Jobs {
+		return
+	}
+	tx.Namespace = row.Namespace()
+	parts := row.Parts()
+	if j := mustLoad(tx, parts.Uint(), row.Slot()); j.State != isReady {
+		j.count(tx, -1)
+	}
 }

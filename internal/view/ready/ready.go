@@ -87,25 +87,38 @@ func (l Line) Remove(tx *state.Tx, ticket Ticket) {
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 }
 
+// Uncount takes a row that a split has given away out of its line, if it is an item of these tables.
+func Uncount(tx *state.Tx, base state.Table, row state.Key) {
+	if row.Table() == base+items {
+		tx.Namespace = row.Namespace()
+		parts := row.Parts()
+		Line{base, parts.Name(), parts.Name()}.Remove(tx, Ticket(row[len(row)-ticketBytes:]))
+	}
+}
+
 // TakeWhile removes and returns the next items, up to limit or to the first that accept refuses.
 // accept may Get, but must neither write nor Scan, nor keep the item.
 func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item {
 	h := l.load(tx, make(head, 0, usualLevels))
 	var taken []Item
+	var passed bool
 	for i := range h {
 		level := &h[i]
-		front := l.front(tx, level, limit-len(taken), accept)
+		front, all := l.front(tx, level, limit-len(taken), accept)
 		taken = slices.Grow(taken, len(front))
 		for _, row := range front {
 			level.served = Ticket(row.key[len(row.key)-ticketBytes:]).place()
 			l.drop(tx, level, row.key, row.value)
 			taken = append(taken, row.item())
 		}
-		if level.count > 0 {
+		if level.count > 0 && !all {
 			break
 		}
+		if level.count > 0 { // What is left has gone in a split, and should not be walked over again.
+			level.served, passed = place{turn: tx.Last()}, true
+		}
 	}
-	if len(taken) > 0 {
+	if len(taken) > 0 || passed {
 		write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 	}
 	return taken
@@ -129,24 +142,24 @@ func (r row) item() Item {
 	return Item{Subject: r.value[bytes.IndexByte(r.value, 0)+1:], Slot: r.key.Slot()}
 }
 
-// front copies a level's first rows.
-func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) []row {
+// front copies a level's first rows, and tells whether it came to the end of them.
+func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) (rows []row, all bool) {
 	limit = min(limit, int(level.count))
 	if limit <= 0 {
-		return nil
+		return nil, false
 	}
-	rows := make([]row, 0, limit)
+	rows = make([]row, 0, limit)
 	prefix := l.key(tx, items).Bytes(byte(level.priority))
 	end := prefix.End()
 	for key, value := range tx.Scan(prefix.Uint(level.served.turn).Uint(level.served.arrival+1), end) {
 		if !accept(row{key, value}.item()) {
-			break
+			return rows, false
 		}
 		if rows = append(rows, row{tx.Copy(key), bytes.Clone(value)}); len(rows) == limit {
-			break
+			return rows, false
 		}
 	}
-	return rows
+	return rows, true
 }
 
 func (l Line) drop(tx *state.Tx, level *level, key state.Key, value []byte) {

@@ -4,6 +4,9 @@
 // destination is known to have applied it. Numbers rise across all of a partition's messages, so a
 // receiver needs only the highest that it has applied from each sender, and neither side needs to
 // know who owns which slots. The leader does the carrying.
+//
+// Both halves of a split inherit the marks, and the outbox. So two may carry one message, and the
+// new half's own cannot overtake what its slots had sent before.
 package relay
 
 import (
@@ -22,7 +25,7 @@ var Sent = state.TopicOf(state.Outbox, "", "")
 // Send puts a copy of a message for a slot of the present namespace in the outbox.
 func Send(tx *state.Tx, slot uint32, body []byte) {
 	number := tx.Next()
-	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{Number: number, Namespace: tx.Namespace, Slot: slot, Body: body})
+	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{Number: number, Namespace: tx.Namespace, Slot: slot, Body: body, From: tx.Config().Partition})
 	tx.Wake(Sent)
 }
 
@@ -51,21 +54,29 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 		return api.Errorf(api.Code_CODE_MOVED, "partition %d owns the slots %d to %d, not %d to %d",
 			config.Partition, config.Slot, config.SlotEnd-1, batch.Slot, batch.SlotEnd-1)
 	}
-	var applied uint64
-	if value, ok := tx.Get(inboxKey(tx, batch.From)); ok {
-		applied = binary.BigEndian.Uint64(value)
+	if batch.After > mark(tx, batch.AfterFrom) {
+		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.AfterFrom)
 	}
-	if batch.After > applied {
-		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.From)
-	}
-	for _, message := range batch.Messages {
-		if message.Number > applied {
-			applied = message.Number
-			deliver(message)
+	for rest := batch.Messages; len(rest) > 0; {
+		from := rest[0].From
+		applied := mark(tx, from)
+		for ; len(rest) > 0 && rest[0].From == from; rest = rest[1:] {
+			if message := rest[0]; message.Number > applied {
+				applied = message.Number
+				deliver(message)
+			}
 		}
+		tx.Put(inboxKey(tx, from), binary.BigEndian.AppendUint64(nil, applied))
 	}
-	tx.Put(inboxKey(tx, batch.From), binary.BigEndian.AppendUint64(nil, applied))
 	return nil
+}
+
+// mark is the highest number that has been applied from a partition.
+func mark(tx *state.Tx, from uint32) uint64 {
+	if value, ok := tx.Get(inboxKey(tx, from)); ok {
+		return binary.BigEndian.Uint64(value)
+	}
+	return 0
 }
 
 func outboxKey(tx *state.Tx, number uint64) state.Key {

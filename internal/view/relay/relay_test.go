@@ -20,9 +20,9 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		var sent, arrived []byte
 		var onTheWay []*viewpb.RelayBatch
 		batch := func(skip, limit int) *viewpb.RelayBatch {
-			outbox, b := slices.Collect(relay.Unsent(sender, 0)), &viewpb.RelayBatch{From: 2, SlotEnd: api.Slots}
+			outbox, b := slices.Collect(relay.Unsent(sender, 0)), &viewpb.RelayBatch{SlotEnd: api.Slots}
 			if skip = min(skip, len(outbox)); skip > 0 {
-				b.After = outbox[skip-1].Number
+				b.After, b.AfterFrom = outbox[skip-1].Number, outbox[skip-1].From
 			}
 			b.Messages = outbox[skip:min(skip+limit, len(outbox))]
 			return b
@@ -59,7 +59,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 func TestEachSenderHasItsOwnNumbers(t *testing.T) {
 	tx, arrived := statetest.New(t), 0
 	for from, number := range []uint64{9, 1} {
-		batch := &viewpb.RelayBatch{From: uint32(from), SlotEnd: api.Slots, Messages: []*viewpb.RelayMessage{{Number: number}}}
+		batch := &viewpb.RelayBatch{SlotEnd: api.Slots, Messages: []*viewpb.RelayMessage{{From: uint32(from), Number: number}}}
 		if err := relay.Receive(tx, batch, func(*viewpb.RelayMessage) { arrived++ }); err != nil || arrived != from+1 {
 			t.Errorf("the message of partition %d did not arrive: %v", from, err)
 		}

@@ -66,7 +66,9 @@ func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 			}
 			tx.Enter(row.Namespace())
 			tx.Delete(key)
-			budget -= max(handle(tx, row, at), 1)
+			if budget--; !tx.foreign(row) {
+				budget -= max(handle(tx, row, at)-1, 0)
+			}
 		}
 	}
 }

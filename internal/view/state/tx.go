@@ -115,15 +115,6 @@ func (tx *Tx) Enter(namespace string) {
 	tx.store.Forget()
 }
 
-// Configure takes a newer Config.
-func (tx *Tx) Configure(config *viewpb.Config) {
-	if config.LayoutVersion > tx.config.LayoutVersion {
-		tx.Save(configKey, config)
-		tx.config.Reset()
-		tx.Load(configKey, &tx.config)
-	}
-}
-
 // Config must not be changed.
 func (tx *Tx) Config() *viewpb.Config { return &tx.config }
 
@@ -195,7 +186,7 @@ func (tx *Tx) Delete(key Key) { tx.store.Delete(key) }
 func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		for key, value := range tx.store.Scan(from, to) {
-			if !yield(key, value) {
+			if !tx.foreign(key) && !yield(key, value) {
 				return
 			}
 		}

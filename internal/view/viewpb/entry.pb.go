@@ -38,7 +38,9 @@ type Entry struct {
 	// Encoded pops and claims that can wait. One that finds no work leaves no trace, and may come again.
 	Polls [][]byte `protobuf:"bytes,6,rep,name=polls,proto3" json:"polls,omitempty"`
 	// How many rows' worth of deadlines it handles, if that many are due. 0 stands for 256.
-	DeadlineRows  uint32 `protobuf:"varint,7,opt,name=deadline_rows,json=deadlineRows,proto3" json:"deadline_rows,omitempty"`
+	DeadlineRows uint32 `protobuf:"varint,7,opt,name=deadline_rows,json=deadlineRows,proto3" json:"deadline_rows,omitempty"`
+	// An entry with this has nothing else, and both halves begin with the state after it.
+	Split         *Split `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,74 @@ func (x *Entry) GetDeadlineRows() uint32 {
 	return 0
 }
 
+func (x *Entry) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+// Split gives a partition's upper slots to a new one.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	SlotEnd       uint32                 `protobuf:"varint,3,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Split) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Split) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Split) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
 // Config is what the views need from the directory. It goes through the log, so that every replica
 // learns it at the same index.
 type Config struct {
@@ -131,13 +201,15 @@ type Config struct {
 	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	SlotEnd       uint32                 `protobuf:"varint,4,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	Settings      *api.Settings          `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The last split. Only the state has it, so that the new half can learn from it who it is.
+	Ceded         *Split `protobuf:"bytes,6,opt,name=ceded,proto3" json:"ceded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +221,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +234,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Config) GetLayoutVersion() uint64 {
@@ -200,6 +272,13 @@ func (x *Config) GetSettings() *api.Settings {
 	return nil
 }
 
+func (x *Config) GetCeded() *Split {
+	if x != nil {
+		return x.Ceded
+	}
+	return nil
+}
+
 // Head is the one row that every entry writes.
 type Head struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -212,15 +291,17 @@ type Head struct {
 	// When the term's first entry was stamped, on the steady clock.
 	TermBeganMs int64 `protobuf:"varint,5,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
 	// The last entry's stamp, by which queries judge what has expired, also just after a restart.
-	NowMs         int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
-	SteadyMs      int64 `protobuf:"varint,7,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	NowMs    int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
+	SteadyMs int64 `protobuf:"varint,7,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// After a split: the key from which the other half's rows have yet to be deleted.
+	SweepFrom     []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +313,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +326,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Head) GetCounter() uint64 {
@@ -297,6 +378,13 @@ func (x *Head) GetSteadyMs() int64 {
 	return 0
 }
 
+func (x *Head) GetSweepFrom() []byte {
+	if x != nil {
+		return x.SweepFrom
+	}
+	return nil
+}
+
 // Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
 // delay has run its length.
 type Doubt struct {
@@ -309,7 +397,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +409,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +422,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -363,7 +451,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +463,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +476,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -430,7 +518,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +530,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +543,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -475,17 +563,19 @@ func (x *IdempotencyRecord) GetReply() []byte {
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each message that a partition sends, whatever its destination.
-	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Namespace     string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Slot          uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
-	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Number    uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Namespace string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Slot      uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	Body      []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// The partition that numbered it. After a split, both halves carry what the old one had not delivered.
+	From          uint32 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +587,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +600,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -541,14 +631,21 @@ func (x *RelayMessage) GetBody() []byte {
 	return nil
 }
 
+func (x *RelayMessage) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 // RelayBatch holds the next of a partition's messages for a range of slots.
 type RelayBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	From    uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Slot    uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	SlotEnd uint32                 `protobuf:"varint,3,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	// The message for this range before the first one here, or 0 if that is known to have been applied.
 	After         uint64          `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	AfterFrom     uint32          `protobuf:"varint,1,opt,name=after_from,json=afterFrom,proto3" json:"after_from,omitempty"`
 	Messages      []*RelayMessage `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -556,7 +653,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +665,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,14 +678,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RelayBatch) GetFrom() uint32 {
-	if x != nil {
-		return x.From
-	}
-	return 0
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -612,6 +702,13 @@ func (x *RelayBatch) GetAfter() uint64 {
 	return 0
 }
 
+func (x *RelayBatch) GetAfterFrom() uint32 {
+	if x != nil {
+		return x.AfterFrom
+	}
+	return 0
+}
+
 func (x *RelayBatch) GetMessages() []*RelayMessage {
 	if x != nil {
 		return x.Messages
@@ -623,7 +720,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xde\x01\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x89\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
@@ -631,13 +728,19 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x1a\n" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12\x14\n" +
 	"\x05polls\x18\x06 \x03(\fR\x05polls\x12#\n" +
-	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\"\xae\x01\n" +
+	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\x12)\n" +
+	"\x05split\x18\b \x01(\v2\x13.keelson.view.SplitR\x05split\"T\n" +
+	"\x05Split\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xd9\x01\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x04 \x01(\rR\aslotEnd\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\"\xde\x01\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12)\n" +
+	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\"\xfd\x01\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -645,7 +748,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
 	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +
-	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\";\n" +
+	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x1d\n" +
+	"\n" +
+	"sweep_from\x18\b \x01(\fR\tsweepFrom\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
@@ -657,18 +762,20 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"K\n" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"l\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\x80\x01\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"\x9d\x01\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\"\xa8\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\x12\x14\n" +
-	"\x05after\x18\x04 \x01(\x04R\x05after\x126\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"after_from\x18\x01 \x01(\rR\tafterFrom\x126\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessagesB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
@@ -683,27 +790,30 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_entry_proto_rawDescData
 }
 
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),             // 0: keelson.view.Entry
-	(*Config)(nil),            // 1: keelson.view.Config
-	(*Head)(nil),              // 2: keelson.view.Head
-	(*Doubt)(nil),             // 3: keelson.view.Doubt
-	(*Session)(nil),           // 4: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 5: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 6: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 7: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 8: keelson.v1.Settings
+	(*Split)(nil),             // 1: keelson.view.Split
+	(*Config)(nil),            // 2: keelson.view.Config
+	(*Head)(nil),              // 3: keelson.view.Head
+	(*Doubt)(nil),             // 4: keelson.view.Doubt
+	(*Session)(nil),           // 5: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 6: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 7: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 8: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 9: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
-	1, // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
-	8, // 1: keelson.view.Config.settings:type_name -> keelson.v1.Settings
-	6, // 2: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
+	1, // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
+	9, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	1, // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
+	7, // 4: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -717,7 +827,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

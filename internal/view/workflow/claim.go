@@ -38,6 +38,9 @@ func (r *run) requeue() {
 	}
 }
 
+// Uncount takes a row that a split has given away out of its line, if it is a ready run's.
+func Uncount(tx *state.Tx, row state.Key) { ready.Uncount(tx, readyRuns, row) }
+
 // supply is one of the places that a claim takes from: a source's queue, or one of its two lines.
 type supply struct {
 	source *api.Claim_Source
@@ -172,11 +175,11 @@ func (r *run) forgetAnswers() {
 }
 
 // Complete fills in a claim's activations from the present state. It leaves out a run that has
-// moved on from its hold, as one may have before a retry gets the stored reply.
+// moved on from its hold, or to the other half of a split, as one may have before a retry gets the stored reply.
 func Complete(tx *state.Tx, result *api.ClaimResult) {
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
 		r, err := loadClaimed(tx, a.Hold)
-		if err != nil {
+		if err != nil || !tx.Owns(r.slot) {
 			return true
 		}
 		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()

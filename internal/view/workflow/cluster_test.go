@@ -223,7 +223,7 @@ func (c *cluster) wasWoken(topic state.Topic) bool { return slices.Contains(c.wo
 // unsent gives the messages that one partition has for another.
 func (c *cluster) unsent(from, to int) *viewpb.RelayBatch {
 	config := c.partitions[to].config
-	batch := &viewpb.RelayBatch{From: uint32(from + 1), Slot: config.Slot, SlotEnd: config.SlotEnd}
+	batch := &viewpb.RelayBatch{Slot: config.Slot, SlotEnd: config.SlotEnd}
 	c.partitions[from].machine.Unsent(0, func(m *viewpb.RelayMessage) bool {
 		if owner(m.Slot) == to {
 			batch.Messages = append(batch.Messages, m)
@@ -243,7 +243,9 @@ func (c *cluster) acknowledge(batch *viewpb.RelayBatch) {
 	for _, m := range batch.Messages {
 		entry.Delivered = append(entry.Delivered, m.Number)
 	}
-	c.apply(int(batch.From-1), entry)
+	if len(batch.Messages) > 0 {
+		c.apply(int(batch.Messages[0].From-1), entry)
+	}
 }
 
 // carry delivers what one partition has for another. It does so twice, as a new leader would.

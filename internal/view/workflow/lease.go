@@ -8,7 +8,7 @@ import (
 
 // A worker has one lease on a partition, however many runs it holds there. The lease ends when its
 // row is deleted, and at that instant all of its holds are void. Its runs then become ready a batch
-// at a time.
+// at a time. Both halves of a split inherit it, and from then on each must be told to renew it.
 
 func leaseKey(tx *state.Tx, number uint64) state.Key {
 	return tx.Key(Leases).Uint(number).In(state.WholePartition)
@@ -55,7 +55,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 			tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, 0)
 			endLease(tx, number)
 		}
-		return &api.RenewResult{Lease: number}, nil
+		return &api.RenewResult{Lease: number, SlotEnd: tx.Config().SlotEnd}, nil
 	case req.LeaseMs == 0:
 		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
 	case number == 0:
@@ -68,7 +68,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	// The agenda is left as it is, and finds the later end when it calls.
 	lease.LengthMs, lease.EndsMs = req.LeaseMs, max(lease.EndsMs, tx.LeaseEnd(req.LeaseMs))
 	tx.Save(leaseKey(tx, number), lease)
-	return &api.RenewResult{Lease: number}, nil
+	return &api.RenewResult{Lease: number, SlotEnd: tx.Config().SlotEnd}, nil
 }
 
 func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {

@@ -43,7 +43,7 @@ var bugs = []bug{
 			func serve(`},
 	}},
 	{"relay-applies-twice", []edit{
-		{"internal/view/relay/relay.go", "if message.Number > applied {\n\t\t\tapplied = message.Number", "{\napplied = max(applied, message.Number)"},
+		{"internal/view/relay/relay.go", "message.Number > applied {\n\t\t\t\tapplied = message.Number", "true {\napplied = max(applied, message.Number)"},
 		// A node survives the view's own alarm at a second outcome, so the record alone has to tell.
 		{"internal/view/machine.go", `{ panic(fmt.Sprintf("%v\n%s", cause, stack)) }`, "{}"},
 	}},
@@ -62,7 +62,7 @@ var bugs = []bug{
 		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.Applied()", "p.Serving()"},
 	}},
 	{"relay-skips-a-batch", []edit{
-		{"internal/view/relay/relay.go", "if batch.After > applied {", "if false {"},
+		{"internal/view/relay/relay.go", "if batch.After > mark(tx, batch.AfterFrom) {", "if false {"},
 	}},
 	{"outbox-never-drains", []edit{
 		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},

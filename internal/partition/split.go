@@ -1,0 +1,77 @@
+package partition
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// A split is decided in the directory, and carried out by whichever leader first sees that the
+// layout has given some of its slots away. Until then it goes on serving them. See journal/splits.md.
+
+// Slots are those that the state holds. A child has none until its first entry.
+func (p *Partition) Slots() (from, end uint32) {
+	if config := p.views.Config(); config.Partition == p.id {
+		return config.Slot, config.SlotEnd
+	}
+	return 0, 0
+}
+
+// Sweeping tells whether the state still has rows of the other half of a split.
+func (p *Partition) Sweeping() bool { return p.views.Sweeping() }
+
+// WillFork tells whether this replica is yet to make the folder of a child that begins at a slot.
+func (p *Partition) WillFork(slot uint32) bool {
+	from, end := p.Slots()
+	return p.Forking() || from <= slot && slot < end
+}
+
+// expectSplit follows each change of the layout or of the slots.
+func (p *Partition) expectSplit() {
+	p.ExpectFork(p.layout.Partition(p.id).GetSplitting() || p.owedSplit() != nil)
+}
+
+// owedSplit is the first split that the layout has and the log has not, or nil. Each takes the top
+// of what is left, and its child may have been split again since.
+func (p *Partition) owedSplit() *viewpb.Split {
+	_, end := p.Slots()
+	if end == 0 {
+		return nil
+	}
+	for owner := p.layout.Owner(end - 1); owner != nil && owner.Parent != 0 && owner.Id != p.id; owner = p.layout.Partition(owner.Parent) {
+		if owner.Parent == p.id {
+			return &viewpb.Split{Partition: owner.Id, Slot: owner.Slot, SlotEnd: end}
+		}
+	}
+	return nil
+}
+
+// foundingSlots are a first partition's own, and those of all that have come from it.
+func foundingSlots(layout *api.Layout, first *api.Partition) (from, end uint32) {
+	end = first.SlotEnd
+	for next := layout.Owner(end); next.GetParent() != 0; next = layout.Owner(end) {
+		end = next.SlotEnd
+	}
+	return first.Slot, end
+}
+
+// splitEntry makes the entry of an owed split, unless one is on its way.
+func (l *leader) splitEntry() *batch {
+	split := l.owedSplit()
+	if split == nil || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.child != 0 }) {
+		return nil
+	}
+	return &batch{entry: &viewpb.Entry{Version: view.Version, Split: split}, child: split.Partition, proposedAt: l.host.Mono()}
+}
+
+// afterSplit ends every wait, since what it is for may now happen in the other half.
+func (p *Partition) afterSplit() {
+	p.reads.wakeAll()
+	if l := p.leader; l != nil {
+		for _, r := range l.polls.takeAny(every) {
+			l.enqueue(r)
+		}
+	}
+}

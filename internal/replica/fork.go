@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// A fork is an entry at which a new group, the child, begins with a copy of this one's state and
+// voters. journal/splits.md has the argument for these rules:
+//
+//   - A voter that applies it flushes exactly there, and applies no more until that has begun. The
+//     flush ends only once the child's folder is in place, so a crash leaves the work to be done again.
+//   - A voter that has it in its log takes no snapshot from beyond it. So a majority gets the copy.
+//   - Any other voter that passes it by snapshot founds a blank member, which can vote and be caught up.
+//   - The new member's disk counts as proven only if this one cannot have founded it before.
+
+// eagerFlushTicks separates the flushes of a replica that expects a fork.
+const eagerFlushTicks = second / 5
+
+// forks is what a replica keeps about its group's children, and about its own birth.
+type forks struct {
+	made []*replicapb.Fork // oldest first; replaced, never changed
+	// due is the last of them, from when it is applied until its flush begins.
+	due *Offspring
+	// unsettled is true from then until the child's folder is in place.
+	unsettled bool
+	eager     bool
+	// newAbove is an index above which this member has applied nothing in any earlier life.
+	newAbove uint64
+	// born is where the group began, while this member is blank. No log that ends before it may lead.
+	born position
+	// newborn is true while the state is the one that a parent made.
+	newborn bool
+}
+
+// Offspring is a founding member of a child, on its way from its parent's folder to its own.
+type Offspring struct {
+	// Group is the child.
+	Group uint32
+
+	member uint64
+	fork   *replicapb.Fork
+	state  string // a checkpoint at the fork, or "" for a blank member
+	proven bool
+}
+
+// ProposeFork is Propose for an entry after which the state is copied for a new group.
+func (r *Replica) ProposeFork(child uint32, data []byte) (index uint64, err error) {
+	return r.proposeForMachine(kindFork, append(binary.BigEndian.AppendUint32(nil, child), data...))
+}
+
+// ExpectFork keeps little state unflushed, since a child cannot begin before its parent has flushed.
+func (r *Replica) ExpectFork(expect bool) {
+	if expect && !r.forks.eager {
+		r.flusher.dueTick = r.ticks
+	}
+	r.forks.eager = expect
+}
+
+// Forking is true while a child's folder is being made from this replica's state.
+func (r *Replica) Forking() bool { return r.forks.unsettled }
+
+func (r *Replica) applyFork(child uint32) {
+	founders := proto.CloneOf(r.members)
+	founders.List = slices.DeleteFunc(founders.List, func(m *replicapb.Member) bool { return m.Learner })
+	fork := &replicapb.Fork{Child: child, At: r.applied.proto(), Founders: founders}
+	r.forks.made = append(slices.Clip(r.forks.made), fork)
+	r.beginFork(fork)
+}
+
+func (r *Replica) beginFork(fork *replicapb.Fork) {
+	if findMember(fork.Founders, r.home.member) == nil {
+		return
+	}
+	r.forks.unsettled = true
+	r.forks.due = &Offspring{
+		Group: fork.Child, member: r.home.member, fork: fork, state: r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)),
+		proven: r.doubt == nil && fork.At.Index > r.forks.newAbove,
+	}
+}
+
+// loadForks reads a state that has just been opened. If it was flushed at a fork, it is either a
+// child's first, and is changed to say so, or that of a parent which may not have finished.
+func (r *Replica) loadForks(state *replicapb.State) {
+	f := &r.forks
+	f.made, f.born, f.newborn = state.Forks, positionOf(state.Born), false
+	f.newAbove, r.servesFrom = max(f.newAbove, r.applied.index), max(r.servesFrom, f.born.index)
+	if len(f.made) == 0 {
+		return
+	}
+	switch last := f.made[len(f.made)-1]; {
+	case last.Child == r.cfg.Group:
+		f.made, f.newborn, state.Members = nil, true, last.Founders
+	case last.At.Index == r.applied.index:
+		r.beginFork(last)
+	}
+}
+
+// heldFork is a fork of an offered state that this replica has yet to apply from its own log, or nil.
+func (r *Replica) heldFork(offer *replicapb.Offer) *replicapb.Fork {
+	for _, fork := range offer.State.Forks {
+		if at := positionOf(fork.At); offer.To == r.home.member && at.index > r.applied.index && r.holds(at) {
+			return fork
+		}
+	}
+	return nil
+}
+
+// commitHeldFork stands in for the leader, which cannot tell how far this log matches its own.
+func (r *Replica) commitHeldFork(offer *replicapb.Offer) {
+	if fork := r.heldFork(offer); fork != nil {
+		r.receiveRaft(nodeOf(offer.From), &replicapb.Raft{
+			Type: uint32(raftpb.MsgHeartbeat), From: offer.From, To: offer.To, Term: offer.Term, LogTerm: fork.At.Term, Commit: fork.At.Index,
+		})
+	}
+}
+
+// skippedForks are the blank members that installing an offer calls for.
+func (r *Replica) skippedForks(offer *replicapb.Offer) (blanks []*Offspring) {
+	for _, fork := range offer.State.Forks {
+		if at := fork.At.Index; r.applied.index < at && at < offer.State.Applied.Index && findMember(fork.Founders, offer.To) != nil {
+			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork})
+		}
+	}
+	return blanks
+}
+
+// Settle puts the member in the child's folder, unless that has ever held one. cfg is the child's,
+// whose replica must not be open.
+func (o *Offspring) Settle(cfg Config) error {
+	f := folder{cfg.FS, cfg.Dir}
+	homes, damaged, err := f.prepare()
+	if err != nil || len(homes)+len(damaged) > 0 {
+		return err
+	}
+	h, at := home{o.member, newRand().Uint64()}, positionOf(o.fork.At)
+	if o.state == "" {
+		return f.found(h, &replicapb.State{Members: o.fork.Founders, Born: o.fork.At})
+	}
+	if o.proven && cfg.Witness != nil {
+		cfg.Witness.Store(witness.Mark{Disk: h.disk, Term: at.term, Index: at.index, LogTerm: at.term})
+	}
+	return f.makeHome(h, o.state, at, cfg.Log)
+}
+
+// deliver runs off the loop.
+func (o *Offspring) deliver(cfg Config) error {
+	err := cfg.Deliver(o)
+	if o.state != "" {
+		err = errors.Join(err, cfg.FS.RemoveAll(o.state))
+	}
+	return err
+}

@@ -1,0 +1,214 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+const childGroup = 7
+
+// family is a group that forks. Its child is only left on the disks, until becomeChild runs that in
+// the parent's place, under the same checks.
+type family struct {
+	*group
+	asChild bool
+	// inherited is the length of the history at the fork, and forkIndex its place in the log.
+	inherited int
+	forkIndex uint64
+}
+
+func newFamily(t *testing.T, size int) *family {
+	f := new(family)
+	f.group = newGroup(t, 1, size, smallLog, repeatable, func(cfg *replica.Config) {
+		child := *cfg
+		child.Group, child.Dir = childGroup, "child"
+		child.Witness = sim.Host{Process: cfg.Witness.(host).Process, Group: childGroup}
+		cfg.Deliver = func(o *replica.Offspring) error { return o.Settle(child) }
+		if f.asChild {
+			*cfg = child
+		}
+	})
+	f.write(20)
+	f.settle()
+	return f
+}
+
+// proposeFork returns the leader, which has not applied the fork yet.
+func (f *family) proposeFork() uint32 {
+	p := f.procs[f.awaitLeader(f.ids...)]
+	p.Do(func() {
+		number := uint64(len(f.proposed))
+		f.proposed = append(f.proposed, f.Now())
+		index, err := p.r.ProposeFork(childGroup, payload(number, f.padding))
+		p.require(err == nil, "propose the fork: %v", err)
+		f.forkIndex, f.inherited = index, len(f.history)+1
+	})
+	return p.id
+}
+
+// becomeChild stops the parent, and starts the child on some nodes.
+func (f *family) becomeChild(ids ...uint32) {
+	f.kill(f.ids...)
+	f.asChild, f.history, f.acked, f.leaders = true, f.history[:f.inherited], f.inherited, map[uint64]uint32{}
+	f.start(ids...)
+}
+
+func (f *family) wipe(id uint32) {
+	f.Node(id).SwapDisk(nil)
+}
+
+func TestAChildBeginsWithTheStateAtTheForkAndNeedsOnlyAMajority(t *testing.T) {
+	f := newFamily(t, 3)
+	f.proposeFork()
+	stop := f.load(time.Millisecond)
+	f.Run(time.Second)
+	stop()
+	f.becomeChild(2, 3)
+	f.write(5)
+	f.start(1)
+	f.settle()
+}
+
+func TestACrashAtAnyStepOfAForkLeavesItToBeFinished(t *testing.T) {
+	for _, powerCut := range []bool{false, true} {
+		for step, crashed := 0, true; crashed; step++ {
+			f := newFamily(t, 1)
+			p, left := f.procs[1], step
+			f.proposeFork()
+			f.await("the fork", func() bool { return len(f.history) == f.inherited })
+			p.CrashAt(powerCut, func(op errorfs.Op) bool {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					left--
+				}
+				return left < 0
+			})
+			f.RunUntil(time.Second, func() bool { return p.Dead() || !p.r.Forking() })
+			crashed = p.Dead()
+			f.kill(1)
+			f.start(1)
+			f.write(200) // so that the parent's state and log move on
+			f.becomeChild(1)
+			f.write(1)
+			f.settle()
+			f.kill(1)
+		}
+	}
+}
+
+// One founder never had the fork and another has lost its disk, so the child has a single copy.
+func TestAFounderThatSkippedTheForkStillVotes(t *testing.T) {
+	f := newFamily(t, 3)
+	away := f.others(f.awaitLeader(f.ids...))[0]
+	f.kill(away)
+	leader := f.proposeFork()
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.start(away)
+	f.settle()
+	if f.procs[away].loads < 2 {
+		t.Fatal("it caught up without a snapshot")
+	}
+	f.wipe(f.others(leader, away)[0])
+	f.becomeChild(f.others(leader)...)
+	f.noProgress()
+	f.start(leader)
+	f.write(5)
+	f.settle()
+}
+
+// Both copies are lost, and the child must wait rather than begin with nothing.
+func TestBlankFoundersElectNobody(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	away, old := f.others(leader)[0], f.others(leader)[1]
+	backup := f.Node(old).CopyDisk()
+	f.kill(away)
+	f.proposeFork()
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.start(away)
+	f.settle()
+	f.kill(leader, old) // so that no leader remembers more of the old disk
+	f.powerCut(old)
+	f.Node(old).SwapDisk(backup)
+	f.start(f.ids...)
+	f.settle()
+	f.wipe(leader)
+	f.becomeChild(f.ids...)
+	if f.noProgress(); f.leading(f.ids...) != 0 || f.procs[away].r.Serving() {
+		t.Fatal("a blank member leads, or answers reads")
+	}
+}
+
+// Only two logs ever had the fork. If the second skipped it, the child would have a single copy.
+func TestAFounderAppliesTheForkInItsLogBeforeItTakesASnapshot(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	second, third := f.others(leader)[0], f.others(leader)[1]
+	f.kill(third)
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.settleAmong(leader, second)
+	f.proposeFork()
+	f.procs[leader].Do(f.procs[leader].propose) // so that no snapshot lies at the fork itself
+	f.watch(func(_, to uint32, m *replicapb.Message) bool {
+		return to == second && m.Raft.GetCommit() >= f.forkIndex
+	})
+	f.await("the fork", func() bool { return len(f.history) > f.inherited })
+	f.kill(second)
+	f.start(third)
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.kill(leader) // and with it, what is known of the second log
+	f.start(leader)
+	f.write(1)
+	f.Net.Drop = nil
+	f.start(second)
+	f.settle()
+	f.wipe(leader)
+	f.becomeChild(f.ids...)
+	f.write(5)
+	f.settle()
+}
+
+func (f *family) settleAmong(ids ...uint32) {
+	f.await("the followers", func() bool {
+		return !slices.ContainsFunc(ids, func(id uint32) bool { return f.procs[id].count < len(f.history) })
+	})
+}
+
+// The old disk founds the same member again, which has forgotten a write that only it and one other had.
+func TestAParentFromBeforeTheForkFoundsNoMemberThatIsTrusted(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	old, behind := f.others(leader)[0], f.others(leader)[1]
+	backup := f.Node(old).CopyDisk()
+	f.proposeFork()
+	f.Run(time.Second)
+	f.becomeChild(leader, old)
+	f.write(5)
+
+	childHistory := f.history
+	f.kill(f.ids...)
+	f.powerCut(old)
+	f.Node(old).SwapDisk(backup)
+	f.asChild, f.history, f.leaders = false, slices.Clone(f.history[:f.inherited]), map[uint64]uint32{}
+	f.start(f.ids...)
+	f.settle()
+	f.Run(time.Second)
+
+	f.becomeChild()
+	f.history, f.acked = childHistory, len(childHistory)
+	f.start(old, behind)
+	f.noProgress()
+	f.start(leader)
+	f.write(1)
+	f.settle()
+}
