@@ -22,7 +22,7 @@ second kind of catching up, for a filtered log, and the counts that a partition 
 5. The child's first entry tells its views which half they are.
 6. Both halves sweep out the other's rows, 512 looked at in each entry.
 
-We first had the log decide and the directory learn of it afterwards. Then a directory that failed in between would have left half of the
+We first meant to have the log decide and the directory learn of it afterwards. Then a directory that failed in between would have left half of the
 slots with an owner that nobody could find.
 
 A node should not open a child as empty while its own replica of the parent `WillFork`. That would be safe, but the child's leader would send a whole
