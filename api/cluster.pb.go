@@ -84,6 +84,8 @@ type Layout struct {
 	// In slot order. The last is the directory, which has id 0 and the one slot above all others.
 	Partitions []*Partition `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Settings   *Settings    `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The highest id that a node has had. None is used twice.
+	LastNode uint32 `protobuf:"varint,6,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
 	// How many replicas each partition should have.
 	Replicas      uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -153,6 +155,13 @@ func (x *Layout) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Layout) GetLastNode() uint32 {
+	if x != nil {
+		return x.LastNode
+	}
+	return 0
 }
 
 func (x *Layout) GetReplicas() uint32 {
@@ -698,7 +707,8 @@ type NodeStatus struct {
 	// Why the node could not be asked.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// It has been told to stop, and is handing over what it leads.
-	Stopping      bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping      bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +776,13 @@ func (x *NodeStatus) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *NodeStatus) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
 }
 
 type ClusterStatus struct {
@@ -1424,7 +1441,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\"\xee\x01\n" +
+	"keelson.v1\"\x8b\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1433,7 +1450,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x15.keelson.v1.PartitionR\n" +
 	"partitions\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12\x1a\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12\x1b\n" +
+	"\tlast_node\x18\x06 \x01(\rR\blastNode\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1488,7 +1506,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x10 \x03(\rR\x06behind\x12\x1f\n" +
 	"\vmiddle_slot\x18\x11 \x01(\rR\n" +
 	"middleSlot\x120\n" +
-	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\"\xba\x01\n" +
+	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\"\xe1\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -1496,7 +1514,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x125\n" +
 	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.ReplicaStatusR\breplicas\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
-	"\bstopping\x18\x05 \x01(\bR\bstopping\"\xa0\x01\n" +
+	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
+	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\"\xa0\x01\n" +
 	"\rClusterStatus\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.keelson.v1.NodeStatusR\x05nodes\x125\n" +

@@ -4,6 +4,7 @@ package api
 
 import (
 	"hash/crc32"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -121,6 +122,22 @@ func (l *Layout) Addr(node uint32) string {
 	}
 	return ""
 }
+
+// NodeAt is the node with this address, or nil.
+func (l *Layout) NodeAt(addr string) *Node {
+	for _, n := range l.GetNodes() {
+		if n.Addr == addr {
+			return n
+		}
+	}
+	return nil
+}
+
+// Removed tells a node that has left the cluster from one that joined after this layout.
+func (l *Layout) Removed(node uint32) bool { return node <= l.GetLastNode() && l.Addr(node) == "" }
+
+// Hosts are the nodes that may have a replica of the partition.
+func (p *Partition) Hosts() []uint32 { return slices.Concat(p.GetNodes(), p.GetLeaving()) }
 
 // Partition is the one with this id, or nil.
 func (l *Layout) Partition(id uint32) *Partition {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,8 +32,9 @@ func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. Each flag can also be given in the environment: --witness-dir is $KEELSON_WITNESS_DIR.
 
-A node with an empty folder never founds a cluster by itself. It waits for "keelson cluster init".
-If its address turns out to be part of a cluster, it rebuilds its replicas from their peers.`,
+A node with an empty folder never founds a cluster by itself. It waits for "keelson cluster init",
+or joins the cluster of the nodes in --join. If its address is part of that already, it takes up
+that place and rebuilds its replicas from their peers. A node that is removed says so and exits.`,
 		Example: `  keelson node --dir /var/lib/keelson --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -57,20 +59,34 @@ If its address turns out to be part of a cluster, it rebuilds its replicas from 
 				return err
 			}
 			cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir)
-			<-cmd.Context().Done()
-			n.HandOver()
-			return n.Close()
+			return run(cmd.Context(), n, cfg.Logger)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "the data folder (required)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default --listen)")
-	flags.StringSliceVar(&cfg.Join, "join", nil, "other nodes, to ask for this node's place if its folder is empty")
+	flags.StringSliceVar(&cfg.Join, "join", nil, "nodes of the cluster to join, if the folder is empty")
+	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")
 	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
 		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd
+}
+
+// run closes the node when ctx ends, or when it cannot go on. To be removed is no failure.
+func run(ctx context.Context, n *node.Node, logger *slog.Logger) error {
+	select {
+	case <-ctx.Done():
+		n.HandOver()
+		return n.Close()
+	case <-n.Done():
+	}
+	if !errors.Is(n.Err(), node.ErrRemoved) {
+		return errors.Join(n.Err(), n.Close())
+	}
+	logger.Warn(n.Err().Error())
+	return n.Close()
 }
 
 // readEnvironment fills in the flags that were not given.

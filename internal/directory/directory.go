@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -51,6 +53,12 @@ func look(ctx context.Context, d *driver.Driver, position *uint64, found func(*a
 	return &reply.GetChanges().Position, nil
 }
 
+// Read gives the newest layout that there is.
+func Read(ctx context.Context, d *driver.Driver) (*api.Layout, error) {
+	layout, _, err := read(ctx, d)
+	return layout, err
+}
+
 // read gives the layout and its key's version. Until the first change there is no key, and the
 // layout is the one that every node got at the founding.
 func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
@@ -66,15 +74,20 @@ func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 	return layout, key.GetVersion(), layout.UnmarshalVT(encoded)
 }
 
-// Change applies edit to the newest layout, as often as it takes to win against other changes.
+// Change applies edit to the newest layout, as often as it takes to win against other changes. An
+// edit that changes nothing writes nothing.
 func Change(ctx context.Context, d *driver.Driver, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
 	for {
 		layout, version, err := read(ctx, d)
 		if err != nil {
 			return nil, err
 		}
+		before := proto.Clone(layout)
 		if err := edit(layout); err != nil {
 			return nil, err
+		}
+		if proto.Equal(layout, before) {
+			return layout, nil
 		}
 		layout.Version++
 		put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &version}

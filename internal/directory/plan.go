@@ -34,7 +34,9 @@ func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	if err := checkPlan(init.Addrs, partitions, replicas); err != nil {
 		return nil, err
 	}
-	layout := &api.Layout{ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, Replicas: replicas, Settings: api.DefaultSettings()}
+	layout := &api.Layout{
+		ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, LastNode: nodes, Replicas: replicas, Settings: api.DefaultSettings(),
+	}
 	for i, addr := range init.Addrs {
 		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Addr: addr})
 	}

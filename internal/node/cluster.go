@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -25,16 +23,17 @@ func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, err
 }
 
 func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.NodeStatus, error) {
-	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr()}}
+	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr(), Zone: s.cfg.Zone}}
 	m := s.member.Load()
 	if m == nil {
 		return status, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTime/2)
 	defer cancel()
-	status.Node.Id, status.ClusterId = m.id, m.layout.Load().ClusterId
-	for _, id := range slices.Sorted(maps.Keys(m.replicas)) {
-		status.Replicas = append(status.Replicas, m.replicas[id].Status(ctx))
+	layout := m.layout.Load()
+	status.Node.Id, status.ClusterId, status.LayoutVersion = m.id, layout.ClusterId, layout.Version
+	for _, hosted := range m.replicas.all() {
+		status.Replicas = append(status.Replicas, hosted.Status(ctx))
 	}
 	return status, nil
 }
@@ -62,7 +61,7 @@ func (s clusterService) hosted(partition uint32) (*hosting.Hosted, error) {
 	if m == nil {
 		return nil, errEmpty
 	}
-	hosted := m.replicas[partition]
+	hosted := m.replicas.get(partition)
 	if hosted == nil {
 		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.id, partition)
 	}

@@ -15,12 +15,14 @@ import (
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 
-// A data folder holds these two files, a folder for each replica, and an empty one that is named for the cluster.
+// A data folder holds these two files, a folder for each replica, an empty one that is named for the
+// cluster, and for a moment those of replicas that are being deleted.
 const (
 	lockFile      = "lock"
 	identityFile  = "identity"
 	replicaPrefix = "partition-"
 	clusterPrefix = "cluster-"
+	trashPrefix   = "deleted-"
 )
 
 var errDamagedIdentity = errors.New("the identity file is damaged")
@@ -40,14 +42,42 @@ func replicaDir(disk vfs.FS, dir string, partition uint32) string {
 	return disk.PathJoin(dir, fmt.Sprint(replicaPrefix, partition))
 }
 
-func hasReplicas(disk vfs.FS, dir string) (bool, error) {
+// listReplicas gives the partitions that have a folder.
+func listReplicas(disk vfs.FS, dir string) (partitions []uint32, err error) {
 	names, err := disk.List(dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, replicaPrefix) {
-			return true, nil
+		if digits, ok := strings.CutPrefix(name, replicaPrefix); ok && parseID(digits) != noID {
+			partitions = append(partitions, parseID(digits))
 		}
 	}
-	return false, err
+	return partitions, err
+}
+
+func hasReplicas(disk vfs.FS, dir string) (bool, error) {
+	partitions, err := listReplicas(disk, dir)
+	return len(partitions) > 0, err
+}
+
+// trashReplica takes a replica's folder away in one durable step, so that no half of one is ever opened.
+func trashReplica(disk vfs.FS, dir string, partition uint32) error {
+	if err := disk.Rename(replicaDir(disk, dir, partition), disk.PathJoin(dir, fmt.Sprint(trashPrefix, partition))); err != nil {
+		return err
+	}
+	return syncUpward(disk, dir)
+}
+
+func emptyTrash(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, trashPrefix) {
+			// The process may have been killed between the rename and its sync.
+			if err := syncUpward(disk, dir); err != nil {
+				return err
+			}
+			err = errors.Join(err, disk.RemoveAll(disk.PathJoin(dir, name)))
+		}
+	}
+	return err
 }
 
 // claimFolder keeps the replicas of one cluster out of another, also once the identity file is

@@ -18,15 +18,11 @@ import (
 	"keelson.dev/keelson/internal/replica"
 )
 
-// There are two ways for an empty node to become a member, and it takes neither by itself.
-//
-// An operator founds a cluster, and only then do groups begin. Or the node hears that its address
-// is already part of a cluster, which means that it has lost its disk: it takes up its old node id,
-// and its replicas, being empty, rejoin their groups as new members.
+// An empty node never founds a cluster by itself. An operator does, and only then do groups begin.
+// joining.go has the other ways to become a member.
 
 const (
 	reservationTime = time.Minute
-	seekDelay       = 200 * time.Millisecond
 	// askTime bounds one question to another node, and askingAtOnce how many are asked together.
 	askTime      = 2 * time.Second
 	askingAtOnce = 64
@@ -39,8 +35,6 @@ type emptiness struct {
 	reservedUntil time.Time
 	// caller is the last node that took this one for a peer.
 	caller string
-	// complained is set once it has logged why it cannot rejoin.
-	complained bool
 }
 
 // Init founds a cluster on the nodes that init names, of which this need not be one.
@@ -151,49 +145,4 @@ func (n *Node) adopt(identity *nodepb.Identity) error {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
 	return n.become(identity)
-}
-
-// seekCluster asks around until the node is a member.
-func (n *Node) seekCluster() {
-	for n.Layout() == nil {
-		n.mu.Lock()
-		addrs := append([]string{n.empty.caller}, n.cfg.Join...)
-		n.mu.Unlock()
-		for _, addr := range addrs {
-			if addr != "" && addr != n.Addr() && n.Layout() == nil {
-				n.askToRejoin(addr)
-			}
-		}
-		select {
-		case <-time.After(seekDelay):
-		case <-n.ctx.Done():
-			return
-		}
-	}
-}
-
-func (n *Node) askToRejoin(addr string) {
-	ctx, cancel := context.WithTimeout(n.ctx, askTime)
-	defer cancel()
-	layout, err := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
-	if err != nil {
-		return
-	}
-	own := slices.IndexFunc(layout.Nodes, func(node *api.Node) bool { return node.Addr == n.Addr() })
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if own < 0 || n.Layout() != nil || n.ctx.Err() != nil || time.Now().Before(n.empty.reservedUntil) {
-		return
-	}
-	if err := claimFolder(n.cfg.FS, n.cfg.Dir, layout.ClusterId); err != nil {
-		if !n.empty.complained {
-			n.logger.Error("cannot rejoin", "error", err)
-		}
-		n.empty.complained = true
-		return
-	}
-	n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
-	if err := n.adopt(&nodepb.Identity{Node: layout.Nodes[own].Id, Layout: layout}); err != nil {
-		n.logger.Error("cannot rejoin", "error", err)
-	}
 }

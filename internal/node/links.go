@@ -22,29 +22,40 @@ const (
 	followerLink = "follower"
 )
 
-// A dialer says who it is, and whom it expects.
+// A dialer says who it is, whom it expects, and the version of its layout.
 const (
 	clusterHeader  = "Keelson-Cluster"
 	fromHeader     = "Keelson-From"
 	fromAddrHeader = "Keelson-From-Addr"
 	toHeader       = "Keelson-To"
+	layoutHeader   = "Keelson-Layout"
 )
+
+var errNoReplica = errors.New("this node has no replica of that partition")
 
 func (m *member) dial(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
 	layout := m.layout.Load()
-	return m.node.cfg.Dial.Dial(ctx, layout.Addr(node), fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
+	addr := layout.Addr(node)
+	if addr == "" {
+		return nil, fmt.Errorf("node %d is not in version %d of the layout", node, layout.Version)
+	}
+	return m.node.cfg.Dial.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
 		clusterHeader:  {layout.ClusterId},
 		fromHeader:     {fmt.Sprint(m.id)},
 		fromAddrHeader: {m.node.Addr()},
 		toHeader:       {fmt.Sprint(node)},
+		layoutHeader:   {fmt.Sprint(layout.Version)},
 	})
 }
 
 func (m *member) dialLink(ctx context.Context, node uint32, to gateway.Target) (link *transport.Conn, err error) {
 	switch {
 	case node == m.id:
-		<-m.started
-		err = m.replicas[to.Partition].Link(ctx, to.Follower, func() (far *transport.Conn, _ error) {
+		hosted := m.replicas.get(to.Partition)
+		if hosted == nil {
+			return nil, errNoReplica
+		}
+		err = hosted.Link(ctx, to.Follower, func() (far *transport.Conn, _ error) {
 			link, far = transport.Pipe()
 			return far, nil
 		})
@@ -58,18 +69,15 @@ func (m *member) dialLink(ctx context.Context, node uint32, to gateway.Target) (
 func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 	m := n.member.Load()
 	if m == nil {
-		n.mu.Lock()
-		n.empty.caller = r.Header.Get(fromAddrHeader)
-		n.mu.Unlock()
+		n.calledBy(r.Header.Get(fromAddrHeader))
 		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
 		return
 	}
-	if own := m.layout.Load().ClusterId; r.Header.Get(clusterHeader) != own || parseID(r.Header.Get(toHeader)) != m.id {
-		http.Error(w, fmt.Sprintf("this is node %d of cluster %s, not node %.20s of cluster %.40s",
-			m.id, own, r.Header.Get(toHeader), r.Header.Get(clusterHeader)), http.StatusForbidden)
+	if err := m.greet(r.Header); err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	hosted := m.replicas[parseID(r.PathValue("partition"))]
+	hosted := m.replicas.get(parseID(r.PathValue("partition")))
 	answered := false
 	accept := func() (*transport.Conn, error) {
 		answered = true
@@ -78,7 +86,7 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 	var err error
 	switch purpose := r.PathValue("purpose"); {
 	case hosted == nil:
-		err = errors.New("this node has no replica of that partition")
+		err = errNoReplica
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
 	default:
@@ -89,11 +97,31 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// parseID gives an id that nothing has, if s is not a number.
+// greet checks a dialer. If one of the two has the older layout, it will soon have the newer.
+func (m *member) greet(dialer http.Header) error {
+	layout, from := m.layout.Load(), parseID(dialer.Get(fromHeader))
+	ours := dialer.Get(clusterHeader) == layout.ClusterId
+	if version, err := strconv.ParseUint(dialer.Get(layoutHeader), 10, 64); ours && err == nil {
+		m.gossip.Heard(dialer.Get(fromAddrHeader), version)
+	}
+	switch {
+	case !ours || parseID(dialer.Get(toHeader)) != m.id:
+		return fmt.Errorf("this is node %d of cluster %s, not node %.20s of cluster %.40s",
+			m.id, layout.ClusterId, dialer.Get(toHeader), dialer.Get(clusterHeader))
+	case layout.Removed(from):
+		return fmt.Errorf("node %d has been removed from the cluster", from)
+	}
+	return nil
+}
+
+// noID is an id that nothing has.
+const noID = 1<<32 - 1
+
+// parseID gives noID if s is not a number.
 func parseID(s string) uint32 {
 	id, err := strconv.ParseUint(s, 10, 32)
 	if err != nil {
-		return 1<<32 - 1
+		return noID
 	}
 	return uint32(id)
 }

@@ -2,68 +2,54 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"io"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/gateway"
-	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/witness"
 )
 
-// A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
-// that have gone to sleep in the last minutes, so that waking one needs no read from disk.
-const (
-	blockCacheBytes = 64 << 20
-	rowCacheBytes   = 384 << 20
-)
+// saveEvery spaces out the saves of a layout that changes often, unless this node's own part in it
+// changes. A node that restarts with an older one has the newest from the first peer that it meets.
+const saveEvery = 10 * time.Second
 
 // member is a node that belongs to a cluster.
+//
+// A new layout takes effect at once in memory, and is passed on. The disk follows behind (keepDisk),
+// so a slow one delays no other node.
 type member struct {
 	node   *Node
 	id     uint32
 	layout atomic.Pointer[api.Layout]
 
-	gateway    *gateway.Gateway
-	replicas   map[uint32]*hosting.Hosted
-	witnesses  []io.Closer
-	blockCache *pebble.Cache
-	rowCache   *store.RowCache
-	// started is closed once replicas is complete.
-	started chan struct{}
-
+	gateway  *gateway.Gateway
+	replicas *replicas
+	gossip   *gossip.Gossip
 	// public carries the unary API's requests, and trusted the node's own to the directory.
 	public, trusted *driver.Driver
-	following       sync.WaitGroup
-	saving          sync.Mutex
+	applicants      chan *applicant
+	running         sync.WaitGroup
+
+	// mu orders changes of the layout. Each closes and replaces outdated.
+	mu       sync.Mutex
+	outdated chan struct{}
 }
 
 func (n *Node) become(identity *nodepb.Identity) (err error) {
 	layout := identity.Layout
-	m := &member{
-		node: n, id: identity.Node, replicas: map[uint32]*hosting.Hosted{},
-		blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes), started: make(chan struct{}),
-	}
+	m := &member{node: n, id: identity.Node, applicants: make(chan *applicant, maxApplicants), outdated: make(chan struct{})}
 	m.layout.Store(layout)
-	m.gateway = gateway.New(layout, m.dialLink)
-	for _, p := range layout.Partitions {
-		if slices.Contains(p.Nodes, m.id) {
-			m.replicas[p.Id] = m.host(p, layout)
-		}
-	}
-	close(m.started)
+	m.gateway, m.replicas = gateway.New(layout, m.dialLink), newReplicas(m)
+	m.gossip = gossip.New(gossip.Config{Addr: n.Addr(), Seeds: n.cfg.Join, Client: n.client, Layout: m.layout.Load, Learn: m.setLayout})
 	if m.public, err = m.connect(false); err == nil {
 		m.trusted, err = m.connect(true)
 	}
@@ -71,38 +57,14 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 		m.close()
 		return err
 	}
-	m.following.Go(func() { directory.Follow(n.ctx, m.trusted, m.setLayout) })
-	if hosted := m.replicas[directory.ID]; hosted != nil {
-		m.following.Go(func() { m.control(hosted) })
-	}
+	_, _ = m.replicas.settle(n.ctx) // keep does so again, and minds the outcome
 	n.member.Store(m)
-	n.logger.Info("the node is part of a cluster", "cluster", layout.ClusterId, "node", m.id, "replicas", len(m.replicas))
+	m.running.Go(func() { m.keepDisk(n.ctx, layout) })
+	for _, duty := range []func(context.Context){m.replicas.keep, m.gossip.Run, m.followDirectory, m.admitAll, m.register} {
+		m.running.Go(func() { duty(n.ctx) })
+	}
+	n.logger.Info("the node is part of a cluster", "cluster", layout.ClusterId, "node", m.id, "replicas", len(m.replicas.all()))
 	return nil
-}
-
-func (m *member) host(p *api.Partition, layout *api.Layout) *hosting.Hosted {
-	cfg := m.node.cfg
-	replicaCfg := replica.Config{
-		Group: p.Id, Node: m.id, Peers: p.Nodes, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, p.Id),
-		Logger: m.node.logger, Store: store.Options{BlockCache: m.blockCache, RowCache: m.rowCache, Logger: m.node.logger},
-	}
-	if cfg.WitnessDir != "" {
-		file, err := witness.Open(filepath.Join(cfg.WitnessDir, fmt.Sprintf("%s-%d-%d", layout.ClusterId, m.id, p.Id)))
-		if err != nil {
-			m.node.logger.Warn("without a witness, this replica must hear from all its peers at every start", "error", err)
-		} else {
-			replicaCfg.Witness, m.witnesses = file, append(m.witnesses, file)
-		}
-	}
-	if cfg.Tune != nil {
-		cfg.Tune(&replicaCfg)
-	}
-	return hosting.Start(hosting.Config{
-		Replica: replicaCfg, Now: cfg.Now, Gateway: m.gateway,
-		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
-			return m.dial(ctx, node, p.Id, peerLink)
-		},
-	}, layout)
 }
 
 // connect makes a client of the node's own gateway.
@@ -117,20 +79,96 @@ func (m *member) connect(trusted bool) (*driver.Driver, error) {
 	})
 }
 
+// change edits the layout in the directory, and spreads the result.
+func (m *member) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	layout, err := directory.Change(ctx, m.trusted, edit)
+	if err == nil {
+		m.setLayout(layout)
+	}
+	return layout, err
+}
+
+// setLayout ignores a layout that is no news.
 func (m *member) setLayout(layout *api.Layout) {
-	m.saving.Lock()
-	defer m.saving.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if layout.Version <= m.layout.Load().Version {
 		return
 	}
-	if err := saveIdentity(m.node.cfg.FS, m.node.cfg.Dir, &nodepb.Identity{Node: m.id, Layout: layout}); err != nil {
-		m.node.logger.Warn("cannot save the layout, and will fetch it again after a restart", "error", err)
-	}
 	m.layout.Store(layout)
+	m.gossip.Spread()
 	m.gateway.SetLayout(layout)
-	for _, hosted := range m.replicas {
-		hosted.SetLayout(layout)
+	m.replicas.setLayout(layout)
+	close(m.outdated)
+	m.outdated = make(chan struct{})
+	if err := m.node.checkPlace(m.id, layout); err != nil {
+		m.node.cancel(err)
 	}
+}
+
+// watchLayout gives the layout, and a channel that is closed when there is a newer one.
+func (m *member) watchLayout() (*api.Layout, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.layout.Load(), m.outdated
+}
+
+// awaitLayout reports whether a layout came to fit before ctx ended.
+func (m *member) awaitLayout(ctx context.Context, fits func(*api.Layout) bool) bool {
+	for ctx.Err() == nil {
+		layout, outdated := m.watchLayout()
+		if fits(layout) {
+			return true
+		}
+		select {
+		case <-outdated:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// hosts tells whether the node may have a replica of the partition.
+func (m *member) hosts(p *api.Partition) bool {
+	return slices.Contains(p.GetNodes(), m.id) || slices.Contains(p.GetLeaving(), m.id)
+}
+
+// followDirectory watches the directory while this node is one of its own. All others hear by gossip.
+func (m *member) followDirectory(ctx context.Context) {
+	inside := func(layout *api.Layout) bool { return m.hosts(layout.Partition(directory.ID)) }
+	for m.awaitLayout(ctx, inside) {
+		following, stop := context.WithCancel(ctx)
+		m.running.Go(func() { directory.Follow(following, m.trusted, m.setLayout) })
+		m.awaitLayout(ctx, func(layout *api.Layout) bool { return !inside(layout) })
+		stop()
+	}
+}
+
+// keepDisk saves newer layouts than the one that is on the disk, and the last when ctx ends.
+func (m *member) keepDisk(ctx context.Context, saved *api.Layout) {
+	save := func() {
+		layout := m.layout.Load()
+		if layout == saved {
+			return
+		}
+		if err := saveIdentity(m.node.cfg.FS, m.node.cfg.Dir, &nodepb.Identity{Node: m.id, Layout: layout}); err != nil {
+			m.node.logger.Warn("cannot save the layout, and will fetch it again after a restart", "error", err)
+		}
+		saved = layout
+	}
+	defer save()
+	for m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout != saved }) {
+		save()
+		own := &api.Layout{Partitions: m.ownPart(saved)}
+		rest, cancel := context.WithTimeout(ctx, saveEvery)
+		m.awaitLayout(rest, func(layout *api.Layout) bool { return !proto.Equal(&api.Layout{Partitions: m.ownPart(layout)}, own) })
+		cancel()
+	}
+}
+
+// ownPart lists the partitions that the node hosts.
+func (m *member) ownPart(layout *api.Layout) []*api.Partition {
+	return slices.DeleteFunc(slices.Clone(layout.Partitions), func(p *api.Partition) bool { return !m.hosts(p) })
 }
 
 func (m *member) close() {
@@ -139,13 +177,19 @@ func (m *member) close() {
 			d.Close()
 		}
 	}
-	m.following.Wait()
+	m.running.Wait()
 	m.gateway.Close()
-	for _, hosted := range m.replicas {
-		hosted.Close()
+	m.replicas.close()
+}
+
+// gossiping is the node as the Gossip service.
+type gossiping struct{ *Node }
+
+func (g gossiping) Compare(_ context.Context, theirs *nodepb.Version) (*api.Layout, error) {
+	m := g.member.Load()
+	if m == nil {
+		g.calledBy(theirs.Addr)
+		return nil, errEmpty
 	}
-	for _, file := range m.witnesses {
-		file.Close()
-	}
-	m.blockCache.Unref()
+	return m.gossip.Answer(theirs), nil
 }

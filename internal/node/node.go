@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
@@ -29,8 +30,10 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the address that other nodes and clients use, by default the listener's.
 	Advertise string
-	// Join are nodes to ask, if the folder is empty, whether this address is part of their cluster.
+	// Join are nodes of the cluster that this one joins, if its folder is empty.
 	Join []string
+	// Zone names what the node may fail together with. If it is empty, the node keeps the one it has.
+	Zone string
 	// WitnessDir is a folder in memory, outside Dir: see package witness. Without one, a restarted
 	// replica must hear from all of its peers.
 	WitnessDir string
@@ -46,7 +49,7 @@ type Config struct {
 	Tune func(*replica.Config)
 }
 
-// Node belongs to no cluster until it is founded, or finds that it is part of one.
+// Node belongs to no cluster until it is founded or joins one.
 type Node struct {
 	cfg    Config
 	logger *slog.Logger
@@ -56,7 +59,7 @@ type Node struct {
 	client *http.Client
 
 	ctx     context.Context
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 
 	// member is nil while the node is empty.
@@ -84,7 +87,7 @@ func Start(cfg Config) (*Node, error) {
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		client: &http.Client{Transport: &http.Transport{DialContext: cfg.Dial, DisableKeepAlives: true}},
 	}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.server = n.newServer()
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, n.Close(), cfg.Listener.Close())
@@ -98,6 +101,9 @@ func Start(cfg Config) (*Node, error) {
 }
 
 func (n *Node) open() (err error) {
+	if refusal := directory.CheckNode(n.Addr(), n.cfg.Zone); refusal != nil {
+		return errors.New(refusal.Message)
+	}
 	if n.lock, err = lockFolder(n.cfg.FS, n.cfg.Dir); err != nil {
 		return err
 	}
@@ -111,12 +117,32 @@ func (n *Node) open() (err error) {
 		n.running.Go(n.seekCluster)
 		return nil
 	}
-	if known := identity.Layout.Addr(identity.Node); known != n.cfg.Advertise && len(identity.Layout.Nodes) > 1 {
-		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s",
-			n.cfg.Dir, known, n.cfg.Advertise)
+	if err := n.checkPlace(identity.Node, identity.Layout); err != nil {
+		return err
 	}
 	return n.become(identity)
 }
+
+// ErrRemoved is why a node ends that is no longer part of its cluster.
+var ErrRemoved = errors.New("the node has been removed from its cluster")
+
+// checkPlace says why this process cannot be that node, if it cannot. A lone node may change its address.
+func (n *Node) checkPlace(id uint32, layout *api.Layout) error {
+	switch known := layout.Addr(id); {
+	case known == "":
+		return fmt.Errorf("%w: it was node %d of cluster %s. To come back as a new node, empty %s and start it with --join",
+			ErrRemoved, id, layout.ClusterId, n.cfg.Dir)
+	case known != n.Addr() && len(layout.Nodes) > 1:
+		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s", n.cfg.Dir, known, n.Addr())
+	}
+	return nil
+}
+
+// Done is closed when the node cannot go on, and should be closed. Err then says why.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err is nil until Done is closed.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
 
 // Addr is the address that the node advertises.
 func (n *Node) Addr() string { return n.cfg.Advertise }
@@ -138,7 +164,7 @@ func (n *Node) HandOver() {
 	ctx, cancel := context.WithTimeout(n.ctx, handOverTime)
 	defer cancel()
 	var all sync.WaitGroup
-	for _, hosted := range m.replicas {
+	for _, hosted := range m.replicas.all() {
 		all.Go(func() { hosted.HandOver(ctx) })
 	}
 	all.Wait()
@@ -147,7 +173,7 @@ func (n *Node) HandOver() {
 // Close stops the node at once. It flushes nothing, since all that was acknowledged is in the logs.
 func (n *Node) Close() error {
 	n.mu.Lock()
-	n.cancel()
+	n.cancel(nil)
 	n.mu.Unlock()
 	err := n.server.Close()
 	n.running.Wait()

@@ -25,11 +25,7 @@ func (s clusterService) change(ctx context.Context, edit func(*api.Layout) *api.
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTime)
 	defer cancel()
-	layout, err := directory.Change(ctx, m.trusted, edit)
-	if err == nil {
-		m.setLayout(layout)
-	}
-	return layout, err
+	return m.change(ctx, edit)
 }
 
 func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*api.Settings, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -44,6 +45,9 @@ func (n *Node) newServer() *http.Server {
 	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
 	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options()))
 	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded))
+	mux.Handle(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options()))
+	// Compressing a layout would cost more than sending it.
+	mux.Handle(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, connect.WithCompressMinBytes(math.MaxInt)))
 	mux.Handle(grpchealth.NewHandler(health{n}, bounded))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -39,22 +39,28 @@ type Options struct {
 	Faulty bool
 	// ShortLog makes faulty nodes flush often and keep little log, so that snapshots are common.
 	ShortLog bool
+	// Zones are given to the founders in turn.
+	Zones []string
 }
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
+	// Nodes and Layout are those of the founding, and never change. Members and NewestLayout do.
 	Nodes  []*Node
-	Layout *api.Layout // as it was founded
+	Layout *api.Layout
 
-	program  string
-	faulty   bool
-	shortLog bool
-	http     *http.Client
+	opts    Options
+	program string
+	http    *http.Client
+
+	mu     sync.Mutex
+	all    []*Node     // every node that there has been
+	newest *api.Layout // as far as any node has told
 }
 
 // Start returns once the new cluster is healthy. The caller must Close it.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{faulty: opts.Faulty, shortLog: opts.ShortLog, http: &http.Client{Transport: &http.Transport{}}}
+	c := &Cluster{opts: opts, http: &http.Client{Transport: &http.Transport{}}}
 	if err := c.start(ctx, opts); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -72,85 +78,142 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return err
 	}
-	nodes := cmp.Or(opts.Nodes, 3)
-	for i := range nodes {
-		if err := c.addNode(opts.Dir, "node"+strconv.Itoa(i+1), dev.NodeEnvironment(nodes)); err != nil {
+	for i := range cmp.Or(opts.Nodes, 3) {
+		zone := ""
+		if len(opts.Zones) > 0 {
+			zone = opts.Zones[i%len(opts.Zones)]
+		}
+		n, err := c.newNode(zone)
+		if err != nil {
 			return err
 		}
+		c.Nodes = append(c.Nodes, n)
 	}
 	if err := process.Each(c.Nodes, func(n *Node) error { return n.Start(ctx) }); err != nil {
 		return err
 	}
-	founding := &api.Init{Addrs: c.Addrs(), Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
+	founding := &api.Init{Addrs: addrsOf(c.Nodes), Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
 	if c.Layout, err = c.Nodes[0].Admin.Init(ctx, founding); err != nil {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
+	c.learn(c.Layout)
 	return c.AwaitHealthy(ctx)
 }
 
-func (c *Cluster) addNode(dir, name string, env []string) error {
+func (c *Cluster) newNode(zone string) (*Node, error) {
 	port, err := process.ReservePort()
 	if err != nil {
-		return err
+		return nil, err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	name := "node" + strconv.Itoa(len(c.all)+1)
 	n := &Node{
-		Process: &process.Process{Name: name, Env: env, Log: filepath.Join(dir, name+".log")},
+		Process: &process.Process{
+			Name: name, Env: dev.NodeEnvironment(max(cmp.Or(c.opts.Nodes, 3), len(c.all)+1)), Log: filepath.Join(c.opts.Dir, name+".log"), MayEnd: true,
+		},
 		Addr:    port.Addr,
-		Dir:     filepath.Join(dir, name),
+		Dir:     filepath.Join(c.opts.Dir, name),
 		Admin:   apiconnect.NewClusterClient(c.http, "http://"+port.Addr),
 		cluster: c,
+		zone:    zone,
 		port:    port,
 	}
-	c.Nodes = append(c.Nodes, n)
-	if c.faulty {
+	c.all = append(c.all, n)
+	if c.opts.Faulty {
 		n.control, err = process.ReservePort()
 	}
-	return err
+	return n, err
 }
 
-// Close kills every node. Its error tells of nodes that had ended by themselves.
+// AddNode starts one more node, and returns once it has joined. zone may be empty. If ctx ends
+// first, the node is returned with the error, and keeps trying.
+func (c *Cluster) AddNode(ctx context.Context, zone string) (*Node, error) {
+	n, err := c.newNode(zone)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Start(ctx); err != nil {
+		return n, err
+	}
+	return n, c.await(ctx, func() error {
+		if err := n.tellLayout(ctx); err != nil {
+			return fmt.Errorf("%s has not joined: %w", n.Name, err)
+		}
+		return nil
+	})
+}
+
+// Close kills every node. Its error tells of nodes that had crashed.
 func (c *Cluster) Close() error {
 	defer c.http.CloseIdleConnections()
-	return errors.Join(c.Crash(), process.Each(c.Nodes, (*Node).close))
+	return errors.Join(c.Crash(), process.Each(c.All(), (*Node).close))
 }
 
-// Crash tells of nodes that have ended by themselves.
+// Crash tells of nodes that have ended by themselves, other than for having been removed.
 func (c *Cluster) Crash() error {
 	var errs []error
-	for _, n := range c.Nodes {
+	for _, n := range c.All() {
 		errs = append(errs, n.Crash())
 	}
 	return errors.Join(errs...)
 }
 
-// Addrs are the addresses of all nodes.
-func (c *Cluster) Addrs() []string {
-	var addrs []string
-	for _, n := range c.Nodes {
+// All are the nodes that there have been, also those that are still joining or were removed.
+func (c *Cluster) All() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.all)
+}
+
+// Members are the nodes of the newest layout that has been seen.
+func (c *Cluster) Members() []*Node {
+	return slices.DeleteFunc(c.All(), func(n *Node) bool { return n.ID() == 0 })
+}
+
+// Addrs are the addresses of the Members.
+func (c *Cluster) Addrs() []string { return addrsOf(c.Members()) }
+
+func addrsOf(nodes []*Node) (addrs []string) {
+	for _, n := range nodes {
 		addrs = append(addrs, n.Addr)
 	}
 	return addrs
 }
 
+// NewestLayout asks the nodes that are up. A newer one is also fetched whenever a status shows it.
+func (c *Cluster) NewestLayout(ctx context.Context) *api.Layout {
+	_ = process.Each(c.All(), func(n *Node) error { return n.tellLayout(ctx) }) // some may be down
+	return c.seen()
+}
+
+func (c *Cluster) seen() *api.Layout {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newest
+}
+
+func (c *Cluster) learn(layout *api.Layout) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if layout.GetVersion() > c.newest.GetVersion() {
+		c.newest = layout
+	}
+}
+
 // Usage is that of all nodes together.
 func (c *Cluster) Usage() (sum process.Usage) {
-	for _, n := range c.Nodes {
+	for _, n := range c.All() {
 		sum = sum.Plus(n.Usage())
 	}
 	return sum
 }
 
-// Hosts are the nodes that have a replica of a partition. Partitions count from 1, and 0 is the directory.
+// Hosts are the nodes that have a replica of a partition, in the newest layout that has been seen.
+// Partitions count from 1, and 0 is the directory.
 func (c *Cluster) Hosts(partition uint32) []*Node {
-	var hosts []*Node
-	for _, p := range c.Layout.Partitions {
-		for _, n := range c.Nodes {
-			if p.Id == partition && slices.ContainsFunc(p.Nodes, func(id uint32) bool { return c.Layout.Addr(id) == n.Addr }) {
-				hosts = append(hosts, n)
-			}
-		}
-	}
-	return hosts
+	hosts := c.seen().Partition(partition).Hosts()
+	return slices.DeleteFunc(c.All(), func(n *Node) bool { return !slices.Contains(hosts, n.ID()) })
 }
 
 // Replicas is what the hosts that answer say of their replica of a partition.
@@ -184,7 +247,7 @@ func (c *Cluster) Follower(ctx context.Context, partition uint32) (*Node, error)
 func (c *Cluster) awaitRole(ctx context.Context, partition uint32, role string) (found *Node, err error) {
 	err = c.await(ctx, func() error {
 		replicas := c.Replicas(ctx, partition)
-		for _, n := range c.Nodes {
+		for _, n := range c.All() {
 			if r := replicas[n]; r.GetRole() == role && r.Problem == "" && (found == nil || r.Term > replicas[found].Term) {
 				found = n
 			}
@@ -197,23 +260,37 @@ func (c *Cluster) awaitRole(ctx context.Context, partition uint32, role string) 
 	return found, err
 }
 
-// AwaitHealthy waits until every partition has one leader, and all its other replicas follow as voters.
+// AwaitHealthy waits until every partition has one leader, and all its other replicas follow as
+// voters, under one and the same layout. So it also waits for moves to end.
 func (c *Cluster) AwaitHealthy(ctx context.Context) error {
-	return process.Each(c.Layout.Partitions, func(p *api.Partition) error {
-		return c.await(ctx, func() error {
-			roles, problems := map[string]int{}, ""
-			for n, r := range c.Replicas(ctx, p.Id) {
-				roles[r.Role]++
-				if r.Problem != "" {
-					problems += fmt.Sprintf("; %s: %s", n.Name, r.Problem)
-				}
-			}
-			if roles["leader"] != 1 || roles["follower"] != len(p.Nodes)-1 || problems != "" {
-				return fmt.Errorf("the %d replicas of partition %d are %v%s", len(p.Nodes), p.Id, roles, problems)
-			}
-			return nil
-		})
+	return c.await(ctx, func() error {
+		layout := c.seen()
+		err := process.Each(layout.Partitions, func(p *api.Partition) error { return c.checkHealth(ctx, p) })
+		if err != nil {
+			c.NewestLayout(ctx) // all of a partition's hosts may have changed
+		}
+		if err == nil && c.seen() != layout {
+			return errors.New("the layout is still changing")
+		}
+		return err
 	})
+}
+
+func (c *Cluster) checkHealth(ctx context.Context, p *api.Partition) error {
+	roles, problems := map[string]int{}, ""
+	for n, r := range c.Replicas(ctx, p.Id) {
+		roles[r.Role]++
+		if r.Problem != "" {
+			problems += fmt.Sprintf("; %s: %s", n.Name, r.Problem)
+		}
+	}
+	if len(p.Leaving) > 0 {
+		problems += fmt.Sprintf("; nodes %v are leaving", p.Leaving)
+	}
+	if roles["leader"] != 1 || roles["follower"] != len(p.Nodes)-1 || problems != "" {
+		return fmt.Errorf("the %d replicas of partition %d are %v%s", len(p.Nodes), p.Id, roles, problems)
+	}
+	return nil
 }
 
 // await polls until check passes, ctx ends or a node has crashed.

@@ -23,6 +23,7 @@ type Node struct {
 	Admin apiconnect.ClusterClient
 
 	cluster *Cluster
+	zone    string
 	port    *process.Port
 	control *process.Port // nil unless the node is faulty
 
@@ -46,13 +47,16 @@ func (n *Node) spawn() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	args := []string{"--dir", n.Dir, "--listen", n.Addr, "--witness-dir", n.witnessDir()}
-	if n.cluster.Layout != nil {
+	if n.zone != "" {
+		args = append(args, "--zone", n.zone)
+	}
+	if n.cluster.seen() != nil {
 		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
 	}
 	if n.control == nil {
 		return n.Process.Start(n.cluster.program, append([]string{"node"}, args...)...)
 	}
-	if n.cluster.shortLog {
+	if n.cluster.opts.ShortLog {
 		args = append(args, "--short-log")
 	}
 	conditions, _ := json.Marshal(n.conditions()) // it has nothing that JSON cannot hold
@@ -80,19 +84,36 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ask %s: %w", n.Name, err)
 	}
+	if status.LayoutVersion > n.cluster.seen().GetVersion() {
+		_ = n.tellLayout(ctx) // the next status tries again
+	}
 	return status, nil
 }
+
+func (n *Node) tellLayout(ctx context.Context) error {
+	if !n.Up() {
+		return fmt.Errorf("%s is down or paused", n.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	layout, err := n.Admin.GetLayout(ctx, &api.Empty{})
+	n.cluster.learn(layout)
+	return err
+}
+
+// ID is the node's id in the newest layout that has been seen, or 0 if it is not in that.
+func (n *Node) ID() uint32 { return n.cluster.seen().NodeAt(n.Addr).GetId() }
 
 // AwaitCaughtUp waits until each of the node's replicas is a voter that has applied what its peers
 // had committed at the look before.
 func (n *Node) AwaitCaughtUp(ctx context.Context) error {
 	c := n.cluster
-	return process.Each(c.Layout.Partitions, func(p *api.Partition) error {
-		if !slices.Contains(c.Hosts(p.Id), n) {
-			return nil
-		}
+	return process.Each(c.seen().Partitions, func(p *api.Partition) error {
 		committed := uint64(math.MaxUint64)
 		return c.await(ctx, func() error {
+			if !slices.Contains(c.Hosts(p.Id), n) {
+				return nil
+			}
 			replicas := c.Replicas(ctx, p.Id)
 			if own := replicas[n]; own != nil && own.Problem == "" && own.AppliedIndex >= committed {
 				return nil

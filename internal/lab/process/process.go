@@ -13,8 +13,12 @@ import (
 	"time"
 )
 
-// logTailBytes is how much of a log an error quotes.
-const logTailBytes = 4 << 10
+const (
+	// logTailBytes is how much of a log an error quotes.
+	logTailBytes = 4 << 10
+	// endTime is how long a process gets to end after SIGTERM.
+	endTime = 30 * time.Second
+)
 
 // Usage is what a process has used, over all of its lives.
 type Usage struct {
@@ -37,6 +41,8 @@ type Process struct {
 	Name string
 	Env  []string // nil for that of this process
 	Log  string   // the file that all lives append their output to
+	// MayEnd makes it no crash if the program ends by itself with status 0.
+	MayEnd bool
 
 	mu     sync.Mutex
 	life   *life // nil while it is down
@@ -90,24 +96,32 @@ func (p *Process) noteExit(l *life, state *os.ProcessState) {
 	if p.life != l {
 		return
 	}
-	p.life = nil
-	if p.crash == nil {
+	p.past, p.life = p.past.Plus(Usage{CPU: state.UserTime() + state.SystemTime()}), nil
+	if p.crash == nil && (!p.MayEnd || !state.Success()) {
 		p.crash = fmt.Errorf("%s ended by itself (%s). The end of %s:\n%s", p.Name, state, p.Log, p.LogTail())
 	}
 }
 
 // Kill sends SIGKILL, and returns once the process is gone.
-func (p *Process) Kill() error {
+func (p *Process) Kill() error { return p.end(syscall.SIGKILL) }
+
+// Terminate sends SIGTERM, and returns once the process is gone. One that lingers is killed, and that is an error.
+func (p *Process) Terminate() error { return p.end(syscall.SIGTERM) }
+
+func (p *Process) end(signal syscall.Signal) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.life
 	if l == nil {
-		return fmt.Errorf("kill %s: it is not running", p.Name)
+		return fmt.Errorf("signal %q to %s: it is not running", signal, p.Name)
 	}
 	p.past, p.life = p.past.Plus(readUsage(l.Pid)), nil
 	p.past.RSSBytes = 0
-	err := l.Kill()
-	<-l.exited
+	err := l.Signal(signal)
+	late := time.AfterFunc(endTime, func() { _ = l.Kill() }) // it may have just gone
+	if <-l.exited; !late.Stop() && signal != syscall.SIGKILL {
+		return fmt.Errorf("%s was still running %v after the signal %q", p.Name, endTime, signal)
+	}
 	return err
 }
 

@@ -50,13 +50,16 @@ func New(layout *api.Layout, dial Dial) *Gateway {
 	return g
 }
 
-// SetLayout takes a newer layout, and tells every client.
+// SetLayout takes a newer layout. Every client has it before any answer that was routed by it.
 func (g *Gateway) SetLayout(layout *api.Layout) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.layout.Store(layout)
 	for conn := range g.clients {
 		Answers{conn}.Answer([]*api.Answer{{Layout: layout}})
+	}
+	g.layout.Store(layout)
+	for _, r := range g.routes {
+		r.follow(layout)
 	}
 }
 
@@ -94,7 +97,7 @@ func (g *Gateway) route(to Target) *route {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r = g.routes[to]; r == nil {
-		r = &route{gateway: g, to: to, pending: map[uint64]pending{}}
+		r = &route{gateway: g, to: to, pending: map[uint64]pending{}, hosts: g.layout.Load().Partition(to.Partition).Hosts()}
 		if g.ctx.Err() == nil {
 			g.routes[to] = r
 			g.running.Go(r.run)

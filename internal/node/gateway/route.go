@@ -42,6 +42,10 @@ type route struct {
 	bytes   int
 	lastTag uint64
 	ended   bool
+	// hosts are the nodes to ask, and linked the one that link goes to. reseek ends the search or the link.
+	hosts  []uint32
+	linked uint32
+	reseek context.CancelFunc
 
 	// These belong to receive.
 	received []api.Answer
@@ -146,18 +150,35 @@ func (r *route) withdraw(from Sender) {
 
 func (r *route) run() {
 	for {
-		if link := r.seekWhileWanted(); link != nil {
-			r.use(link)
+		ctx, cancel := context.WithCancel(r.gateway.ctx)
+		r.mu.Lock()
+		hosts := r.hosts
+		r.reseek = cancel
+		r.mu.Unlock()
+		if link, node := r.seekWhileWanted(ctx, hosts); link != nil {
+			r.use(ctx, link, node)
 		}
+		cancel()
 		if r.gateway.ctx.Err() != nil || r.end() {
 			return
 		}
 	}
 }
 
+// follow keeps the route to the nodes that the layout names.
+func (r *route) follow(layout *api.Layout) {
+	hosts := layout.Partition(r.to.Partition).Hosts()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reseek != nil && !slices.Equal(hosts, r.hosts) && (r.link == nil || !slices.Contains(hosts, r.linked)) {
+		r.reseek()
+	}
+	r.hosts = hosts
+}
+
 // seekWhileWanted answers the calls that wait too long meanwhile, and returns nil once none is left.
-func (r *route) seekWhileWanted() *transport.Conn {
-	ctx, cancel := context.WithCancel(r.gateway.ctx)
+func (r *route) seekWhileWanted(ctx context.Context, hosts []uint32) (*transport.Conn, uint32) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.gateway.running.Go(func() {
 		defer cancel()
@@ -167,13 +188,11 @@ func (r *route) seekWhileWanted() *transport.Conn {
 				"partition %d has no leader that this node can reach: see `keelson cluster status`", r.to.Partition))
 		}
 	})
-	return r.seek(ctx)
+	return r.seek(ctx, hosts)
 }
 
-// use returns when the link breaks, or the route has ended.
-func (r *route) use(link *transport.Conn) {
-	ctx, cancel := context.WithCancel(r.gateway.ctx)
-	defer cancel()
+// use returns when the link breaks, which it does when ctx or the route ends.
+func (r *route) use(ctx context.Context, link *transport.Conn, node uint32) {
 	r.gateway.running.Go(func() {
 		defer link.Close()
 		for pause(ctx, linkedLooks); ctx.Err() == nil && !r.end(); {
@@ -181,7 +200,7 @@ func (r *route) use(link *transport.Conn) {
 		}
 	})
 	link.RestWhen(r.isEmpty)
-	r.attach(link)
+	r.attach(link, node)
 	for r.receive(link) == nil {
 	}
 	r.detach()
@@ -194,15 +213,14 @@ func (r *route) isEmpty() bool {
 }
 
 // seek returns nil only when ctx ends.
-func (r *route) seek(ctx context.Context) *transport.Conn {
+func (r *route) seek(ctx context.Context, hosts []uint32) (winner *transport.Conn, at uint32) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var (
 		dialing sync.WaitGroup
 		first   sync.Once
-		winner  *transport.Conn
 	)
-	for _, node := range r.gateway.layout.Load().Partition(r.to.Partition).Nodes {
+	for _, node := range hosts {
 		dialing.Go(func() {
 			for ctx.Err() == nil {
 				link, err := r.gateway.dial(ctx, node, r.to)
@@ -210,7 +228,7 @@ func (r *route) seek(ctx context.Context) *transport.Conn {
 					pause(ctx, redialDelay)
 					continue
 				}
-				if first.Do(func() { winner = link }); winner != link {
+				if first.Do(func() { winner, at = link, node }); winner != link {
 					link.Close()
 				}
 				found()
@@ -218,7 +236,7 @@ func (r *route) seek(ctx context.Context) *transport.Conn {
 		})
 	}
 	dialing.Wait()
-	return winner
+	return winner, at
 }
 
 func pause(ctx context.Context, d time.Duration) {
@@ -228,10 +246,10 @@ func pause(ctx context.Context, d time.Duration) {
 	}
 }
 
-func (r *route) attach(link *transport.Conn) {
+func (r *route) attach(link *transport.Conn, node uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.link = link
+	r.link, r.linked = link, node
 	messages := make([]transport.Message, 0, len(r.pending))
 	for _, tag := range slices.Sorted(maps.Keys(r.pending)) {
 		p := r.pending[tag]

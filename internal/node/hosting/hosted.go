@@ -160,7 +160,7 @@ func (h *Hosted) Vouch(ctx context.Context) error {
 
 // HandOver returns once the replica does not lead, or when ctx ends.
 func (h *Hosted) HandOver(ctx context.Context) {
-	if len(h.cfg.Replica.Peers) == 1 || h.call(ctx, func(l *loop) { l.partition.HandOver() }) != nil {
+	if len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()) == 1 || h.call(ctx, func(l *loop) { l.partition.HandOver() }) != nil {
 		return
 	}
 	h.await(ctx, func(l *loop) bool { return l == nil || !l.leading })

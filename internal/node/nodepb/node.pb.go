@@ -75,6 +75,136 @@ func (x *Identity) GetLayout() *api.Layout {
 	return nil
 }
 
+type Application struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Addr      string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Zone      string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// It only wants to know whether its address has a place already.
+	RejoinOnly    bool `protobuf:"varint,4,opt,name=rejoin_only,json=rejoinOnly,proto3" json:"rejoin_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Application) Reset() {
+	*x = Application{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Application) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Application) ProtoMessage() {}
+
+func (x *Application) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Application.ProtoReflect.Descriptor instead.
+func (*Application) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Application) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Application) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *Application) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Application) GetRejoinOnly() bool {
+	if x != nil {
+		return x.RejoinOnly
+	}
+	return false
+}
+
+// Version says which layout the node at an address has.
+type Version struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Addr          string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Version) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Version) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Version) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
 var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
@@ -82,10 +212,26 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"J\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
-	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout2t\n" +
+	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"u\n" +
+	"\vApplication\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vrejoin_only\x18\x04 \x01(\bR\n" +
+	"rejoinOnly\"V\n" +
+	"\aVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr2t\n" +
 	"\bFounding\x124\n" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty\x122\n" +
-	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
+	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
+	"\tAdmission\x126\n" +
+	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2>\n" +
+	"\x06Gossip\x124\n" +
+	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.LayoutB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
 
 var (
 	file_internal_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -99,20 +245,26 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
-	(*Identity)(nil),   // 0: keelson.node.Identity
-	(*api.Layout)(nil), // 1: keelson.v1.Layout
-	(*api.Empty)(nil),  // 2: keelson.v1.Empty
+	(*Identity)(nil),    // 0: keelson.node.Identity
+	(*Application)(nil), // 1: keelson.node.Application
+	(*Version)(nil),     // 2: keelson.node.Version
+	(*api.Layout)(nil),  // 3: keelson.v1.Layout
+	(*api.Empty)(nil),   // 4: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	1, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	3, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
 	0, // 1: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
 	0, // 2: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	2, // 3: keelson.node.Founding.Reserve:output_type -> keelson.v1.Empty
-	2, // 4: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	1, // 3: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	2, // 4: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	4, // 5: keelson.node.Founding.Reserve:output_type -> keelson.v1.Empty
+	4, // 6: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	3, // 7: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	3, // 8: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -129,9 +281,9 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   3,
 		},
 		GoTypes:           file_internal_node_nodepb_node_proto_goTypes,
 		DependencyIndexes: file_internal_node_nodepb_node_proto_depIdxs,

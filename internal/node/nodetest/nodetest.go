@@ -8,8 +8,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
@@ -26,29 +28,25 @@ type Options struct {
 // Cluster is stopped when the test ends.
 type Cluster struct {
 	Addrs  []string
-	Layout *api.Layout
+	Layout *api.Layout // as it was founded
 
 	t               testing.TB
 	opts            Options
 	dir, witnessDir string
 	ports           []*port
 	nodes           []*node.Node
+	joins           [][]string
 }
 
 // Start returns once the cluster is founded. Requests wait for its first leaders by themselves.
 func Start(t testing.TB, opts Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, opts: opts, dir: t.TempDir(), nodes: make([]*node.Node, cmp.Or(opts.Nodes, 1))}
+	c := &Cluster{t: t, opts: opts, dir: t.TempDir()}
 	// Where there is no such folder, nodes do without.
 	c.witnessDir, _ = os.MkdirTemp(witness.Dir, "keelson-test-")
 	t.Cleanup(c.close)
-	for i := range c.nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		c.Addrs, c.ports = append(c.Addrs, listener.Addr().String()), append(c.ports, hold(listener))
-		c.Restart(i)
+	for range cmp.Or(opts.Nodes, 1) {
+		c.startNode(nil)
 	}
 	init := &api.Init{Addrs: c.Addrs, Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
 	var err error
@@ -56,6 +54,40 @@ func Start(t testing.TB, opts Options) *Cluster {
 		t.Fatal(err)
 	}
 	return c
+}
+
+func (c *Cluster) startNode(join []string) (i int) {
+	c.t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	i = len(c.nodes)
+	c.Addrs, c.ports = append(c.Addrs, listener.Addr().String()), append(c.ports, hold(listener))
+	c.nodes, c.joins = append(c.nodes, nil), append(c.joins, join)
+	c.Restart(i)
+	return i
+}
+
+// AddNode starts one more node, and returns its index once it has joined.
+func (c *Cluster) AddNode() int {
+	c.t.Helper()
+	i := c.startNode(slices.Clone(c.Addrs))
+	c.Await("the new node to join", func() bool { return c.nodes[i].Layout() != nil })
+	return i
+}
+
+// Node is node i, or nil while it is stopped.
+func (c *Cluster) Node(i int) *node.Node { return c.nodes[i] }
+
+// Await polls until something holds. Its limit only keeps a broken test from hanging.
+func (c *Cluster) Await(what string, holds func() bool) {
+	c.t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			c.t.Fatalf("waited in vain for %s", what)
+		}
+	}
 }
 
 // Dir is node i's data folder.
@@ -77,7 +109,9 @@ func (c *Cluster) Restart(i int) {
 	c.t.Helper()
 	c.Stop(i)
 	logs := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})
-	cfg := node.Config{Dir: c.Dir(i), Listener: c.ports[i].lend(), WitnessDir: c.witnessDir, Logger: slog.New(logs).With("node", i+1)}
+	cfg := node.Config{
+		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.witnessDir, Logger: slog.New(logs).With("node", i+1),
+	}
 	if c.opts.Configure != nil {
 		c.opts.Configure(i, &cfg)
 	}

@@ -20,7 +20,7 @@ func Start(t testing.TB, opts cluster.Options) *cluster.Cluster {
 		if err := c.Close(); err != nil {
 			t.Error(err)
 		}
-		for _, n := range c.Nodes {
+		for _, n := range c.All() {
 			if t.Failed() {
 				t.Logf("the end of %s's log:\n%s", n.Name, n.LogTail())
 			}

@@ -24,6 +24,10 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// FoundingName is the fully-qualified name of the Founding service.
 	FoundingName = "keelson.node.Founding"
+	// AdmissionName is the fully-qualified name of the Admission service.
+	AdmissionName = "keelson.node.Admission"
+	// GossipName is the fully-qualified name of the Gossip service.
+	GossipName = "keelson.node.Gossip"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -38,6 +42,10 @@ const (
 	FoundingReserveProcedure = "/keelson.node.Founding/Reserve"
 	// FoundingFoundProcedure is the fully-qualified name of the Founding's Found RPC.
 	FoundingFoundProcedure = "/keelson.node.Founding/Found"
+	// AdmissionAdmitProcedure is the fully-qualified name of the Admission's Admit RPC.
+	AdmissionAdmitProcedure = "/keelson.node.Admission/Admit"
+	// GossipCompareProcedure is the fully-qualified name of the Gossip's Compare RPC.
+	GossipCompareProcedure = "/keelson.node.Gossip/Compare"
 )
 
 // FoundingClient is a client for the keelson.node.Founding service.
@@ -146,4 +154,156 @@ func (UnimplementedFoundingHandler) Reserve(context.Context, *nodepb.Identity) (
 
 func (UnimplementedFoundingHandler) Found(context.Context, *nodepb.Identity) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Founding.Found is not implemented"))
+}
+
+// AdmissionClient is a client for the keelson.node.Admission service.
+type AdmissionClient interface {
+	// Admit gives the directory's own layout, with the applicant in it if it may be. It is safe to repeat.
+	Admit(context.Context, *nodepb.Application) (*api.Layout, error)
+}
+
+// NewAdmissionClient constructs a client for the keelson.node.Admission service. By default, it
+// uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewAdmissionClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) AdmissionClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	admissionMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Admission").Methods()
+	return &admissionClient{
+		admit: connect.NewClient[nodepb.Application, api.Layout](
+			httpClient,
+			baseURL+AdmissionAdmitProcedure,
+			connect.WithSchema(admissionMethods.ByName("Admit")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// admissionClient implements AdmissionClient.
+type admissionClient struct {
+	admit *connect.Client[nodepb.Application, api.Layout]
+}
+
+// Admit calls keelson.node.Admission.Admit.
+func (c *admissionClient) Admit(ctx context.Context, req *nodepb.Application) (*api.Layout, error) {
+	response, err := c.admit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdmissionHandler is an implementation of the keelson.node.Admission service.
+type AdmissionHandler interface {
+	// Admit gives the directory's own layout, with the applicant in it if it may be. It is safe to repeat.
+	Admit(context.Context, *nodepb.Application) (*api.Layout, error)
+}
+
+// NewAdmissionHandler builds an HTTP handler from the service implementation. It returns the path
+// on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewAdmissionHandler(svc AdmissionHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	admissionMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Admission").Methods()
+	admissionAdmitHandler := connect.NewUnaryHandlerSimple(
+		AdmissionAdmitProcedure,
+		svc.Admit,
+		connect.WithSchema(admissionMethods.ByName("Admit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.node.Admission/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case AdmissionAdmitProcedure:
+			admissionAdmitHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedAdmissionHandler returns CodeUnimplemented from all methods.
+type UnimplementedAdmissionHandler struct{}
+
+func (UnimplementedAdmissionHandler) Admit(context.Context, *nodepb.Application) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Admission.Admit is not implemented"))
+}
+
+// GossipClient is a client for the keelson.node.Gossip service.
+type GossipClient interface {
+	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
+	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+}
+
+// NewGossipClient constructs a client for the keelson.node.Gossip service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) GossipClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	gossipMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Gossip").Methods()
+	return &gossipClient{
+		compare: connect.NewClient[nodepb.Version, api.Layout](
+			httpClient,
+			baseURL+GossipCompareProcedure,
+			connect.WithSchema(gossipMethods.ByName("Compare")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// gossipClient implements GossipClient.
+type gossipClient struct {
+	compare *connect.Client[nodepb.Version, api.Layout]
+}
+
+// Compare calls keelson.node.Gossip.Compare.
+func (c *gossipClient) Compare(ctx context.Context, req *nodepb.Version) (*api.Layout, error) {
+	response, err := c.compare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GossipHandler is an implementation of the keelson.node.Gossip service.
+type GossipHandler interface {
+	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
+	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+}
+
+// NewGossipHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewGossipHandler(svc GossipHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	gossipMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Gossip").Methods()
+	gossipCompareHandler := connect.NewUnaryHandlerSimple(
+		GossipCompareProcedure,
+		svc.Compare,
+		connect.WithSchema(gossipMethods.ByName("Compare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.node.Gossip/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case GossipCompareProcedure:
+			gossipCompareHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedGossipHandler returns CodeUnimplemented from all methods.
+type UnimplementedGossipHandler struct{}
+
+func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Compare is not implemented"))
 }

@@ -1,0 +1,206 @@
+// Package gossip spreads the layout from node to node, without the directory.
+package gossip
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+)
+
+const (
+	// fanOut is how many nodes each one tells, and so how many tell it.
+	fanOut = 4
+	// waveGap separates a node's waves. Layouts that come in between are passed on as one.
+	waveGap = 100 * time.Millisecond
+	// chatEvery is the mean time between calls to a node chosen at random.
+	chatEvery = 4 * time.Second
+	callTime  = time.Second
+	// maxCalls bounds the nodes that are being called at once. Any more are left to chance.
+	maxCalls = 32
+)
+
+// Config is what gossip needs from its node.
+type Config struct {
+	Addr string
+	// Seeds are called along with the layout's nodes, which may all have gone.
+	Seeds  []string
+	Client *http.Client
+	Layout func() *api.Layout
+	// Learn gets layouts of the same cluster that may be newer, and calls Spread if one is.
+	Learn func(*api.Layout)
+}
+
+// Gossip has one message: a node tells another the version that it has. If the callee's is newer, it
+// answers with its layout. If it is older, it calls back, but only one caller at a time. So a layout
+// reaches each node about once, however many tell it. A node calls:
+//
+//   - its neighbours, when it starts and when it has a new layout. That is the quick way.
+//   - whoever shows another version when it dials a link. So no node goes on using a wrong one.
+//   - now and then any node. That finds those who were away, even if they know of nobody who is left.
+type Gossip struct {
+	cfg     Config
+	changed chan struct{}
+	// ahead holds the last node that claimed a newer version, and behind those with an older one.
+	ahead  chan *nodepb.Version
+	behind chan string
+
+	running sync.WaitGroup
+	mu      sync.Mutex
+	// calling says of each node that is being called whether to do so once more.
+	calling map[string]bool
+}
+
+// New calls nobody until Run.
+func New(cfg Config) *Gossip {
+	return &Gossip{
+		cfg: cfg, changed: make(chan struct{}, 1), ahead: make(chan *nodepb.Version, 1), behind: make(chan string, maxCalls),
+		calling: map[string]bool{},
+	}
+}
+
+// Spread says that the node has a new layout.
+func (g *Gossip) Spread() { offer(g.changed, struct{}{}) }
+
+// Heard says which version another node of the cluster has.
+func (g *Gossip) Heard(addr string, version uint64) {
+	switch own := g.cfg.Layout().Version; {
+	case version < own:
+		offer(g.behind, addr)
+	case version > own:
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		select {
+		case <-g.ahead:
+		default:
+		}
+		g.ahead <- &nodepb.Version{Addr: addr, Version: version}
+	}
+}
+
+// Answer is the callee's side of a call.
+func (g *Gossip) Answer(theirs *nodepb.Version) *api.Layout {
+	switch own := g.cfg.Layout(); {
+	case theirs.ClusterId != own.ClusterId:
+	case theirs.Version < own.Version:
+		return own
+	case theirs.Version > own.Version:
+		g.Heard(theirs.Addr, theirs.Version)
+	}
+	return new(api.Layout)
+}
+
+func offer[T any](to chan<- T, item T) {
+	select {
+	case to <- item:
+	default:
+	}
+}
+
+// Run returns when ctx ends.
+func (g *Gossip) Run(ctx context.Context) {
+	defer g.running.Wait()
+	g.running.Go(func() { g.fetch(ctx) })
+	g.Spread()
+	changed, chat := g.changed, time.After(rand.N(chatEvery))
+	var gap <-chan time.Time
+	for {
+		select {
+		case <-changed:
+			for _, addr := range neighbours(g.cfg.Layout(), g.cfg.Addr) {
+				g.tell(ctx, addr)
+			}
+			changed, gap = nil, time.After(waveGap)
+		case <-gap:
+			changed = g.changed
+		case addr := <-g.behind:
+			g.tell(ctx, addr)
+		case <-chat:
+			g.tell(ctx, g.anyone())
+			chat = time.After(chatEvery/2 + rand.N(chatEvery))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// neighbours makes the nodes a de Bruijn graph: the one at place i tells those from fanOut*i on. From
+// anywhere, a wave reaches n nodes in log(n) hops, by fanOut different ways.
+func neighbours(layout *api.Layout, own string) (addrs []string) {
+	nodes := layout.Nodes
+	place := max(slices.IndexFunc(nodes, func(n *api.Node) bool { return n.Addr == own }), 0)
+	for i := 0; i < len(nodes) && len(addrs) < fanOut; i++ {
+		if addr := nodes[(place*fanOut+i)%len(nodes)].Addr; addr != own {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+func (g *Gossip) anyone() string {
+	nodes := g.cfg.Layout().Nodes
+	i := rand.N(len(nodes) + len(g.cfg.Seeds))
+	if i < len(nodes) {
+		return nodes[i].Addr
+	}
+	return g.cfg.Seeds[i-len(nodes)]
+}
+
+// fetch calls back the nodes that are ahead.
+func (g *Gossip) fetch(ctx context.Context) {
+	for {
+		select {
+		case theirs := <-g.ahead:
+			if theirs.Version > g.cfg.Layout().Version {
+				g.call(ctx, theirs.Addr)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// tell calls a node in the background, after any call to it that is under way.
+func (g *Gossip) tell(ctx context.Context, addr string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, busy := g.calling[addr]; busy {
+		g.calling[addr] = true
+	} else if addr != g.cfg.Addr && len(g.calling) < maxCalls {
+		g.calling[addr] = false
+		g.running.Go(func() {
+			for again := true; again; again = g.hangUp(addr) {
+				g.call(ctx, addr)
+			}
+		})
+	}
+}
+
+func (g *Gossip) hangUp(addr string) (again bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if again = g.calling[addr]; again {
+		g.calling[addr] = false
+	} else {
+		delete(g.calling, addr)
+	}
+	return again
+}
+
+// call ignores failure. There are other ways to every node, and later calls.
+func (g *Gossip) call(ctx context.Context, addr string) {
+	ctx, cancel := context.WithTimeout(ctx, callTime)
+	defer cancel()
+	own := g.cfg.Layout()
+	version := &nodepb.Version{ClusterId: own.ClusterId, Version: own.Version, Addr: g.cfg.Addr}
+	theirs, err := nodepbconnect.NewGossipClient(g.cfg.Client, "http://"+addr).Compare(ctx, version)
+	if err == nil && theirs.ClusterId == own.ClusterId {
+		g.cfg.Learn(theirs)
+	}
+}

@@ -1,0 +1,229 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+)
+
+// An empty node's address says who it is. If a cluster has that address, the node has lost its disk,
+// or crashed while it joined: it takes up that id, and its replicas, being empty, rejoin their groups
+// as new members. If not, and it was told to join, the directory gives the address a new id. So
+// joining can be repeated, and needs nothing on the disk until it is done.
+
+const (
+	seekDelay = 200 * time.Millisecond
+	// admitTime is how long an applicant is kept waiting for the directory, and a node that has a
+	// place already is delayed by each of the directory's nodes while that is down.
+	admitTime = time.Second
+	// maxApplicants bounds those that wait at one node, and go into one change of the layout.
+	maxApplicants = 1024
+)
+
+// seekCluster asks around until the node is a member.
+func (n *Node) seekCluster() {
+	var complaint string
+	for n.Layout() == nil {
+		n.mu.Lock()
+		addrs := append(slices.Clone(n.cfg.Join), n.empty.caller)
+		n.mu.Unlock()
+		for _, addr := range addrs {
+			if addr == "" || addr == n.Addr() || !n.free() {
+				continue
+			}
+			if err := n.join(addr); err != nil && err.Error() != complaint {
+				complaint = err.Error()
+				n.logger.Error("cannot join the cluster, and will keep trying", "error", err)
+			}
+		}
+		select {
+		case <-time.After(seekDelay):
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// calledBy notes a node that takes this empty one for a peer.
+func (n *Node) calledBy(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.empty.caller = addr
+}
+
+func (n *Node) free() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.freeLocked()
+}
+
+func (n *Node) freeLocked() bool {
+	return n.Layout() == nil && n.ctx.Err() == nil && time.Now().After(n.empty.reservedUntil)
+}
+
+// join makes one attempt. That the node at addr is down, or in no cluster yet, is no error.
+func (n *Node) join(addr string) error {
+	ctx, cancel := context.WithTimeout(n.ctx, askTime)
+	defer cancel()
+	layout, _ := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
+	if len(layout.GetNodes()) == 0 {
+		return nil
+	}
+	if slices.Contains(n.cfg.Join, addr) {
+		// The directory knows better whether the address is still part of the cluster. But it may
+		// be waiting for this very node, so a place can be taken up without it.
+		switch newest, err := n.apply(layout); {
+		case err == nil:
+			layout = newest
+		case layout.NodeAt(n.Addr()) == nil:
+			return err
+		}
+	}
+	return n.takePlace(layout)
+}
+
+func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
+	// Replicas are some earlier node's, whose identity is gone. A new node would delete them.
+	used, err := hasReplicas(n.cfg.FS, n.cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if layout.NodeAt(n.Addr()) == nil && !used {
+		if refusal := directory.CheckNewcomer(layout, n.Addr()); refusal != nil {
+			return nil, refusal
+		}
+	}
+	application := &nodepb.Application{ClusterId: layout.ClusterId, Addr: n.Addr(), Zone: n.cfg.Zone, RejoinOnly: used}
+	// All applicants go to the same node, so that they share changes instead of competing for them.
+	for _, id := range layout.Partition(directory.ID).Hosts() {
+		ctx, cancel := context.WithTimeout(n.ctx, askTime)
+		newest, err := nodepbconnect.NewAdmissionClient(n.client, "http://"+layout.Addr(id)).Admit(ctx, application)
+		cancel()
+		switch refusal := driver.WireRefusal(err); {
+		case refusal.GetCode() == api.Code_CODE_INVALID:
+			return nil, refusal
+		case err != nil:
+		case newest.NodeAt(n.Addr()) == nil:
+			return nil, fmt.Errorf("%s holds replicas, and cluster %s has no node at %s: start the node at its old address, or on an empty folder",
+				n.cfg.Dir, layout.ClusterId, n.Addr())
+		default:
+			return newest, nil
+		}
+	}
+	return nil, errors.New("a new node needs the directory, which does not answer: see `keelson cluster status`")
+}
+
+func (n *Node) takePlace(layout *api.Layout) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	own := layout.NodeAt(n.Addr())
+	if own == nil || !n.freeLocked() {
+		return nil
+	}
+	if err := claimFolder(n.cfg.FS, n.cfg.Dir, layout.ClusterId); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(layout.Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), own.Id) }) {
+		n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
+	}
+	return n.adopt(&nodepb.Identity{Node: own.Id, Layout: layout})
+}
+
+// admission is the node as the Admission service.
+type admission struct{ *Node }
+
+// applicant is an application that waits for its answer.
+type applicant struct {
+	*nodepb.Application
+	refusal *api.Error
+	layout  chan *api.Layout
+}
+
+func (a admission) Admit(ctx context.Context, application *nodepb.Application) (*api.Layout, error) {
+	m := a.member.Load()
+	if m == nil || m.layout.Load().ClusterId != application.ClusterId {
+		return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node is not part of cluster %.40s", application.ClusterId)
+	}
+	if refusal := directory.CheckNode(application.Addr, application.Zone); refusal != nil {
+		return nil, refusal
+	}
+	waiting := &applicant{Application: application, layout: make(chan *api.Layout, 1)}
+	select {
+	case m.applicants <- waiting:
+	default:
+		return nil, api.Errorf(api.Code_CODE_OVERLOADED, "more than %d nodes are waiting to join: try again", maxApplicants)
+	}
+	select {
+	case layout := <-waiting.layout:
+		if waiting.refusal != nil {
+			return nil, waiting.refusal
+		}
+		if layout != nil {
+			return layout, nil
+		}
+	case <-time.After(admitTime):
+	case <-ctx.Done():
+	}
+	return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the directory does not answer")
+}
+
+// admitAll puts all who are waiting into one change of the layout.
+func (m *member) admitAll(ctx context.Context) {
+	for {
+		var batch []*applicant
+		select {
+		case first := <-m.applicants:
+			batch = append(batch, first)
+		case <-ctx.Done():
+			return
+		}
+		for range len(m.applicants) {
+			batch = append(batch, <-m.applicants)
+		}
+		attempt, cancel := context.WithTimeout(ctx, askTime)
+		layout, _ := m.change(attempt, func(layout *api.Layout) *api.Error { // without a layout, they ask again
+			for _, a := range batch {
+				if !a.RejoinOnly {
+					a.refusal = directory.Admit(layout, a.Addr, a.Zone)
+				}
+			}
+			return nil
+		})
+		cancel()
+		for _, a := range batch {
+			a.layout <- layout
+		}
+	}
+}
+
+// register corrects what the layout says of this node: its zone, and its address if it is alone.
+func (m *member) register(ctx context.Context) {
+	cfg := m.node.cfg
+	edit := func(layout *api.Layout) *api.Error {
+		for _, own := range layout.Nodes {
+			if own.Id == m.id && cfg.Zone != "" {
+				own.Zone = cfg.Zone
+			}
+			if own.Id == m.id && len(layout.Nodes) == 1 {
+				own.Addr = cfg.Advertise
+			}
+		}
+		return nil
+	}
+	if own := m.layout.Load().NodeAt(cfg.Advertise); own != nil && (cfg.Zone == "" || cfg.Zone == own.Zone) {
+		return
+	}
+	for pause := new(driver.Backoff); ; {
+		if _, err := m.change(ctx, edit); err == nil || pause.Wait(ctx) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package node_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// start runs a node outside a nodetest.Cluster, and gives the warnings that it logs.
+func start(t *testing.T, cfg node.Config) (*node.Node, logLines) {
+	t.Helper()
+	lines := make(logLines, 1000)
+	cfg.Logger = slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if cfg.Listener == nil {
+		cfg.Listener = listen(t)
+	}
+	if cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
+	n, err := node.Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n, lines
+}
+
+func (l logLines) await(words string) {
+	for line := ""; !strings.Contains(line, words); line = <-l {
+	}
+}
+
+func TestManyNodesJoinAtOnceThroughDifferentMembers(t *testing.T) {
+	t.Parallel()
+	const joiners = 30
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 5})
+	connect(t, cluster.Addrs...).put("key", "kept")
+	var nodes []*node.Node
+	for i := range joiners {
+		n, _ := start(t, node.Config{Join: []string{cluster.Addrs[i%5]}, Zone: fmt.Sprint("zone", i%3)})
+		nodes = append(nodes, n)
+	}
+	ids := map[uint32]bool{}
+	for i, n := range nodes {
+		cluster.Await("every node to know all others", func() bool { return len(n.Layout().GetNodes()) == 5+joiners })
+		own := n.Layout().NodeAt(n.Addr())
+		if ids[own.Id] || own.Id <= 5 || own.Zone != fmt.Sprint("zone", i%3) {
+			t.Errorf("joiner %d became %v", i, own)
+		}
+		ids[own.Id] = true
+	}
+	connect(t, nodes[joiners-1].Addr()).expect(linearizable, "key", "kept")
+}
+
+func TestAJoinThatBrokeOffIsFinishedUnderTheSameID(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	i := cluster.AddNode()
+	cluster.Stop(i)
+	if err := os.Remove(filepath.Join(cluster.Dir(i), "identity")); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Restart(i)
+	cluster.Await("the node to join again", func() bool { return cluster.Node(i).Layout() != nil })
+	if layout := cluster.Node(i).Layout(); len(layout.Nodes) != 2 || layout.LastNode != 2 {
+		t.Fatalf("the nodes are %v, and the last id is %d", layout.Nodes, layout.LastNode)
+	}
+}
+
+func TestReplicasWithoutTheirIdentityDoNotJoinAsANewNode(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	cluster.Stop(2)
+	if err := os.Remove(filepath.Join(cluster.Dir(2), "identity")); err != nil {
+		t.Fatal(err)
+	}
+	n, lines := start(t, node.Config{Dir: cluster.Dir(2), Join: cluster.Addrs[:1]})
+	lines.await("start the node at its old address")
+	if n.Layout() != nil || len(cluster.Node(0).Layout().Nodes) != 3 {
+		t.Fatal("it joined all the same")
+	}
+}
+
+func TestALoneNodeGrowsFromANewAddress(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	connect(t, cluster.Addrs...).put("key", "kept")
+	_, lines := start(t, node.Config{Advertise: "db2.example:7420", Join: cluster.Addrs})
+	lines.await("restart that node with an address for other machines")
+
+	cluster.Stop(0)
+	moved, _ := start(t, node.Config{Dir: cluster.Dir(0), Zone: "north"})
+	joiner, _ := start(t, node.Config{Join: []string{moved.Addr()}})
+	connect(t, joiner.Addr()).expect(linearizable, "key", "kept")
+	if first := joiner.Layout().NodeAt(moved.Addr()); first.GetId() != 1 || first.Zone != "north" {
+		t.Fatalf("the nodes are %v", joiner.Layout().Nodes)
+	}
+}
+
+func TestABadZoneIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listen(t), Zone: "two words"})
+	mustMention(t, err, `the zone "two words"`)
+}

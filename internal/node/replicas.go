@@ -1,0 +1,248 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
+// that have gone to sleep in the last minutes, so that waking one needs no read from disk.
+const (
+	blockCacheBytes = 64 << 20
+	rowCacheBytes   = 384 << 20
+)
+
+// settleAgain separates attempts to delete a replica, or to read the data folder.
+const settleAgain = time.Second
+
+// replicas are those that a node runs. They come and go with the layout:
+//
+//   - One runs while the layout lists the node among its partition's hosts, or while it has a folder
+//     and the layout does not know its partition.
+//   - A folder that the layout knows and does not want is a stray. It is deleted only once the
+//     directory itself has said so, since a node's own layout can be older than its folders.
+//
+// Replicas are started, stopped and deleted only in a turn, and turns never overlap.
+type replicas struct {
+	member     *member
+	blockCache *pebble.Cache
+	rowCache   *store.RowCache
+
+	// turn is full during a turn.
+	turn      chan struct{}
+	witnesses map[uint32]*witness.File
+
+	// running is changed in a turn and under mu, so either is enough to read it.
+	mu      sync.RWMutex
+	running map[uint32]*hosting.Hosted
+}
+
+func newReplicas(m *member) *replicas {
+	return &replicas{
+		member: m, blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes),
+		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
+	}
+}
+
+// get gives nil unless the partition's replica runs here.
+func (rs *replicas) get(partition uint32) *hosting.Hosted {
+	rs.mu.RLock()
+	defer rs.mu.RUnlock()
+	return rs.running[partition]
+}
+
+// all are in the order of their partitions' ids.
+func (rs *replicas) all() (all []*hosting.Hosted) {
+	rs.mu.RLock()
+	defer rs.mu.RUnlock()
+	for _, id := range slices.Sorted(maps.Keys(rs.running)) {
+		all = append(all, rs.running[id])
+	}
+	return all
+}
+
+// setLayout tells those that run, without waiting for a turn. It is the member's layout already.
+func (rs *replicas) setLayout(layout *api.Layout) {
+	for _, hosted := range rs.all() {
+		hosted.SetLayout(layout)
+	}
+}
+
+// inTurn runs do, unless ctx ends first. A replica that asks for a turn must give its own context,
+// since the turn before may be waiting for it to stop.
+func (rs *replicas) inTurn(ctx context.Context, do func() error) error {
+	select {
+	case rs.turn <- struct{}{}:
+		defer func() { <-rs.turn }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// keep follows the layout until ctx ends.
+func (rs *replicas) keep(ctx context.Context) {
+	cfg := rs.member.node.cfg
+	for ctx.Err() == nil {
+		_, outdated := rs.member.watchLayout()
+		strays, err := rs.settle(ctx)
+		if len(strays) > 0 {
+			err = rs.deleteStrays(ctx, strays)
+		}
+		var again <-chan time.Time
+		if err = errors.Join(err, emptyTrash(cfg.FS, cfg.Dir)); err != nil && ctx.Err() == nil {
+			rs.member.node.logger.Warn("cannot yet bring the data folder in line with the layout", "error", err)
+			again = time.After(settleAgain)
+		}
+		select {
+		case <-outdated:
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// settle starts and stops replicas as the layout says.
+func (rs *replicas) settle(ctx context.Context) (strays []uint32, err error) {
+	err = rs.inTurn(ctx, func() error {
+		m, cfg := rs.member, rs.member.node.cfg
+		layout := m.layout.Load()
+		for id := range rs.running {
+			if rs.unwanted(layout, id) {
+				rs.stop(id)
+			}
+		}
+		folders, err := listReplicas(cfg.FS, cfg.Dir)
+		for _, id := range folders {
+			if rs.unwanted(layout, id) {
+				strays = append(strays, id)
+			} else {
+				rs.start(id)
+			}
+		}
+		for _, p := range m.ownPart(layout) {
+			rs.start(p.Id)
+		}
+		return err
+	})
+	return strays, err
+}
+
+func (rs *replicas) unwanted(layout *api.Layout, partition uint32) bool {
+	p := layout.Partition(partition)
+	return p != nil && !rs.member.hosts(p)
+}
+
+// deleteStrays asks the directory about folders that were strays before it was asked.
+func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
+	m, cfg := rs.member, rs.member.node.cfg
+	asking, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	newest, err := directory.Read(asking, m.trusted)
+	if err != nil {
+		return fmt.Errorf("ask the directory whether the replicas of partitions %v may go: %w", strays, err)
+	}
+	m.setLayout(newest)
+	return rs.inTurn(ctx, func() (err error) {
+		for _, id := range strays {
+			// A node that was removed keeps what it has, which may be the last copy of something.
+			if ctx.Err() == nil && rs.unwanted(m.layout.Load(), id) {
+				rs.stop(id)
+				err = errors.Join(err, rs.removeWitness(id), trashReplica(cfg.FS, cfg.Dir, id))
+			}
+		}
+		return err
+	})
+}
+
+// start does nothing if the replica runs. It needs a turn.
+func (rs *replicas) start(partition uint32) {
+	if rs.running[partition] != nil {
+		return
+	}
+	m, cfg, logger := rs.member, rs.member.node.cfg, rs.member.node.logger
+	replicaCfg := replica.Config{
+		Group: partition, Node: m.id, Peers: m.layout.Load().Partition(partition).Hosts(), FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
+		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger},
+	}
+	if cfg.WitnessDir != "" {
+		if file, err := witness.Open(rs.witnessPath(partition)); err != nil {
+			logger.Warn("without a witness, this replica must hear from all its peers at every start", "error", err)
+		} else {
+			replicaCfg.Witness, rs.witnesses[partition] = file, file
+		}
+	}
+	if cfg.Tune != nil {
+		cfg.Tune(&replicaCfg)
+	}
+	// Under the lock, it gets any newer layout either here or from setLayout.
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	hosted := hosting.Start(hosting.Config{
+		Replica: replicaCfg, Now: cfg.Now, Gateway: m.gateway,
+		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
+			return m.dial(ctx, node, partition, peerLink)
+		},
+	}, m.layout.Load())
+	rs.running[partition] = hosted
+	if partition == directory.ID {
+		m.running.Go(func() { m.control(hosted) })
+	}
+}
+
+// stop does nothing unless the replica runs, and returns when its files are closed. It needs a turn.
+func (rs *replicas) stop(partition uint32) {
+	rs.mu.Lock()
+	hosted := rs.running[partition]
+	delete(rs.running, partition)
+	rs.mu.Unlock()
+	if hosted != nil {
+		hosted.Close()
+	}
+	if file := rs.witnesses[partition]; file != nil {
+		file.Close()
+		delete(rs.witnesses, partition)
+	}
+}
+
+func (rs *replicas) witnessPath(partition uint32) string {
+	m := rs.member
+	return filepath.Join(m.node.cfg.WitnessDir, fmt.Sprintf("%s-%d-%d", m.layout.Load().ClusterId, m.id, partition))
+}
+
+func (rs *replicas) removeWitness(partition uint32) error {
+	if rs.member.node.cfg.WitnessDir == "" {
+		return nil
+	}
+	if err := os.Remove(rs.witnessPath(partition)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// close takes the last turn, and never ends it.
+func (rs *replicas) close() {
+	rs.turn <- struct{}{}
+	for id := range rs.running {
+		rs.stop(id)
+	}
+	rs.blockCache.Unref()
+}
