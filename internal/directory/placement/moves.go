@@ -196,33 +196,6 @@ func (s *survey) holdings() map[uint32][]*group {
 	return held
 }
 
-// Spread gives the partitions of a new cluster their nodes. The first of each leads at first.
-func Spread(layout *api.Layout) {
-	statuses := Statuses{}
-	for _, n := range layout.Nodes {
-		statuses[n.Id] = new(api.NodeStatus)
-	}
-	for _, p := range layout.Partitions {
-		p.Nodes = nil
-	}
-	s := newSurvey(layout, statuses)
-	for _, g := range s.groups {
-		if g.Slot == api.DirectorySlot {
-			// It weighs next to nothing, and is easiest to find on the first nodes.
-			slices.SortFunc(s.open, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
-		}
-		for range layout.Replicas {
-			g.add(s.target(g, nil, anyNode))
-		}
-		s.sortOpen()
-		slices.SortStableFunc(g.members, func(a, b *node) int { return a.leads - b.leads })
-		g.members[0].leads++
-		for _, n := range g.members {
-			g.Nodes = append(g.Nodes, n.Id)
-		}
-	}
-}
-
 func without(ids []uint32, id uint32) []uint32 {
 	return slices.DeleteFunc(ids, func(other uint32) bool { return other == id })
 }

@@ -1,0 +1,37 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// Spread gives the partitions of a new cluster their nodes. The first of each leads at first.
+func Spread(layout *api.Layout) {
+	// Nodes that are equally light are taken from each zone in turn, or the last ones left would all be in one.
+	statuses, turn, inZone := Statuses{}, map[uint32]int{}, map[string]int{}
+	for _, n := range layout.Nodes {
+		inZone[n.Zone]++
+		statuses[n.Id], turn[n.Id] = new(api.NodeStatus), inZone[n.Zone]
+	}
+	for _, p := range layout.Partitions {
+		p.Nodes = nil
+	}
+	s := newSurvey(layout, statuses)
+	inTurn := slices.SortedStableFunc(slices.Values(s.open), func(a, b *node) int { return turn[a.Id] - turn[b.Id] })
+	for _, g := range s.groups {
+		// The directory weighs next to nothing, and is easiest to find on the first nodes.
+		if copy(s.open, inTurn); g.Slot != api.DirectorySlot {
+			slices.SortStableFunc(s.open, func(a, b *node) int { return cmp.Compare(a.load, b.load) })
+		}
+		for range layout.Replicas {
+			g.add(s.target(g, nil, anyNode))
+		}
+		slices.SortStableFunc(g.members, func(a, b *node) int { return a.leads - b.leads })
+		g.members[0].leads++
+		for _, n := range g.members {
+			g.Nodes = append(g.Nodes, n.Id)
+		}
+	}
+}
