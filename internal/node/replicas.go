@@ -180,7 +180,7 @@ func (rs *replicas) start(partition uint32) {
 	}
 	m, cfg, logger := rs.member, rs.member.node.cfg, rs.member.node.logger
 	replicaCfg := replica.Config{
-		Group: partition, Node: m.id, Peers: m.layout.Load().Partition(partition).Hosts(), FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
+		Group: partition, Node: m.id, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
 		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger},
 	}
 	if cfg.WitnessDir != "" {

@@ -48,6 +48,7 @@ type Partition struct {
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
 	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot()}, out: outbox{partition: cfg.Group}}
+	cfg.Placement = placement(layout.Partition(p.id))
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
 		return nil, err
@@ -59,9 +60,16 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 func (p *Partition) SetLayout(layout *api.Layout) {
 	p.layout = layout
 	p.expectSplit()
+	if place := layout.Partition(p.id); place != nil {
+		p.Place(placement(place))
+	}
 	if p.leader != nil {
 		p.leader.courier = newCourier(p)
 	}
+}
+
+func placement(p *api.Partition) *replica.Placement {
+	return &replica.Placement{Version: p.GetPlaced(), Nodes: p.GetNodes(), Leaving: p.GetLeaving()}
 }
 
 // Commands counts those applied since Open.

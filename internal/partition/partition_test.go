@@ -41,7 +41,7 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1})
 	if err == nil {
-		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Peers: []uint32{1}}, d, layout)
+		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p"}, d, layout)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -113,8 +113,8 @@ func lastIndex(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].Ge
 
 func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	data := e.Data
-	if e.GetType() == raftpb.EntryConfChange {
-		var change raftpb.ConfChange
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		var change raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &change); err != nil {
 			return err
 		}

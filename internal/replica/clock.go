@@ -64,7 +64,8 @@ type clockRound struct {
 	id       uint64
 	tick     int64
 	asked    int64 // monotonic
-	nodes    []NodeID
+	unread   []NodeID
+	majority int
 	earliest []int64 // each node's offset if it read its clock as the answer arrived
 	latest   []int64 // and if it read it as the question left
 }
@@ -140,15 +141,20 @@ func (r *Replica) tickClock() {
 	}
 }
 
+// askClocks asks only the voters, and in a joint table the new ones: every quorum has a majority of those.
 func (r *Replica) askClocks() {
-	r.clock.round = clockRound{id: r.rand.Uint64(), tick: r.ticks, asked: r.host.Mono().Microseconds()}
+	voters := confState(r.members).Voters
+	r.clock.round = clockRound{id: r.rand.Uint64(), tick: r.ticks, asked: r.host.Mono().Microseconds(), majority: len(voters)/2 + 1}
+	for _, id := range voters {
+		r.clock.round.unread = append(r.clock.round.unread, nodeOf(id))
+	}
 	r.readClock(r.cfg.Node, r.host.Wall().UnixMicro())
 	r.sendClockQuestion()
 }
 
 func (r *Replica) sendClockQuestion() {
-	for _, p := range r.peers {
-		r.send(nodeOf(p.id), &replicapb.Message{Clock: &replicapb.Clock{Round: r.clock.round.id}})
+	for _, node := range r.clock.round.unread {
+		r.send(node, &replicapb.Message{Clock: &replicapb.Clock{Round: r.clock.round.id}})
 	}
 }
 
@@ -162,22 +168,23 @@ func (r *Replica) receiveClock(from NodeID, m *replicapb.Clock) {
 
 func (r *Replica) readClock(node NodeID, wall int64) {
 	c, round := &r.clock, &r.clock.round
-	if slices.Contains(round.nodes, node) {
+	i := slices.Index(round.unread, node)
+	if i < 0 {
 		return
 	}
-	round.nodes = append(round.nodes, node)
+	round.unread = slices.Delete(round.unread, i, i+1)
 	round.earliest = append(round.earliest, wall-r.host.Mono().Microseconds())
 	round.latest = append(round.latest, wall-round.asked)
-	majority := len(nodesOf(r.members))/2 + 1
-	if len(round.nodes) < majority {
+	majority := round.majority
+	if len(round.earliest) < majority {
 		return
 	}
 	c.age(r.host.Mono().Microseconds())
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
-	c.reached, c.offset.ceiling = round.earliest[len(round.nodes)-majority], round.latest[majority-1]
+	c.reached, c.offset.ceiling = round.earliest[len(round.earliest)-majority], round.latest[majority-1]
 	c.nearby = c.nearby[:0]
-	for _, earliest := range round.earliest[len(round.nodes)-majority:] {
+	for _, earliest := range round.earliest[len(round.earliest)-majority:] {
 		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
 	}
 	c.offset.time = max(c.offset.time, c.reached)

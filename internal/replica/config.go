@@ -55,8 +55,8 @@ type Config struct {
 	Node  NodeID
 	FS    vfs.FS
 	Dir   string
-	// Peers are the nodes that host the group; it may include this one.
-	Peers []NodeID
+	// Placement is the first that it is told (Place). An empty disk has no other way to find its group.
+	Placement *Placement
 
 	// Deliver must call Settle with the child's Config, while that replica is not open, and then have
 	// it opened. It runs off the loop. Only a group that forks needs it.

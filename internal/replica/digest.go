@@ -80,8 +80,8 @@ func (r *Replica) compare(c comparison) {
 	}
 	r.digests.mismatch = fmt.Sprintf("at index %d, the state differs from that of nodes %v", c.index, differing)
 	r.logger.Error("replicas disagree", "mismatch", r.digests.mismatch)
-	// While a member is being rebuilt, the group cannot spare a second one.
-	if most > len(nodes)/2 && len(confState(r.members).Learners) == 0 {
+	// While a member is being rebuilt or moved, the group cannot spare a second one.
+	if most > len(nodes)/2 && hasArrived(r.members) {
 		r.Fail(fmt.Errorf("%w: %s", errDamaged, r.digests.mismatch))
 	}
 }

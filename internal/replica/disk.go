@@ -63,7 +63,7 @@ func (f folder) path(names ...string) string {
 // with the same list; the first of them stands for election first. It is atomic,
 // and refuses a folder that has ever held a member.
 func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
-	members := &replicapb.Members{Version: 1}
+	members := &replicapb.Members{Version: 1, Placement: &Placement{Nodes: founders}}
 	for _, founder := range founders {
 		members.List = append(members.List, &replicapb.Member{Id: memberID(1, founder)})
 	}
@@ -309,7 +309,7 @@ func (r *Replica) run() {
 }
 
 func (r *Replica) hasPeers() bool {
-	return slices.ContainsFunc(r.groupNodes(), func(node NodeID) bool { return node != r.cfg.Node })
+	return slices.ContainsFunc(r.knownNodes(), func(node NodeID) bool { return node != r.cfg.Node })
 }
 
 // setAside keeps a damaged folder: it may hold the only copy of something.

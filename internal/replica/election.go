@@ -51,7 +51,7 @@ func (r *Replica) yieldIfBehind() {
 		return
 	}
 	for _, p := range r.peers {
-		if !p.learner && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
+		if r.mayInherit(p) && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
 			r.raft.TransferLeader(p.id)
 			return
 		}

@@ -35,7 +35,7 @@ func TestFailover(t *testing.T) {
 		{"kill", func(g *group, id uint32) { g.kill(id) }, 300 * time.Millisecond},
 		{"pause", func(g *group, id uint32) { g.procs[id].Pause() }, 1300 * time.Millisecond},
 		{"cut off", func(g *group, id uint32) { g.Net.Isolate(id) }, 1300 * time.Millisecond},
-		{"hand over", func(g *group, id uint32) { g.procs[id].Do(g.procs[id].r.HandOver) }, 50 * time.Millisecond},
+		{"hand over", func(g *group, id uint32) { g.procs[id].Do(func() { g.procs[id].r.HandOver() }) }, 50 * time.Millisecond},
 		{"stalled disk", func(g *group, id uint32) { g.Node(id).StallDisk(time.Hour) }, 5 * time.Second},
 	}
 	for _, fault := range faults {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,8 @@ const (
 	reopenDelay = 200 * time.Millisecond
 	// patience is virtual time, and far more than any recovery should take.
 	patience = time.Minute
+	// maxNodes leaves room to move to.
+	maxNodes = 7
 )
 
 // group is one Raft group in a simulated world. Whatever a test does to it,
@@ -33,10 +36,13 @@ const (
 type group struct {
 	*sim.World
 	t     *testing.T
-	ids   []uint32
+	ids   []uint32 // the nodes on which it should be
 	procs map[uint32]*proc
 	tune  func(*replica.Config)
 	trace bytes.Buffer // printed on failure
+
+	placement *replica.Placement            // the newest
+	told      map[uint32]*replica.Placement // what each node knows
 
 	history  []applied         // every proposal that any replica has applied
 	proposed []time.Duration   // the true time of each proposal, by its number
@@ -55,7 +61,7 @@ type applied struct {
 func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
 	cryptotest.SetGlobalRandom(t, seed)
 	g := &group{
-		World: sim.New(seed, size), t: t, padding: 200,
+		World: sim.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
 		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{},
 	}
 	g.tune = func(cfg *replica.Config) {
@@ -71,9 +77,11 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 			lines := strings.Split(g.trace.String(), "\n")
 			t.Logf("seed %d:\n%s\n%s", seed, strings.Join(lines[max(0, len(lines)-200):], "\n"), g.describe())
 		}
-		g.kill(g.ids...)
+		g.kill(g.running()...)
 	})
+	g.placement = &replica.Placement{Nodes: g.ids}
 	for _, id := range g.ids {
+		g.told[id] = g.placement
 		if err := replica.Found(g.Node(id).Disk(), dataDir, id, g.ids); err != nil {
 			t.Fatal(err)
 		}
@@ -91,8 +99,10 @@ func (g *group) note(format string, args ...any) {
 	fmt.Fprintf(&g.trace, "%12v %s\n", g.Now(), fmt.Sprintf(format, args...))
 }
 
+func (g *group) running() []uint32 { return slices.Sorted(maps.Keys(g.procs)) }
+
 func (g *group) describe() (s string) {
-	for _, id := range g.ids {
+	for _, id := range g.running() {
 		s += fmt.Sprintf("node %d: %+v\n", id, g.status(id))
 	}
 	return s
@@ -168,7 +178,7 @@ func (g *group) write(n int) {
 		if g.Now() > deadline {
 			g.t.Fatalf("%d writes are still not acknowledged", n)
 		}
-		p, before := g.procs[g.awaitLeader(g.ids...)], g.acked
+		p, before := g.procs[g.awaitLeader(g.running()...)], g.acked
 		p.Do(p.propose)
 		if g.RunUntil(time.Second, func() bool { return g.acked > before }) {
 			n, deadline = n-1, g.Now()+patience
@@ -181,8 +191,8 @@ func (g *group) load(gap time.Duration) (stop func()) {
 	stopped := false
 	var next func()
 	next = func() {
-		for _, id := range g.ids {
-			if p := g.procs[id]; p != nil && p.leading {
+		for _, id := range g.running() {
+			if p := g.procs[id]; p.leading {
 				p.Do(p.propose)
 				p.Do(p.read)
 			}
@@ -295,7 +305,7 @@ func newProc(g *group, id uint32, process *sim.Process) *proc {
 func (p *proc) open() {
 	h := host{sim.Host{Process: p.Process}, p}
 	cfg := replica.Config{
-		Node: p.id, FS: p.FS, Dir: dataDir, Peers: p.g.ids, Witness: h,
+		Node: p.id, FS: p.FS, Dir: dataDir, Placement: p.g.told[p.id], Witness: h,
 		Logger: slog.New(tracer{p}), Log: raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 	}
 	p.g.tune(&cfg)

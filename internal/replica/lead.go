@@ -5,9 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
-	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // leader is what the replica keeps while Raft has it as leader. The Machine is
@@ -21,8 +18,10 @@ type leader struct {
 	unsent    []func(error) // barriers since the last Advance
 	reads     []read        // oldest first
 	readCount uint64
-	barriers  int    // in unsent and reads
-	caughtUp  uint64 // a learner that has this index may be promoted
+	barriers  int // in unsent and reads
+
+	caughtUp  uint64   // what was applied at the last look at the members
+	keepingUp []uint64 // those that then had all that was applied at the look before
 }
 
 // read is one round of heartbeats, shared by some barriers.
@@ -52,8 +51,7 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	l.scratch = appendEntry(l.scratch[:0], k, r.clock.stamp(r.host), body)
 	var err error
 	if k == kindMembers {
-		// This type makes Raft allow one change at a time. What changes is in the body.
-		err = r.raft.ProposeConfChange(&raftpb.ConfChange{Context: l.scratch})
+		err = r.proposeMembers(l.scratch)
 	} else {
 		err = r.raft.Propose(l.scratch)
 	}
@@ -130,7 +128,7 @@ func (r *Replica) followLeadership() {
 		for _, p := range r.peers {
 			p.heard, p.applied = r.ticks, 0 // one that died is not to be handed the lead
 		}
-		r.clock.heard = false
+		l.keepingUp, r.clock.heard = nil, false
 		r.askClocks()
 	}
 	if !l.leading && r.clock.heard && r.applied == r.last() {
@@ -180,30 +178,5 @@ func (r *Replica) tickLeader() {
 	if r.leader.leading {
 		r.tendMembers(progress)
 		r.requestDigests()
-	}
-}
-
-// changeMembers proposes a new table. If another change is in flight, Raft logs
-// an empty entry instead, and the caller's next look at the group tries again.
-func (r *Replica) changeMembers(list []*replicapb.Member) {
-	body, _ := (&replicapb.Members{Version: r.members.Version + 1, List: list}).MarshalVT() // never fails
-	_, _ = r.propose(kindMembers, body)
-}
-
-// HandOver asks the follower with the longest log to take over from this
-// leader. Proposals are refused until it has, or for about 600 ms.
-func (r *Replica) HandOver() {
-	if r.err != nil {
-		return
-	}
-	defer r.catch()
-	var best progress
-	for _, p := range r.progress() {
-		if !p.learner && r.ticks-p.heard < electionTicks && p.match > best.match {
-			best = p
-		}
-	}
-	if best.peer != nil {
-		r.raft.TransferLeader(best.id)
 	}
 }

@@ -35,13 +35,22 @@ func findMember(members *replicapb.Members, id uint64) *replicapb.Member {
 	return nil
 }
 
+func isJoint(members *replicapb.Members) bool {
+	return slices.ContainsFunc(members.List, func(m *replicapb.Member) bool { return m.Incoming || m.Outgoing })
+}
+
 func confState(members *replicapb.Members) *raftpb.ConfState {
-	state := new(raftpb.ConfState)
+	state, joint := new(raftpb.ConfState), isJoint(members)
 	for _, m := range members.List {
 		if m.Learner {
 			state.Learners = append(state.Learners, m.Id)
-		} else {
+			continue
+		}
+		if !m.Outgoing {
 			state.Voters = append(state.Voters, m.Id)
+		}
+		if joint && !m.Incoming {
+			state.VotersOutgoing = append(state.VotersOutgoing, m.Id)
 		}
 	}
 	return state
@@ -110,83 +119,82 @@ func (r *Replica) setMembers(members *replicapb.Members) {
 		}
 	}
 	r.members, r.peers = members, peers
+	r.hearOf(members)
 }
 
-// applyMembers brings Raft to a new table, which differs from the old in at most one voter.
+// applyMembers brings Raft to the table that the last applied entry holds.
 func (r *Replica) applyMembers(members *replicapb.Members) {
-	change := func(t raftpb.ConfChangeType, id uint64) {
-		r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &t, NodeId: &id})
-	}
 	old := r.members
+	members.At = r.applied.proto()
 	r.setMembers(members)
-	for _, m := range members.List {
-		switch was := findMember(old, m.Id); {
-		case was == nil:
-			change(raftpb.ConfChangeAddLearnerNode, m.Id)
-		case was.Learner && !m.Learner:
-			change(raftpb.ConfChangeAddNode, m.Id)
-		}
+	for _, change := range confChanges(old, members) {
+		r.raft.ApplyConfChange(change)
 	}
 	for _, m := range old.List {
-		if findMember(members, m.Id) == nil {
-			change(raftpb.ConfChangeRemoveNode, m.Id)
+		if r.leader.leading && r.isRemoved(m.Id) { // or it would learn only by missing its leader
+			r.send(nodeOf(m.Id), &replicapb.Message{Report: &replicapb.Report{Members: members}})
 		}
 	}
 	// The log does not sync a commit index by itself. Until this is flushed, a
 	// restart could forget the change and wait for members that are gone.
 	r.flusher.dueTick = r.ticks
 	state := confState(members)
-	r.logger.Info("members changed", "voters", state.Voters, "learners", state.Learners)
+	r.logger.Info("members changed", "voters", state.Voters, "were", state.VotersOutgoing, "learners", state.Learners,
+		"placement", members.Placement.GetNodes())
 }
 
-// admit answers a node's wish to join. The newcomer becomes a learner, in place
-// of any earlier learner there, and in line for the seat of that node's voter.
-func (r *Replica) admit(node NodeID, ticket uint64) {
-	newcomer := &replicapb.Member{Id: memberID(r.members.Version+1, node), Learner: true, Ticket: ticket}
-	var list []*replicapb.Member
-	for _, m := range r.members.List {
+// confChanges puts a step from one table to the next in Raft's terms. Only learners come and go outside a joint table.
+func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) {
+	if isJoint(old) {
+		return []*raftpb.ConfChangeV2{{}}
+	}
+	one := func(t raftpb.ConfChangeType, id uint64) []*raftpb.ConfChangeSingle {
+		return []*raftpb.ConfChangeSingle{{Type: &t, NodeId: &id}}
+	}
+	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, m := range next.List {
 		switch {
-		case nodeOf(m.Id) != node:
-			list = append(list, m)
-		case !m.Learner:
-			list, newcomer.Replaces = append(list, m), m.Id
-		case m.Ticket == ticket:
-			p := r.peer(m.Id)
-			p.heard = r.ticks
-			r.wantSnapshot(p)
-			return
+		case findMember(old, m.Id) == nil:
+			changes = append(changes, &raftpb.ConfChangeV2{Changes: one(raftpb.ConfChangeAddLearnerNode, m.Id)})
+		case m.Incoming:
+			joint.Changes = append(joint.Changes, one(raftpb.ConfChangeAddNode, m.Id)...)
+		case m.Outgoing:
+			joint.Changes = append(joint.Changes, one(raftpb.ConfChangeRemoveNode, m.Id)...)
 		}
 	}
-	if slices.Contains(nodesOf(r.members), node) {
-		r.changeMembers(append(list, newcomer))
+	for _, m := range old.List {
+		if findMember(next, m.Id) == nil {
+			changes = append(changes, &raftpb.ConfChangeV2{Changes: one(raftpb.ConfChangeRemoveNode, m.Id)})
+		}
+	}
+	if len(joint.Changes) > 0 {
+		changes = append(changes, joint)
+	}
+	return changes
+}
+
+// hearOf takes note of a committed table, which may be ahead of the log here.
+func (r *Replica) hearOf(members *replicapb.Members) {
+	if members.GetVersion() > r.newest.GetVersion() {
+		if r.newest = members; r.doubt != nil {
+			r.startRound()
+		}
 	}
 }
 
-// tendMembers takes one step toward a table without learners. The old voter
-// leaves before the new one is seated: with both in, a group of three would
-// need three of four, and could never recover from losing the new disk too.
-func (r *Replica) tendMembers(progress []progress) {
-	caughtUp := r.leader.caughtUp
-	r.leader.caughtUp = r.applied.index
-	for _, p := range progress {
-		if !p.learner {
-			continue
-		}
-		old := findMember(r.members, findMember(r.members, p.id).Replaces)
-		switch {
-		case r.silent(p.peer) && old != nil:
-			r.changeMembers(r.membersWithout(p.id))
-		case r.ticks-p.heard > electionTicks || p.match < caughtUp:
-			continue
-		case old != nil:
-			r.changeMembers(r.membersWithout(old.Id))
-		default:
-			r.changeMembers(append(r.membersWithout(p.id), &replicapb.Member{Id: p.id}))
-		}
-		return
-	}
+// isRemoved tells a member that has gone for good from one that this replica has yet to hear of.
+func (r *Replica) isRemoved(member uint64) bool {
+	return uint32(member>>32) <= r.newest.GetVersion() && findMember(r.newest, member) == nil
 }
 
-func (r *Replica) membersWithout(id uint64) []*replicapb.Member {
-	return slices.DeleteFunc(slices.Clone(r.members.List), func(m *replicapb.Member) bool { return m.Id == id })
+// commitNewest applies a table that another node has applied, if no leader is there to say so.
+// The members that it removes have fallen silent, and an election by the old table might need them.
+func (r *Replica) commitNewest() {
+	at := positionOf(r.newest.At)
+	if at.index > r.commit && r.ticks-r.election.leaderSeen > electionTicks && r.holds(at) && r.logIsSynced() {
+		hard := r.log.HardState()
+		hard.Commit = &at.index
+		r.log.Stage(hard, nil)
+		r.startRaft()
+	}
 }

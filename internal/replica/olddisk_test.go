@@ -431,16 +431,29 @@ func TestLearnerWithAnOldDiskJoinsAgain(t *testing.T) {
 	g.Node(3).SwapDisk(nil)
 	g.start(3)
 	g.await("a learner", func() bool { return g.status(3).Role == replica.RoleLearner })
-	backup, last := g.Node(3).CopyDisk(), g.status(1).LastIndex
-	g.await("it to acknowledge more", func() bool { return g.status(1).Members[3].Match > last })
+	backup, last := g.Node(3).CopyDisk(), g.status(3).LastIndex
+	var late *replicapb.Message
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if from == 3 && late == nil && !m.Raft.GetReject() && m.Raft.GetIndex() > last {
+			late = m
+		}
+		return from == 3 && late != nil
+	})
+	g.await("it to acknowledge more", func() bool { return late != nil })
 	g.Node(3).SwapDisk(backup)
-	g.await("the old voter to be removed", func() bool { return len(g.status(1).Members) == 3 })
+	g.Run(time.Second)
+	g.Net.Drop = nil
+	g.procs[1].Do(func() { g.procs[1].r.Receive(3, late) })
 	g.Run(time.Second)
 	stop()
-	if !g.status(1).Members[2].Learner {
-		t.Fatal("the story needs a group of two voters and a learner")
+	learner := g.status(1).Members[3]
+	if !learner.Learner {
+		t.Fatal("the story needs a learner")
 	}
 	g.start(3)
+	if g.Run(3 * time.Second); g.status(3).Member <= learner.ID { // long before the leader would drop it for its silence
+		t.Fatal("it has not joined again")
+	}
 	g.settle()
 }
 
@@ -470,9 +483,8 @@ func TestLearnerThatAppliesItsOwnRemovalJoinsAgain(t *testing.T) {
 	g.write(5)
 	g.Node(3).SwapDisk(nil)
 	g.start(3)
-	g.await("the old voter to be removed", func() bool {
-		members := g.status(3).Members
-		return len(members) == 3 && members[2].Learner
+	g.await("a learner with the whole log", func() bool {
+		return g.status(3).Role == replica.RoleLearner && g.status(3).Leader == 1 && g.status(3).LastIndex == g.status(1).LastIndex
 	})
 	var removal *replicapb.Message
 	s, leader := g.status(1), g.procs[1]

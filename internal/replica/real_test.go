@@ -55,7 +55,7 @@ func newRealGroup(tb testing.TB, cfg replica.Config) *realGroup {
 func (g *realGroup) start(id uint32, dir string) {
 	l := &loop{g: g, id: id, inbox: make(chan func(), 4096)}
 	cfg := g.cfg
-	cfg.Node, cfg.Dir, cfg.Peers = id, dir, trio
+	cfg.Node, cfg.Dir, cfg.Placement = id, dir, &replica.Placement{Nodes: trio}
 	var err error
 	if l.r, err = replica.Open(cfg, l, l); err != nil {
 		g.tb.Fatal(err)

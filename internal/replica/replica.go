@@ -52,6 +52,7 @@ type Replica struct {
 	commit uint64
 
 	members *replicapb.Members // as of applied; replaced, never changed
+	newest  *replicapb.Members // the same, or a later one that another node has applied
 	peers   []*peer            // the other members, in the table's order
 
 	applied    position
@@ -142,6 +143,7 @@ func (r *Replica) Tick() {
 	if r.raft == nil {
 		return
 	}
+	r.commitNewest()
 	r.ApplyNow()
 	r.tickOutgoing()
 	r.tickCatchUp()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -13,11 +14,11 @@ import (
 // doubt is the state of a replica that may have forgotten something that it
 // acknowledged. journal/old-disks.md proves the rule. There are two ways out.
 //
-// As the same member: it stands aside until every other node has reported, in a
-// round that began after each of them had started. Then it adopts the highest
-// term, with its vote spent, and takes appends. Until its own log has reached
-// the best one reported, the floor, it helps to elect no log below that, its
-// own included.
+// As the same member: it stands aside until every other node on the roll has
+// reported, in a round that began after each of them had started, and after the
+// newest table was heard of. Then it adopts the highest term, with its vote
+// spent, and takes appends. Until its own log has reached the best one reported,
+// the floor, it helps to elect no log below that, its own included.
 //
 // As a new member: if the group cannot take it back as it is, a leader adds it
 // as a learner. The old disk stays in use, for reports, until a snapshot is here.
@@ -27,7 +28,8 @@ type doubt struct {
 
 	// The latest report from each node. Only those of the current round are enough to go on.
 	round   uint64
-	reports map[NodeID]*replicapb.Report
+	reports map[NodeID]report
+	callers []NodeID // those that have sent it Raft's messages, and may know of a newer table
 
 	lost     bool     // it is certain that the disk is old or empty
 	promised position // if so, the last entry that it is known to have acknowledged
@@ -37,6 +39,16 @@ type doubt struct {
 	term    uint64
 	floor   position
 }
+
+// report counts once its node has applied what it knew to be committed when it first answered in
+// that round. Until then, a newer table may lie in its log.
+type report struct {
+	*replicapb.Report
+	mustApply uint64
+}
+
+// listenTicks is how long a lone voter in doubt gives later members to call it.
+const listenTicks = 2 * second
 
 // checkWitness decides, at a start, whether the disk is proven.
 func (r *Replica) checkWitness() {
@@ -54,7 +66,7 @@ func (r *Replica) checkWitness() {
 }
 
 func (r *Replica) newDoubt(why string) *doubt {
-	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]*replicapb.Report{}}
+	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]report{}}
 }
 
 // startDoubt takes a running replica out of Raft.
@@ -63,6 +75,11 @@ func (r *Replica) startDoubt(why string) {
 	r.cfg.Witness.Store(witness.Mark{})
 	r.doubt = r.newDoubt(why)
 	r.doubt.lost = true
+	r.callRoll()
+}
+
+func (r *Replica) startRound() {
+	r.doubt.round = r.rand.Uint64()
 	r.callRoll()
 }
 
@@ -95,40 +112,76 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Member: r.home.member}
+	call := &replicapb.RollCall{Member: r.home.member, Members: r.newest}
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
 	if r.mustJoin() {
 		call.Ticket = r.doubt.ticket
 	}
-	for _, node := range r.groupNodes() {
+	for _, node := range r.knownNodes() {
 		r.send(node, &replicapb.Message{RollCall: call})
 	}
 }
 
-// groupNodes are those of the newest table heard of, or failing that the directory's.
-func (r *Replica) groupNodes() []NodeID {
-	if newest := r.newestMembers(); newest != nil {
-		return nodesOf(newest)
+// knownNodes are all that may be able to tell where the group is.
+func (r *Replica) knownNodes() []NodeID {
+	placement := r.newestPlacement()
+	nodes := slices.Concat(nodesOf(r.newest), placement.GetNodes(), placement.GetLeaving())
+	if r.doubt != nil {
+		nodes = append(nodes, r.doubt.callers...)
 	}
-	return r.cfg.Peers
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
-func (r *Replica) newestMembers() *replicapb.Members {
-	newest := r.members
-	if r.doubt != nil {
-		for _, report := range r.doubt.reports {
-			if report.Members.GetVersion() > newest.GetVersion() {
-				newest = report.Members
-			}
+func (r *Replica) newestPlacement() *Placement {
+	newest := r.cfg.Placement
+	consider := func(p *Placement) {
+		if p.GetVersion() > newest.GetVersion() {
+			newest = p
+		}
+	}
+	if consider(r.newest.GetPlacement()); r.doubt != nil {
+		for _, node := range slices.Sorted(maps.Keys(r.doubt.reports)) {
+			consider(r.doubt.reports[node].Placement)
 		}
 	}
 	return newest
 }
 
+// roll lists the nodes that must report: those of the newest table. If the group has moved on from
+// that, one of its voters will tell. But not if this is the only one, or if they have deleted their
+// folders since. Then it takes the nodes of the placement too.
+func (r *Replica) roll() []NodeID {
+	nodes, placement := nodesOf(r.newest), r.newestPlacement()
+	emptied := slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
+		report, ok := r.doubt.reports[nodeOf(m.Id)]
+		return ok && !m.Learner && report.Member == 0
+	})
+	if placement.GetVersion() > r.newest.GetReached() && (emptied || r.isAlone()) {
+		nodes = slices.Concat(nodes, placement.Nodes, placement.Leaving)
+		slices.Sort(nodes)
+	}
+	return slices.Compact(nodes)
+}
+
+func (r *Replica) isAlone() bool {
+	return !slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
+}
+
+// listening holds back a lone voter that has been run before. Its disk and its placement may both
+// be from before the group grew, and then only a call from a later member can show that.
+func (r *Replica) listening() bool {
+	return r.ticks < listenTicks && r.isAlone() && r.log.HardState().GetVote() != raft.None
+}
+
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
-	report := &replicapb.Report{Round: call.Round, Life: r.life, Members: r.members, Lost: r.doubt != nil && r.doubt.lost}
+	r.hearOf(call.Members)
+	report := &replicapb.Report{
+		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index,
+		Members: r.newest, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
+	}
 	if r.log != nil {
 		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
 	}
@@ -143,49 +196,51 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	}
 }
 
-func (r *Replica) receiveReport(from NodeID, report *replicapb.Report) {
-	removed := report.Members.GetVersion() >= r.members.GetVersion() && findMember(report.Members, r.home.member) == nil
-	if removed && !r.standsAside() {
-		r.startDoubt("the group has removed this member")
-	}
+func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
+	r.hearOf(m.Members)
 	d := r.doubt
-	if d == nil || report.Round != d.round {
+	if d == nil || m.Round != d.round {
 		return
 	}
-	restarted := report.Life != d.reports[from].GetLife()
-	d.reports[from] = report
-	if restarted {
+	last := d.reports[from]
+	if last.GetRound() != m.Round {
+		last.mustApply = m.Commit
+	}
+	d.reports[from] = report{m, last.mustApply}
+	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
-		d.round = r.rand.Uint64()
-		r.callRoll()
+		r.startRound()
 	}
 	// The best log may have ended in entries that never committed, and be gone
 	// by now. Any full round gives a sound floor, so the lowest will do.
-	if best := d.bestLog(); best.before(d.floor) && len(r.unheard()) == 0 {
+	if best := r.bestLog(); best.before(d.floor) && len(r.unheard()) == 0 {
 		d.floor = best
 	}
 }
 
-func (d *doubt) bestLog() (best position) {
-	for _, report := range d.reports {
-		if last := positionOf(report.Last); best.before(last) {
+// bestLog leaves out the logs of removed members, which can never be elected.
+func (r *Replica) bestLog() position {
+	best := positionOf(r.newest.GetAt())
+	for _, report := range r.doubt.reports {
+		if last := positionOf(report.Last); best.before(last) && !r.isRemoved(report.Member) {
 			best = last
 		}
 	}
 	return best
 }
 
-// unheard lists the nodes that have not reported in this round.
+// unheard lists the nodes on the roll whose reports do not count yet.
 func (r *Replica) unheard() []NodeID {
-	return slices.DeleteFunc(slices.Clone(r.groupNodes()), func(node NodeID) bool {
-		return node == r.cfg.Node || r.doubt.reports[node].GetRound() == r.doubt.round
+	return slices.DeleteFunc(r.roll(), func(node NodeID) bool {
+		report := r.doubt.reports[node]
+		return node == r.cfg.Node || report.GetRound() == r.doubt.round && report.Applied >= report.mustApply
 	})
 }
 
 // disowned reports whether the group cannot take this member back as it is.
 // A Raft leader never resends what a follower has once acknowledged.
 func (r *Replica) disowned() bool {
-	if findMember(r.newestMembers(), r.home.member) == nil {
+	if r.isRemoved(r.home.member) {
 		return true
 	}
 	for _, report := range r.doubt.reports {
@@ -199,30 +254,38 @@ func (r *Replica) disowned() bool {
 // mustJoin is never true of a disk that may be sound: the group may need its vote.
 func (r *Replica) mustJoin() bool { return r.standsAside() && r.disowned() }
 
+// isLeftBehind is true of a replica that is no member, on a node where none is wanted.
+func (r *Replica) isLeftBehind() bool {
+	return r.mustJoin() && !slices.Contains(r.newestPlacement().GetNodes(), r.cfg.Node)
+}
+
 // beyondRepair is true when an entry that this replica acknowledged is in no
 // log any more, and enough disks have lost writes for it to have been committed.
 func (r *Replica) beyondRepair() bool {
 	d := r.doubt
-	if !d.bestLog().before(d.promised) || !r.last().before(d.promised) {
+	if !r.bestLog().before(d.promised) || !r.last().before(d.promised) {
 		return false
 	}
-	lost := 1
-	for _, report := range d.reports {
-		if report.Lost {
+	voters, lost := confState(r.newest).Voters, 0
+	for _, id := range voters {
+		if id == r.home.member || d.reports[nodeOf(id)].GetLost() {
 			lost++
 		}
 	}
-	return lost > len(r.groupNodes())/2
+	return lost > len(voters)/2
 }
 
 // settleDoubt moves a replica along the first way out of doubt.
 func (r *Replica) settleDoubt() {
+	if !r.standsAside() && r.isRemoved(r.home.member) {
+		r.startDoubt("the group has removed this member")
+	}
 	d := r.doubt
 	if d == nil {
 		return
 	}
 	if !d.resumed {
-		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.beyondRepair()) || !r.logIsSynced() {
+		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.listening() || r.beyondRepair()) || !r.logIsSynced() {
 			return
 		}
 		r.resume()
@@ -238,7 +301,7 @@ func (r *Replica) settleDoubt() {
 
 func (r *Replica) resume() {
 	d, hard := r.doubt, r.log.HardState()
-	d.resumed, d.term, d.floor = true, hard.GetTerm(), d.bestLog()
+	d.resumed, d.term, d.floor = true, hard.GetTerm(), r.bestLog()
 	for _, report := range d.reports {
 		d.term, r.servesFrom = max(d.term, report.Term), max(r.servesFrom, report.Commit)
 	}

@@ -17,6 +17,7 @@ const (
 	RoleLearner   Role = "learner"  // a new member that is catching up
 	RoleUnproven  Role = "unproven" // its disk may be old
 	RoleJoining   Role = "joining"  // it has asked to become a new member
+	RoleRemoved   Role = "removed"  // the group has left its node
 	RoleStopped   Role = "stopped"
 )
 
@@ -28,6 +29,8 @@ type Status struct {
 	Leader  NodeID
 	Serving bool
 	Members []Member
+	// Placed is the version of the last Placement that the group has reached. It needs no node outside that any more.
+	Placed uint64
 
 	FirstIndex, LastIndex    uint64 // of the log
 	Commit, Applied, Flushed uint64
@@ -68,6 +71,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Role: r.role(), Member: r.home.member, Term: r.term, Leader: r.Leader(), Serving: r.Serving(),
 		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
+		Placed: r.newest.GetReached(),
 	}
 	if r.log != nil {
 		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.commit
@@ -86,6 +90,8 @@ func (r *Replica) role() Role {
 	switch {
 	case r.err != nil:
 		return RoleStopped
+	case r.isLeftBehind():
+		return RoleRemoved
 	case r.mustJoin():
 		return RoleJoining
 	case r.doubt != nil:
@@ -109,10 +115,14 @@ func (r *Replica) waiting() string {
 	case r.incoming != nil:
 		in := r.incoming
 		return fmt.Sprintf("waiting for a snapshot from node %d: %d of %d files to go", nodeOf(in.offer.From), in.left(), len(in.offer.Files))
+	case r.isLeftBehind():
+		return "the group has moved to other nodes"
 	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
+	case r.standsAside() && r.listening():
+		return d.why + "; waiting a moment, in case the group has grown since"
 	case r.standsAside() && r.beyondRepair():
 		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one", d.why, d.promised.index)
 	case d != nil:

@@ -61,7 +61,10 @@ func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
 func (r *Replica) muted() bool { return r.raft == nil || r.standsAside() || r.stalled() }
 
 func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
-	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || !wellFormed(w) {
+	if r.standsAside() && !slices.Contains(r.doubt.callers, from) {
+		r.doubt.callers = append(r.doubt.callers, from)
+	}
+	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || r.isRemoved(w.From) || !wellFormed(w) {
 		return
 	}
 	switch raftpb.MessageType(w.Type) {
@@ -170,7 +173,7 @@ func toWire(m *raftpb.Message) *replicapb.Raft {
 		Entries: make([]*replicapb.Entry, len(m.Entries)),
 	}
 	for i, e := range m.Entries {
-		w.Entries[i] = &replicapb.Entry{Term: e.GetTerm(), ChangesMembers: e.GetType() == raftpb.EntryConfChange, Data: e.Data}
+		w.Entries[i] = &replicapb.Entry{Term: e.GetTerm(), ChangesMembers: e.GetType() == raftpb.EntryConfChangeV2, Data: e.Data}
 	}
 	return w
 }
@@ -186,7 +189,7 @@ func fromWire(w *replicapb.Raft) *raftpb.Message {
 	for i, e := range w.Entries {
 		m.Entries[i] = &raftpb.Entry{Term: &e.Term, Index: new(w.Index + 1 + uint64(i)), Data: e.Data}
 		if e.ChangesMembers {
-			m.Entries[i].Type = raftpb.EntryConfChange.Enum()
+			m.Entries[i].Type = raftpb.EntryConfChangeV2.Enum()
 		}
 	}
 	return m

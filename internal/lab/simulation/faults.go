@@ -229,7 +229,9 @@ func (n *nemesis) onReplicas(id uint32, call func(*partition.Partition)) {
 	})
 }
 
-func (n *nemesis) handOver(id uint32) { n.onReplicas(id, (*partition.Partition).HandOver) }
+func (n *nemesis) handOver(id uint32) {
+	n.onReplicas(id, func(p *partition.Partition) { p.HandOver() })
+}
 
 // changeLayout changes only the version, which is enough to replace a leader's courier.
 func (n *nemesis) changeLayout(id uint32) {

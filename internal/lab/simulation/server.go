@@ -126,7 +126,7 @@ func newHosted(s *server, place *api.Partition) *hosted {
 func (h *hosted) open() {
 	c := h.s.c
 	p, err := partition.Open(replica.Config{
-		Group: h.Group, Node: h.s.id, FS: h.FS, Dir: folderOf(h.Group), Peers: h.place.Nodes, Witness: h.Host,
+		Group: h.Group, Node: h.s.id, FS: h.FS, Dir: folderOf(h.Group), Witness: h.Host,
 		FlushBytes: c.flushBytes, KeepLogBytes: c.keepLogBytes, Logger: slog.New(tracer{h}),
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 		Store: store.Options{RowCache: store.NewRowCache(64 << 10), CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},

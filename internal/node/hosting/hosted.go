@@ -132,7 +132,7 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 		status := &api.ReplicaStatus{
 			Partition: h.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
 			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
-			Problem: s.Waiting, Commands: l.partition.Commands(),
+			Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
 		}
 		load := l.partition.Load()
 		status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
@@ -160,7 +160,8 @@ func (h *Hosted) Vouch(ctx context.Context) error {
 
 // HandOver returns once the replica does not lead, or when ctx ends.
 func (h *Hosted) HandOver(ctx context.Context) {
-	if len(h.layout.Load().Partition(h.cfg.Replica.Group).Hosts()) == 1 || h.call(ctx, func(l *loop) { l.partition.HandOver() }) != nil {
+	var begun bool
+	if h.call(ctx, func(l *loop) { begun = l.partition.HandOver() }) != nil || !begun {
 		return
 	}
 	h.await(ctx, func(l *loop) bool { return l == nil || !l.leading })

@@ -328,7 +328,9 @@ type RollCall struct {
 	// Unless 0, the caller asks the leader to add it as a new member, and will know that member by this.
 	Ticket uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The member that the caller's disk belongs to, if any.
-	Member        uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
+	Member uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
+	// The newest table that the caller has heard of.
+	Members       *Members `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *RollCall) GetMember() uint64 {
 	return 0
 }
 
+func (x *RollCall) GetMembers() *Members {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 // Report answers a RollCall.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -391,14 +400,19 @@ type Report struct {
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last   *Position              `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Commit uint64                 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// Absent if the node's disk is empty.
+	// The newest table that the node has heard of.
 	Members *Members `protobuf:"bytes,5,opt,name=members,proto3" json:"members,omitempty"`
 	// The node knows that it has lost writes.
 	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Random, and new each time that the replica is opened.
 	Life uint64 `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
 	// From a leader: the last entry that the caller's member acknowledged.
-	Acknowledged  *Position `protobuf:"bytes,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Acknowledged *Position `protobuf:"bytes,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// The member that the node's disk belongs to, or 0 if it is empty.
+	Member  uint64 `protobuf:"varint,9,opt,name=member,proto3" json:"member,omitempty"`
+	Applied uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	// What the node was last told.
+	Placement     *Placement `protobuf:"bytes,11,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +499,27 @@ func (x *Report) GetLife() uint64 {
 func (x *Report) GetAcknowledged() *Position {
 	if x != nil {
 		return x.Acknowledged
+	}
+	return nil
+}
+
+func (x *Report) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Report) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Report) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
 	}
 	return nil
 }
@@ -1084,8 +1119,14 @@ func (x *Fork) GetFounders() *Members {
 type Members struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change.
-	Version       uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	List          []*Member `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
+	Version uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	List    []*Member `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
+	// The entry that made this table. It is filled in when that is applied.
+	At *Position `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Where the group is, or is going.
+	Placement *Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The version of the last placement at which it has arrived.
+	Reached       uint64 `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,14 +1175,37 @@ func (x *Members) GetList() []*Member {
 	return nil
 }
 
+func (x *Members) GetAt() *Position {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Members) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
+func (x *Members) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the table that added it in the high half, its node in the low half.
 	Id      uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Learner bool   `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
-	// Of a learner: the ticket that it joined with, and the voter whose seat it takes.
-	Ticket        uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Replaces      uint64 `protobuf:"fixed64,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Of a learner: the ticket that it joined with.
+	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// In a joint table: it is only among the new voters, or only among the old.
+	Incoming      bool `protobuf:"varint,4,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing      bool `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,11 +1261,82 @@ func (x *Member) GetTicket() uint64 {
 	return 0
 }
 
-func (x *Member) GetReplaces() uint64 {
+func (x *Member) GetIncoming() bool {
 	if x != nil {
-		return x.Replaces
+		return x.Incoming
+	}
+	return false
+}
+
+func (x *Member) GetOutgoing() bool {
+	if x != nil {
+		return x.Outgoing
+	}
+	return false
+}
+
+// Placement is an order from outside the group.
+type Placement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises whenever nodes changes.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Each should have one voter.
+	Nodes []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// All other nodes that may still have a member.
+	Leaving       []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Placement) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
+}
+
+func (x *Placement) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Placement) GetLeaving() []uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
 }
 
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
@@ -1236,11 +1371,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"P\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x01\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\x04R\x06member\"\x94\x02\n" +
+	"\x06member\x18\x03 \x01(\x04R\x06member\x122\n" +
+	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\"\x80\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1249,7 +1385,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x12\n" +
 	"\x04life\x18\a \x01(\x06R\x04life\x12=\n" +
-	"\facknowledged\x18\b \x01(\v2\x19.keelson.replica.PositionR\facknowledged\"4\n" +
+	"\facknowledged\x18\b \x01(\v2\x19.keelson.replica.PositionR\facknowledged\x12\x16\n" +
+	"\x06member\x18\t \x01(\x04R\x06member\x12\x18\n" +
+	"\aapplied\x18\n" +
+	" \x01(\x04R\aapplied\x128\n" +
+	"\tplacement\x18\v \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\x01\n" +
@@ -1292,15 +1432,23 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
-	"\bfounders\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\bfounders\"P\n" +
+	"\bfounders\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\bfounders\"\xcf\x01\n" +
 	"\aMembers\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12+\n" +
-	"\x04list\x18\x02 \x03(\v2\x17.keelson.replica.MemberR\x04list\"f\n" +
+	"\x04list\x18\x02 \x03(\v2\x17.keelson.replica.MemberR\x04list\x12)\n" +
+	"\x02at\x18\x03 \x01(\v2\x19.keelson.replica.PositionR\x02at\x128\n" +
+	"\tplacement\x18\x04 \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\x12\x18\n" +
+	"\areached\x18\x05 \x01(\x04R\areached\"\x82\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1a\n" +
-	"\breplaces\x18\x04 \x01(\x06R\breplacesB0Z.keelson.dev/keelson/internal/replica/replicapbb\x06proto3"
+	"\bincoming\x18\x04 \x01(\bR\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\x05 \x01(\bR\boutgoing\"U\n" +
+	"\tPlacement\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x18\n" +
+	"\aleaving\x18\x03 \x03(\rR\aleavingB0Z.keelson.dev/keelson/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1314,24 +1462,25 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
-	(*Message)(nil),  // 0: keelson.replica.Message
-	(*Raft)(nil),     // 1: keelson.replica.Raft
-	(*Entry)(nil),    // 2: keelson.replica.Entry
-	(*RollCall)(nil), // 3: keelson.replica.RollCall
-	(*Report)(nil),   // 4: keelson.replica.Report
-	(*Position)(nil), // 5: keelson.replica.Position
-	(*Offer)(nil),    // 6: keelson.replica.Offer
-	(*File)(nil),     // 7: keelson.replica.File
-	(*Fetch)(nil),    // 8: keelson.replica.Fetch
-	(*Chunk)(nil),    // 9: keelson.replica.Chunk
-	(*Clock)(nil),    // 10: keelson.replica.Clock
-	(*Digest)(nil),   // 11: keelson.replica.Digest
-	(*State)(nil),    // 12: keelson.replica.State
-	(*Fork)(nil),     // 13: keelson.replica.Fork
-	(*Members)(nil),  // 14: keelson.replica.Members
-	(*Member)(nil),   // 15: keelson.replica.Member
+	(*Message)(nil),   // 0: keelson.replica.Message
+	(*Raft)(nil),      // 1: keelson.replica.Raft
+	(*Entry)(nil),     // 2: keelson.replica.Entry
+	(*RollCall)(nil),  // 3: keelson.replica.RollCall
+	(*Report)(nil),    // 4: keelson.replica.Report
+	(*Position)(nil),  // 5: keelson.replica.Position
+	(*Offer)(nil),     // 6: keelson.replica.Offer
+	(*File)(nil),      // 7: keelson.replica.File
+	(*Fetch)(nil),     // 8: keelson.replica.Fetch
+	(*Chunk)(nil),     // 9: keelson.replica.Chunk
+	(*Clock)(nil),     // 10: keelson.replica.Clock
+	(*Digest)(nil),    // 11: keelson.replica.Digest
+	(*State)(nil),     // 12: keelson.replica.State
+	(*Fork)(nil),      // 13: keelson.replica.Fork
+	(*Members)(nil),   // 14: keelson.replica.Members
+	(*Member)(nil),    // 15: keelson.replica.Member
+	(*Placement)(nil), // 16: keelson.replica.Placement
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
@@ -1343,24 +1492,28 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	10, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
 	11, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
 	2,  // 8: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
-	5,  // 9: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	14, // 10: keelson.replica.Report.members:type_name -> keelson.replica.Members
-	5,  // 11: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
-	12, // 12: keelson.replica.Offer.state:type_name -> keelson.replica.State
-	7,  // 13: keelson.replica.Offer.files:type_name -> keelson.replica.File
-	8,  // 14: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
-	5,  // 15: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	14, // 16: keelson.replica.State.members:type_name -> keelson.replica.Members
-	13, // 17: keelson.replica.State.forks:type_name -> keelson.replica.Fork
-	5,  // 18: keelson.replica.State.born:type_name -> keelson.replica.Position
-	5,  // 19: keelson.replica.Fork.at:type_name -> keelson.replica.Position
-	14, // 20: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
-	15, // 21: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 9: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
+	5,  // 10: keelson.replica.Report.last:type_name -> keelson.replica.Position
+	14, // 11: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	5,  // 12: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
+	16, // 13: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
+	12, // 14: keelson.replica.Offer.state:type_name -> keelson.replica.State
+	7,  // 15: keelson.replica.Offer.files:type_name -> keelson.replica.File
+	8,  // 16: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
+	5,  // 17: keelson.replica.State.applied:type_name -> keelson.replica.Position
+	14, // 18: keelson.replica.State.members:type_name -> keelson.replica.Members
+	13, // 19: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	5,  // 20: keelson.replica.State.born:type_name -> keelson.replica.Position
+	5,  // 21: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	14, // 22: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	15, // 23: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	5,  // 24: keelson.replica.Members.at:type_name -> keelson.replica.Position
+	16, // 25: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1375,7 +1528,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
