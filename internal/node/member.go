@@ -57,7 +57,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 		m.close()
 		return err
 	}
-	_, _ = m.replicas.settle(n.ctx) // keep does so again, and minds the outcome
+	_, _, _ = m.replicas.settle(n.ctx) // keep does so again, and minds the outcome
 	n.member.Store(m)
 	m.running.Go(func() { m.keepDisk(n.ctx, layout) })
 	for _, duty := range []func(context.Context){m.replicas.keep, m.gossip.Run, m.followDirectory, m.admitAll, m.register} {

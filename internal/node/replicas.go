@@ -30,7 +30,7 @@ const (
 	rowCacheBytes   = 384 << 20
 )
 
-// settleAgain separates attempts to delete a replica, or to read the data folder.
+// settleAgain separates attempts to delete a replica, to read the data folder, or to start a new half.
 const settleAgain = time.Second
 
 // replicas are those that a node runs. They come and go with the layout:
@@ -103,13 +103,15 @@ func (rs *replicas) keep(ctx context.Context) {
 	cfg := rs.member.node.cfg
 	for ctx.Err() == nil {
 		_, outdated := rs.member.watchLayout()
-		strays, err := rs.settle(ctx)
+		strays, unborn, err := rs.settle(ctx)
 		if len(strays) > 0 {
 			err = rs.deleteStrays(ctx, strays)
 		}
 		var again <-chan time.Time
 		if err = errors.Join(err, emptyTrash(cfg.FS, cfg.Dir)); err != nil && ctx.Err() == nil {
 			rs.member.node.logger.Warn("cannot yet bring the data folder in line with the layout", "error", err)
+		}
+		if err != nil || unborn {
 			again = time.After(settleAgain)
 		}
 		select {
@@ -120,8 +122,8 @@ func (rs *replicas) keep(ctx context.Context) {
 	}
 }
 
-// settle starts and stops replicas as the layout says.
-func (rs *replicas) settle(ctx context.Context) (strays []uint32, err error) {
+// settle starts and stops replicas as the layout says, except those that are yet to come from a fork.
+func (rs *replicas) settle(ctx context.Context) (strays []uint32, unborn bool, err error) {
 	err = rs.inTurn(ctx, func() error {
 		m, cfg := rs.member, rs.member.node.cfg
 		layout := m.layout.Load()
@@ -139,11 +141,30 @@ func (rs *replicas) settle(ctx context.Context) (strays []uint32, err error) {
 			}
 		}
 		for _, p := range m.ownPart(layout) {
-			rs.start(p.Id)
+			if rs.awaitsFork(ctx, p) {
+				unborn = true
+			} else {
+				rs.start(p.Id)
+			}
 		}
 		return err
 	})
-	return strays, err
+	return strays, unborn, err
+}
+
+// awaitsFork spares a new half the snapshot that it would ask for if it were started empty. It needs a turn.
+func (rs *replicas) awaitsFork(ctx context.Context, p *api.Partition) bool {
+	parent := rs.running[p.Parent]
+	return p.Parent != 0 && parent != nil && rs.running[p.Id] == nil && parent.MayFork(ctx, p.Slot)
+}
+
+// deliver starts a new half from its parent's fork.
+func (rs *replicas) deliver(ctx context.Context, child *replica.Offspring) error {
+	return rs.inTurn(ctx, func() error {
+		rs.stop(child.Group)
+		defer rs.start(child.Group)
+		return child.Settle(rs.configure(child.Group))
+	})
 }
 
 func (rs *replicas) unwanted(layout *api.Layout, partition uint32) bool {
@@ -173,17 +194,16 @@ func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
 	})
 }
 
-// start does nothing if the replica runs. It needs a turn.
-func (rs *replicas) start(partition uint32) {
-	if rs.running[partition] != nil {
-		return
-	}
+// configure opens the replica's witness, which stop closes. It needs a turn.
+func (rs *replicas) configure(partition uint32) replica.Config {
 	m, cfg, logger := rs.member, rs.member.node.cfg, rs.member.node.logger
 	replicaCfg := replica.Config{
 		Group: partition, Node: m.id, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
 		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger},
 	}
-	if cfg.WitnessDir != "" {
+	if file := rs.witnesses[partition]; file != nil {
+		replicaCfg.Witness = file
+	} else if cfg.WitnessDir != "" {
 		if file, err := witness.Open(rs.witnessPath(partition)); err != nil {
 			logger.Warn("without a witness, this replica must hear from all its peers at every start", "error", err)
 		} else {
@@ -193,11 +213,20 @@ func (rs *replicas) start(partition uint32) {
 	if cfg.Tune != nil {
 		cfg.Tune(&replicaCfg)
 	}
+	return replicaCfg
+}
+
+// start does nothing if the replica runs. It needs a turn.
+func (rs *replicas) start(partition uint32) {
+	if rs.running[partition] != nil {
+		return
+	}
+	m, replicaCfg := rs.member, rs.configure(partition)
 	// Under the lock, it gets any newer layout either here or from setLayout.
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	hosted := hosting.Start(hosting.Config{
-		Replica: replicaCfg, Now: cfg.Now, Gateway: m.gateway,
+		Replica: replicaCfg, Now: m.node.cfg.Now, Gateway: m.gateway, Deliver: rs.deliver,
 		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
 			return m.dial(ctx, node, partition, peerLink)
 		},

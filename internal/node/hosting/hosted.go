@@ -19,6 +19,9 @@ import (
 // reopenDelay is how long a replica that has stopped, for a full disk say, stays closed.
 const reopenDelay = time.Second
 
+// turnPatience is how long a question that can be asked again waits for the loop.
+const turnPatience = 50 * time.Millisecond
+
 // behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.
 const behindEntries = 256
 
@@ -28,6 +31,8 @@ type Config struct {
 	Now     func() time.Time
 	// Gateway carries its messages to other partitions.
 	Gateway *gateway.Gateway
+	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
+	Deliver func(context.Context, *replica.Offspring) error
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
 }
@@ -52,6 +57,7 @@ type Hosted struct {
 // Start opens the replica in the background.
 func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
+	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
 		cfg: cfg, logger: cfg.Replica.Logger.With("group", cfg.Replica.Group),
 		stop: stop, stopped: make(chan struct{}),
@@ -134,6 +140,8 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
 			Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
 		}
+		status.Slot, status.SlotEnd = l.partition.Slots()
+		status.Sweeping = l.partition.Sweeping()
 		load := l.partition.Load()
 		status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
 		status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
@@ -151,6 +159,14 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
 	}
 	return <-answer
+}
+
+// MayFork is false once the replica is known not to be about to make the child that begins at a slot.
+func (h *Hosted) MayFork(ctx context.Context, slot uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	answer := make(chan bool, 1)
+	return h.call(ctx, func(l *loop) { answer <- l.partition.WillFork(slot) }) != nil || <-answer
 }
 
 // Vouch passes on an operator's word for the disk.
