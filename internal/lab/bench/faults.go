@@ -31,7 +31,7 @@ const (
 
 func needsFaultyNodes(w *workload.Workload) bool {
 	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
-		return f.OnNodes() && !slices.Contains([]string{"kill", "pause", "corrupt", "wipe", "rewind"}, f.Do)
+		return f.OnNodes() && !slices.Contains([]string{"split", "kill", "pause", "corrupt", "wipe", "rewind"}, f.Do)
 	})
 }
 
@@ -243,6 +243,9 @@ func (f *injection) harmNode(ctx context.Context, n *cluster.Node) (undo, error)
 	switch f.Do {
 	case "pause":
 		return func(context.Context) error { return n.Resume() }, n.Pause()
+	case "split":
+		_, err := n.Admin.Split(ctx, &api.Split{Partition: f.busiest()})
+		return func(context.Context) error { return nil }, err
 	case "power_loss":
 		_, err := n.PowerOff(ctx)
 		return n.Start, err

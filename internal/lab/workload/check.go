@@ -96,10 +96,12 @@ func (f Fault) check() error {
 		return errors.New("skew_clock needs a by_s, and no other fault takes one")
 	case f.Do == "stop_gateway":
 		return errors.Join(err, oneOf("who", f.Who, []string{""}))
+	case f.Do == "split":
+		return errors.Join(err, oneOf("who", f.Who, []string{"leader"}))
 	case f.OnWorkers():
 		return errors.Join(err, oneOf("do, for a worker,", f.Do, workerFaults))
 	default:
-		return errors.Join(err, oneOf("do", f.Do, append(nodeFaults, "stop_gateway")), oneOf("who", f.Who, slices.Concat(nodeTargets, workerTargets)))
+		return errors.Join(err, oneOf("do", f.Do, append(nodeFaults, "stop_gateway", "split")), oneOf("who", f.Who, slices.Concat(nodeTargets, workerTargets)))
 	}
 }
 

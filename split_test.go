@@ -1,0 +1,150 @@
+package keelson_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// splitting is a cluster of one partition, with a client.
+type splitting struct {
+	*nodetest.Cluster
+	t      *testing.T
+	client *keelson.Client
+}
+
+func newSplitting(t *testing.T) *splitting {
+	t.Parallel()
+	s := &splitting{Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3}), t: t}
+	var err error
+	s.client, err = keelson.Connect(t.Context(), keelson.Options{Addr: s.Addrs[1]})
+	s.check(err)
+	t.Cleanup(func() { s.client.Close() })
+	return s
+}
+
+func (s *splitting) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// split halves a partition, and returns when that is over.
+func (s *splitting) split(partition uint32) {
+	s.t.Helper()
+	admin := apiconnect.NewClusterClient(http.DefaultClient, "http://"+s.Addrs[0])
+	p := s.Node(0).Layout().Partition(partition)
+	_, err := admin.Split(s.t.Context(), &api.Split{Partition: partition, At: (p.Slot + p.SlotEnd) / 2})
+	s.check(err)
+	s.Await("the split", func() bool {
+		now := s.Node(0).Layout().Partition(partition)
+		return now.SlotEnd < p.SlotEnd && now.OtherHalf == 0
+	})
+}
+
+const spreadNames = 16 // enough for some to lie in every part
+
+func TestWritersReadersAndWatchersSeeNothingOfASplit(t *testing.T) {
+	s := newSplitting(t)
+	counts, ctx := keelson.NewKeys[int64]("count/"), t.Context()
+	watch, err := counts.Watch(ctx, s.client, keelson.WatchOptions{})
+	s.check(err)
+
+	var enough atomic.Bool
+	var all errgroup.Group
+	for i := range spreadNames {
+		all.Go(func() error {
+			name, scope := fmt.Sprint(i), s.client.With(ctx)
+			for want := int64(1); !enough.Load(); want++ {
+				added, err := counts.Add(scope, name, 1).Get()
+				if err != nil {
+					return err
+				}
+				if read, err := counts.Get(scope.Stale(), name); added != want || read != want || err != nil {
+					return fmt.Errorf("add %d to key %s gave %d, and a stale read %d: %w", want, name, added, read, err)
+				}
+			}
+			return counts.Delete(scope, name)
+		})
+	}
+	all.Go(func() error {
+		seen, deleted := map[string]int64{}, 0
+		for change, err := range watch.Changes(ctx) {
+			if seen[change.Key]++; err != nil || !change.Deleted && change.Value != seen[change.Key] {
+				return fmt.Errorf("change %d of key %s is %+v: %w", seen[change.Key], change.Key, change, err)
+			}
+			if change.Deleted {
+				if deleted++; deleted == spreadNames {
+					break
+				}
+			}
+		}
+		return nil
+	})
+	s.split(1)
+	s.split(2)
+	enough.Store(true)
+	s.check(all.Wait())
+}
+
+// A lease that only the old half went on renewing would lapse in the new one, and its calls be made again.
+func TestCallsInProgressOutlastASplitAndALease(t *testing.T) {
+	s := newSplitting(t)
+	calling := keelson.NewWorkflow[bool, int64]("calling")
+	var calls atomic.Int64
+	release := make(chan struct{})
+	ctx, stop := context.WithCancel(t.Context())
+	var working sync.WaitGroup
+	defer working.Wait()
+	defer stop()
+	worker := keelson.NewWorker(s.client, keelson.WorkerOptions{})
+	calling.Handle(worker, func(run *keelson.Run, makesCall bool) (int64, error) {
+		if !makesCall {
+			return 0, keelson.Sleep(run, "outlast", 2*leaseLength)
+		}
+		return keelson.Call(run, "call", func(ctx context.Context, _ string) (int64, error) {
+			calls.Add(1)
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+			return 0, ctx.Err()
+		})
+	})
+	working.Go(func() { _ = worker.Run(ctx) })
+	execute := func(prefix string, input bool) *errgroup.Group {
+		all := new(errgroup.Group)
+		for i := range spreadNames {
+			all.Go(func() error {
+				_, err := calling.Execute(ctx, s.client, fmt.Sprint(prefix, i), input)
+				return err
+			})
+		}
+		return all
+	}
+
+	callers := execute("call-", true)
+	s.Await("every call to begin", func() bool { return calls.Load() >= spreadNames })
+	s.split(1)
+	s.check(execute("sleep-", false).Wait()) // new runs are claimed in both halves meanwhile
+	close(release)
+	s.check(callers.Wait())
+	if n := calls.Load(); n != spreadNames {
+		t.Fatalf("%d runs made %d calls", spreadNames, n)
+	}
+}
+
+// leaseLength is that of a worker's lease.
+const leaseLength = 3 * time.Second
