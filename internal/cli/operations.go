@@ -36,8 +36,8 @@ func (g *globals) clusterDrain() *cobra.Command {
 
 func (g *globals) clusterRemove() *cobra.Command {
 	return g.emptying("remove", api.Duty_DUTY_REMOVE, "Drain a node, and take it out of the cluster",
-		"Drain a node, named by its id or its address, and take it out of the cluster. It may be dead.",
-		"node %d is removed, and can be stopped")
+		"Drain a node, named by its id or its address, and take it out of the cluster. Its process then ends. It may be dead already.",
+		"node %d is removed")
 }
 
 func (g *globals) emptying(verb string, duty api.Duty, short, long, done string) *cobra.Command {

@@ -23,18 +23,22 @@ func (g *globals) clusterStatus() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := s.print(status, "%s", summary(status.Layout)); err != nil || s.json {
-				return err
-			}
-			for _, list := range []listing{nodeListing(status), replicaListing(status), operationListing(status)} {
-				if err := list.print(s, all); err != nil {
-					return err
-				}
-			}
-			return nil
+			return s.printStatus(status, all)
 		})
 	cmd.Flags().BoolVar(&all, "all", false, "show every row of a large cluster")
 	return cmd
+}
+
+func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
+	if err := s.print(status, "%s", summary(status.Layout)); err != nil || s.json {
+		return err
+	}
+	for _, list := range []listing{nodeListing(status), replicaListing(status), operationListing(status)} {
+		if err := list.print(s, all); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listing is one table of the status.

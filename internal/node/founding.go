@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
@@ -46,10 +47,15 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	if err := n.tellAll(ctx, layout, nodepbconnect.FoundingClient.Reserve); err != nil {
+	reserved, err := tellAll(ctx, n, layout, nodepbconnect.FoundingClient.Reserve)
+	if err != nil {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
 	}
-	if err := n.tellAll(ctx, layout, nodepbconnect.FoundingClient.Found); err != nil {
+	for i, node := range layout.Nodes {
+		node.Zone = reserved[i].Zone
+	}
+	placement.Spread(layout) // again, now that the zones are known
+	if _, err := tellAll(ctx, n, layout, nodepbconnect.FoundingClient.Found); err != nil {
 		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the founding broke off: empty every node's folder, and try again: %v", err)
 		refusal.OutcomeUnknown = true
 		return nil, refusal
@@ -83,28 +89,29 @@ func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
 	return nil
 }
 
-func (n *Node) tellAll(
-	ctx context.Context, layout *api.Layout,
-	tell func(nodepbconnect.FoundingClient, context.Context, *nodepb.Identity) (*api.Empty, error),
-) error {
+func tellAll[Answer any](
+	ctx context.Context, n *Node, layout *api.Layout,
+	tell func(nodepbconnect.FoundingClient, context.Context, *nodepb.Identity) (Answer, error),
+) ([]Answer, error) {
+	answers := make([]Answer, len(layout.Nodes))
 	var all errgroup.Group
 	all.SetLimit(askingAtOnce)
-	for _, node := range layout.Nodes {
-		all.Go(func() error {
+	for i, node := range layout.Nodes {
+		all.Go(func() (err error) {
 			client := nodepbconnect.NewFoundingClient(n.client, "http://"+node.Addr)
-			if _, err := tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
+			if answers[i], err = tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
 				return fmt.Errorf("%s: %w", node.Addr, cmp.Or(errors.Unwrap(err), err)) // without the gRPC code
 			}
 			return nil
 		})
 	}
-	return all.Wait()
+	return answers, all.Wait()
 }
 
 // founding is the node as the Founding service.
 type founding struct{ *Node }
 
-func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.Empty, error) {
+func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.Node, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if layout := f.Layout(); layout != nil {
@@ -117,7 +124,7 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.Em
 		return nil, errors.Join(fmt.Errorf("the node's folder %s holds replicas of an earlier cluster", f.cfg.Dir), err)
 	}
 	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
-	return &api.Empty{}, nil
+	return &api.Node{Zone: f.cfg.Zone}, nil
 }
 
 func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empty, error) {

@@ -31,7 +31,7 @@ const (
 
 var texts = keelson.NewKeys[string]("")
 
-// trial is a cluster of three nodes with one partition.
+// trial is a cluster, as a rule of three nodes with one partition.
 type trial struct {
 	*testing.T
 	*cluster.Cluster
@@ -39,8 +39,12 @@ type trial struct {
 }
 
 func newTrial(t *testing.T) *trial {
+	return newTrialOf(t, cluster.Options{Faulty: true, ShortLog: true})
+}
+
+func newTrialOf(t *testing.T, opts cluster.Options) *trial {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Faulty: true, ShortLog: true})
+	c := clustertest.Start(t, opts)
 	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
 	t.Cleanup(cancel)
 	tr := &trial{t, c, ctx}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// This script changes its cluster, so it shares it with no other.
+func TestReshaping(t *testing.T) {
+	t.Parallel()
+	addrs := nodetest.Start(t, nodetest.Options{Nodes: 4, Replicas: 1}).Addrs
+	testscript.Run(t, testscript.Params{Dir: "testdata/reshape", Setup: func(env *testscript.Env) error {
+		env.Setenv("KEELSON_ADDR", addrs[0])
+		env.Setenv("LAST_ADDR", addrs[3])
+		return nil
+	}})
+}
+
+func TestTheStatusOfAThousandNodesShowsWhatNeedsAttention(t *testing.T) {
+	init := &api.Init{Partitions: 333}
+	for i := range 999 {
+		init.Addrs = append(init.Addrs, fmt.Sprint("node:", i+1))
+	}
+	layout, refusal := directory.Plan(init)
+	if refusal != nil {
+		t.Fatal(refusal)
+	}
+	status := &api.ClusterStatus{Layout: layout}
+	for _, n := range layout.Nodes {
+		status.Nodes = append(status.Nodes, &api.NodeStatus{Node: n})
+	}
+	for _, p := range layout.Partitions {
+		for _, id := range p.Nodes {
+			status.Nodes[id-1].Replicas = append(status.Nodes[id-1].Replicas, &api.ReplicaStatus{Partition: p.Id, Role: "follower"})
+		}
+	}
+	status.Nodes[776] = &api.NodeStatus{Node: layout.Nodes[776], Error: "connection refused"}
+	layout.Nodes[500].Duty = api.Duty_DUTY_DRAIN
+	status.Operations = placement.Operations(layout, nil)
+
+	show := func(all bool) string {
+		var out strings.Builder
+		if err := (&session{globals: new(globals), out: &out}).printStatus(status, all); err != nil {
+			t.Fatal(err)
+		}
+		return strings.Join(strings.FieldsFunc(out.String(), func(r rune) bool { return r == ' ' }), " ")
+	}
+	brief := show(false)
+	for _, want := range []string{"777 node:777 - silent 1 0 connection refused", "501 node:501 - draining", " 777 unreachable", "drain node 501"} {
+		if !strings.Contains(brief, want) {
+			t.Errorf("it lacks %q:\n%s", want, brief)
+		}
+	}
+	if lines, all := strings.Count(brief, "\n"), strings.Count(show(true), "\n"); lines > 20 || all < 2000 {
+		t.Errorf("%d lines, and %d with --all", lines, all)
+	}
+}
