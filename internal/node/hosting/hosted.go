@@ -185,11 +185,12 @@ func (h *Hosted) HandOver(ctx context.Context) {
 
 // HandOverTo is HandOver with the successor named.
 func (h *Hosted) HandOverTo(ctx context.Context, node uint32) error {
-	if err := h.call(ctx, func(l *loop) { l.partition.HandOver() }); err != nil {
+	var begun bool
+	if err := h.call(ctx, func(l *loop) { begun = l.partition.HandOverTo(node) }); err != nil {
 		return err
 	}
-	if !h.await(ctx, func(l *loop) bool { return l == nil || !l.leading }) {
-		return api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d did not take the lead: it may be down or behind", node)
+	if !begun || !h.await(ctx, func(l *loop) bool { return l == nil || !l.leading }) {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d did not take the lead: it is down or behind, or this node does not lead", node)
 	}
 	return nil
 }

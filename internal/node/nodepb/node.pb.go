@@ -224,9 +224,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr2t\n" +
-	"\bFounding\x124\n" +
-	"\aReserve\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty\x122\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr2s\n" +
+	"\bFounding\x123\n" +
+	"\aReserve\x12\x16.keelson.node.Identity\x1a\x10.keelson.v1.Node\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
 	"\tAdmission\x126\n" +
 	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2>\n" +
@@ -251,7 +251,8 @@ var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Application)(nil), // 1: keelson.node.Application
 	(*Version)(nil),     // 2: keelson.node.Version
 	(*api.Layout)(nil),  // 3: keelson.v1.Layout
-	(*api.Empty)(nil),   // 4: keelson.v1.Empty
+	(*api.Node)(nil),    // 4: keelson.v1.Node
+	(*api.Empty)(nil),   // 5: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	3, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
@@ -259,8 +260,8 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	0, // 2: keelson.node.Founding.Found:input_type -> keelson.node.Identity
 	1, // 3: keelson.node.Admission.Admit:input_type -> keelson.node.Application
 	2, // 4: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	4, // 5: keelson.node.Founding.Reserve:output_type -> keelson.v1.Empty
-	4, // 6: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	4, // 5: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
+	5, // 6: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
 	3, // 7: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
 	3, // 8: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
 	5, // [5:9] is the sub-list for method output_type

@@ -50,8 +50,8 @@ const (
 
 // FoundingClient is a client for the keelson.node.Founding service.
 type FoundingClient interface {
-	// Reserve is refused unless the node is empty. For a while it then joins no other cluster.
-	Reserve(context.Context, *nodepb.Identity) (*api.Empty, error)
+	// Reserve is refused unless the node is empty. For a while it then joins no other cluster. It answers with its zone.
+	Reserve(context.Context, *nodepb.Identity) (*api.Node, error)
 	// Found needs the reservation, which lives in memory. So it cannot reach a node that has since lost its disk.
 	Found(context.Context, *nodepb.Identity) (*api.Empty, error)
 }
@@ -67,7 +67,7 @@ func NewFoundingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 	baseURL = strings.TrimRight(baseURL, "/")
 	foundingMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Founding").Methods()
 	return &foundingClient{
-		reserve: connect.NewClient[nodepb.Identity, api.Empty](
+		reserve: connect.NewClient[nodepb.Identity, api.Node](
 			httpClient,
 			baseURL+FoundingReserveProcedure,
 			connect.WithSchema(foundingMethods.ByName("Reserve")),
@@ -84,12 +84,12 @@ func NewFoundingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 
 // foundingClient implements FoundingClient.
 type foundingClient struct {
-	reserve *connect.Client[nodepb.Identity, api.Empty]
+	reserve *connect.Client[nodepb.Identity, api.Node]
 	found   *connect.Client[nodepb.Identity, api.Empty]
 }
 
 // Reserve calls keelson.node.Founding.Reserve.
-func (c *foundingClient) Reserve(ctx context.Context, req *nodepb.Identity) (*api.Empty, error) {
+func (c *foundingClient) Reserve(ctx context.Context, req *nodepb.Identity) (*api.Node, error) {
 	response, err := c.reserve.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -108,8 +108,8 @@ func (c *foundingClient) Found(ctx context.Context, req *nodepb.Identity) (*api.
 
 // FoundingHandler is an implementation of the keelson.node.Founding service.
 type FoundingHandler interface {
-	// Reserve is refused unless the node is empty. For a while it then joins no other cluster.
-	Reserve(context.Context, *nodepb.Identity) (*api.Empty, error)
+	// Reserve is refused unless the node is empty. For a while it then joins no other cluster. It answers with its zone.
+	Reserve(context.Context, *nodepb.Identity) (*api.Node, error)
 	// Found needs the reservation, which lives in memory. So it cannot reach a node that has since lost its disk.
 	Found(context.Context, *nodepb.Identity) (*api.Empty, error)
 }
@@ -148,7 +148,7 @@ func NewFoundingHandler(svc FoundingHandler, opts ...connect.HandlerOption) (str
 // UnimplementedFoundingHandler returns CodeUnimplemented from all methods.
 type UnimplementedFoundingHandler struct{}
 
-func (UnimplementedFoundingHandler) Reserve(context.Context, *nodepb.Identity) (*api.Empty, error) {
+func (UnimplementedFoundingHandler) Reserve(context.Context, *nodepb.Identity) (*api.Node, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Founding.Reserve is not implemented"))
 }
 
