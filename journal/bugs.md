@@ -344,3 +344,12 @@ so leases ended early too. In that audit two of the three clocks were later ahea
 **Fixed** by allowing for drift beforehand ([log-time.md](log-time.md)). The same groups now trail by 0.07 and 0.33 ms.
 
 **Tests.** `TestADriftingLeaderEndsNoTimerAndNoLeaseEarly`. In the simulator, two servers in three now drift.
+
+## A stale read could miss the client's own step
+
+**Found by** reading. A step whose data is in another partition is answered by its run's partition, with an index of that one's log. A stale read
+of the key that it wrote then asked for nothing new, and a follower that was a moment behind gave the old value.
+
+**Fixed** in the driver: once it has been told of a step with effects, its next stale read in each partition is linearizable, and so gets an index.
+A client that both works on runs and reads from followers thus reads mostly from leaders. Relaying the site's index would spare that, but views
+know no indexes. `TestAStaleReadAfterAStepAsksTheLeaderOnce`.

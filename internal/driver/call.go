@@ -145,7 +145,10 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 		return nil, nil
 	}
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
-		answerer.saw(a.index)
+		raise(&answerer.index, a.index)
+	}
+	if len(reply.GetStep().GetEvent().GetEffects()) > 0 {
+		d.hearsay.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
 	// So neither proves anything.

@@ -39,7 +39,10 @@ type Driver struct {
 	routes atomic.Pointer[routes]
 	link   atomic.Pointer[link]
 	// clockMs is what to add to this machine's clock to get the cluster's.
-	clockMs  atomic.Int64
+	clockMs atomic.Int64
+	// hearsay counts the steps with effects that it has been told of. Those may lie in a partition that
+	// has given it no index since, so the next stale read in each is made linearizable.
+	hearsay  atomic.Uint64
 	trouble  streak
 	calls    sync.Pool
 	lookouts lookouts

@@ -29,6 +29,7 @@ type lane struct {
 	partition         uint32
 	room, waitingRoom *semaphore.Weighted
 	index             atomic.Uint64 // the highest in any answer
+	confirmed         atomic.Uint64 // how much of Driver.hearsay index is known to cover
 	trouble           streak
 	worksOn           atomic.Pointer[link] // that of the last success
 
@@ -164,9 +165,8 @@ func (l *lane) sweep() (awaited bool) {
 	return awaited
 }
 
-// saw raises the index below which stale reads must not go.
-func (l *lane) saw(index uint64) {
-	for old := l.index.Load(); index > old && !l.index.CompareAndSwap(old, index); {
-		old = l.index.Load()
+func raise(mark *atomic.Uint64, to uint64) {
+	for old := mark.Load(); to > old && !mark.CompareAndSwap(old, to); {
+		old = mark.Load()
 	}
 }

@@ -158,6 +158,11 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
+	hearsay := d.hearsay.Load()
+	if q.Consistency == api.Consistency_CONSISTENCY_STALE && lane.confirmed.Load() < hearsay {
+		q.Consistency = api.Consistency_CONSISTENCY_LINEARIZABLE
+		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
+	}
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
 	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		if q.Partition != 0 && q.Partition != lane.partition {
@@ -166,7 +171,11 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 		q.Partition, q.MinIndex = lane.partition, max(q.MinIndex, lane.index.Load())
 	}
 	c.wire.Query = c.encode(q)
-	return d.settle(ctx, lane, c)
+	reply, err := d.settle(ctx, lane, c)
+	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {
+		raise(&lane.confirmed, hearsay)
+	}
+	return reply, err
 }
 
 func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weight int64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -339,6 +340,32 @@ func TestItLeavesANodeThatAnswersNothingButOverload(t *testing.T) {
 	p.locked(func() {
 		if sum != 1 || swallowed > 1 {
 			t.Errorf("the sum is %d, after %d attempts on the node that is cut off", sum, swallowed)
+		}
+	})
+}
+
+// A step's outcome comes from its run's partition, with no index of the one that has its writes.
+func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
+	t.Parallel()
+	var asked []api.Consistency
+	p := &tap{onAnswer: func(r *request, a *api.Answer) bool {
+		if r.query.GetGet() != nil {
+			asked = append(asked, r.query.Consistency)
+		} else {
+			event := &api.Event{Effects: []*api.EffectRecord{{Kind: "put", Name: "a"}}}
+			a.Reply = api.Encode(&api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{Event: event}}})
+		}
+		return true
+	}}
+	c := connect(t, p, nodetest.Start(t, nodetest.Options{}).Addrs...)
+	const stale = api.Consistency_CONSISTENCY_STALE
+	c.get("a", stale)
+	must(c.Do(c.ctx, increment("b")))(t)
+	c.get("a", stale)
+	c.get("a", stale)
+	p.locked(func() {
+		if !slices.Equal(asked, []api.Consistency{stale, api.Consistency_CONSISTENCY_LINEARIZABLE, stale}) {
+			t.Errorf("the reads were %v", asked)
 		}
 	})
 }
