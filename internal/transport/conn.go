@@ -22,7 +22,7 @@ const (
 	// while less than this waits, and otherwise fails with ErrFull.
 	MaxQueuedBytes = 32 << 20
 
-	// beat is how often an idle side pings, and a waiting side counts silence.
+	// beat is how often a silent side pings, unless it has slowed down, and a waiting side counts silence.
 	beat = 200 * time.Millisecond
 	// A peer that sends nothing for this many beats counts as gone. The side that dialed has
 	// somewhere else to go, and gives up in the time of an election. The other only tidies up.
@@ -67,6 +67,7 @@ type Conn struct {
 	progress  chan struct{} // if not nil, closed when queued falls or err is set
 	meter     func(int)     // see Meter
 	pinger    *time.Timer   // nil in a Pipe
+	pace      pace
 	rest      rest
 	rested    bool  // rest has changed since the last read deadline
 	err       error // why nothing more can be sent
@@ -99,7 +100,7 @@ func (c *Conn) watch(patience int) *Conn {
 	c.patience = patience
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pinger = time.AfterFunc(beat, c.ping)
+	c.pinger, c.pace.since = time.AfterFunc(beat, c.ping), time.Now()
 	_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
 	return c
 }

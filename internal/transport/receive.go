@@ -25,10 +25,13 @@ var errBadLength = errors.New("peer sent a malformed message length")
 // that the peer closed the connection between two messages.
 func (c *Conn) Receive() ([][]byte, error) {
 	for {
-		resting := c.in.resting
+		resting, slow := c.in.resting, c.in.slow
 		msgs, err := c.in.split()
 		if c.in.resting != resting {
 			c.hearRest(c.in.resting)
+		}
+		if slow && !c.in.slow {
+			c.hearPace(false)
 		}
 		if len(msgs) > 0 {
 			return msgs, nil
@@ -57,6 +60,9 @@ func (c *Conn) read() error {
 	if change := cap(c.in.buf) - c.in.metered; change != 0 {
 		c.in.metered += change
 		c.meter(change)
+	}
+	if c.in.slow {
+		c.hearPace(true)
 	}
 	// The first deadline was set earlier, so it ends only part of a beat.
 	for silent := 0; ; silent++ {
@@ -101,6 +107,7 @@ type reader struct {
 	metered int    // the size of buf that the Conn's meter knows of
 	crowded bool   // the last read filled buf
 	resting bool   // the last that came was restBytes
+	slow    bool   // the last ping was slowPingBytes
 	err     error  // what ended the stream
 }
 
@@ -148,6 +155,9 @@ func (r *reader) measure() (count, end int, err error) {
 		size, n := binary.Uvarint(r.buf[end:])
 		if r.awaited = 0; n > 0 {
 			r.resting = size == 0 && n == len(restBytes)
+			if size == 0 && !r.resting {
+				r.slow = n == len(slowPingBytes)
+			}
 		}
 		switch {
 		case n == 0:

@@ -21,7 +21,7 @@ const (
 	maxReusedBytes = 2 << 20
 )
 
-// Message is what vtprotobuf generates. One that encodes to nothing is a ping.
+// Message is what vtprotobuf generates. One that encodes to nothing is not sent.
 type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -94,6 +94,7 @@ func (c *Conn) enqueue(msgs []Message) (err error) {
 			return err
 		}
 	}
+	out = append(out, c.paceSend()...)
 	if grown := cap(out) - cap(c.out); grown > 0 {
 		c.meter(grown)
 	}
@@ -110,6 +111,8 @@ func appendMessage(buf []byte, m Message) ([]byte, error) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		return nil, tooLarge(uint64(size))
+	} else if size == 0 {
+		return buf, nil
 	}
 	if need := binary.MaxVarintLen32 + size; need > cap(buf)-len(buf) {
 		buf = slices.Grow(buf, max(need, len(buf))) // append's gentler growth would copy a backlog many times
@@ -200,18 +203,21 @@ var pingBytes = []byte{0}
 
 // ping runs on every beat. An idle Conn also gives up its buffers here.
 func (c *Conn) ping() {
-	mayRest, signal := c.mayRest(), pingBytes // asked first, so that any later message shows in sent
+	var signal []byte
+	mayRest := c.mayRest() // asked first, so that any later message shows in sent
 	c.mu.Lock()
-	idle := c.err == nil && c.rest == awake && !c.sent && !c.writing && c.queued == 0
+	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow) && !c.writing && c.queued == 0
 	if idle {
 		c.dropBuffers()
 		if c.writing = true; mayRest {
 			c.setRest(restAsked)
 			signal = restBytes
+		} else {
+			signal = c.pace.nextPing()
 		}
 	}
 	if c.sent = false; c.err == nil && c.rest == awake {
-		c.pinger.Reset(beat)
+		c.pinger.Reset(beatOf(c.pace.slow))
 	}
 	c.mu.Unlock()
 	if idle {

@@ -1,0 +1,69 @@
+package transport
+
+import "time"
+
+// A connection on which something is awaited cannot rest, though it may carry only a long poll or
+// an idle group's heartbeats. So a side that has little to say pings once in a slowBeat, with
+// slowPingBytes. Its peer allows for that until it gets a plain ping, which goes out as soon as there
+// is more to say. Each direction has its own pace, and only its sender chooses it.
+
+const (
+	// slowBeat is a little over an idle group's heartbeat, which therefore needs no pings.
+	slowBeat = 6 * beat
+	// fewSends in a slowBeat count as little to say.
+	fewSends = 6
+)
+
+// slowPingBytes is the length zero, written in three bytes.
+var slowPingBytes = []byte{0x80, 0x80, 0}
+
+type pace struct {
+	slow  bool
+	since time.Time
+	sends int // since then
+}
+
+func beatOf(slow bool) time.Duration {
+	if slow {
+		return slowBeat
+	}
+	return beat
+}
+
+// nextPing is for a ping that will be sent.
+func (p *pace) nextPing() []byte {
+	if !p.slow && time.Since(p.since) >= slowBeat {
+		*p = pace{slow: p.sends <= fewSends, since: time.Now()}
+	}
+	if p.slow {
+		return slowPingBytes
+	}
+	return pingBytes
+}
+
+// paceSend counts a send, and returns what must follow it. The caller holds mu.
+func (c *Conn) paceSend() (ping []byte) {
+	p := &c.pace
+	if p.sends++; !p.slow {
+		return nil
+	}
+	if time.Since(p.since) >= slowBeat {
+		p.since, p.sends = time.Now(), 1
+	}
+	if p.sends > fewSends {
+		p.slow, ping = false, pingBytes
+	}
+	if c.rest == awake {
+		c.pinger.Reset(beatOf(p.slow))
+	}
+	return ping
+}
+
+// hearPace gives the peer one of its beats from now.
+func (c *Conn) hearPace(slow bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rest == awake && c.pinger != nil {
+		_ = c.socket.SetReadDeadline(time.Now().Add(beatOf(slow))) // a broken socket fails its next read
+	}
+}
