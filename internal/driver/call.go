@@ -35,8 +35,10 @@ type call struct {
 	sent func()
 
 	// Of the current attempt.
-	link  *link
-	dueAt int64
+	link       *link
+	sweepsLeft int64
+	// swept is set by the first sweep, which may have begun to wait before the attempt did.
+	swept bool
 	ended chan answer
 }
 

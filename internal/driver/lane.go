@@ -119,8 +119,12 @@ func (l *lane) enter(c *call, on *link) {
 	defer l.mu.Unlock()
 	l.attempts++
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
-	c.link, c.dueAt = on, l.sweeps+1+int64((c.wait+c.patience)/sweepEvery)
+	c.link, c.swept, c.sweepsLeft = on, false, int64((c.wait+c.patience)/sweepEvery)
 	l.pending[c.wire.Tag] = c
+	select {
+	case on.used <- struct{}{}:
+	default:
+	}
 }
 
 // deliver ends an attempt, unless it has ended.
@@ -147,10 +151,11 @@ func (l *lane) abort(match func(*call) bool) {
 }
 
 // sweep advances the lane's clock. Time is counted in sweeps so that a pause of this process is
-// not blamed on the node. It reports whether an attempt is under way that a leader should answer at once.
-func (l *lane) sweep() (awaited bool) {
+// not blamed on the node. It reports whether an attempt is under way that a leader should answer at once,
+// and whether one could time out within a nap.
+func (l *lane) sweep(sweeps int64) (awaited, urgent bool) {
 	l.mu.Lock()
-	l.sweeps++
+	l.sweeps += sweeps
 	now := l.sweeps
 	for namespace, all := range l.sessions {
 		if now-all.usedAt > idleSweeps {
@@ -160,9 +165,13 @@ func (l *lane) sweep() (awaited bool) {
 	l.mu.Unlock()
 	l.abort(func(c *call) bool {
 		awaited = awaited || c.wait == 0 && !c.wire.Stale
-		return c.dueAt <= now
+		if c.swept {
+			c.sweepsLeft -= sweeps
+		}
+		c.swept, urgent = true, urgent || c.sweepsLeft < napSweeps
+		return c.sweepsLeft <= 0
 	})
-	return awaited
+	return awaited, urgent
 }
 
 func raise(mark *atomic.Uint64, to uint64) {

@@ -16,6 +16,8 @@ import (
 const (
 	// sweepEvery is how often attempts are checked for their time-outs.
 	sweepEvery = 250 * time.Millisecond
+	// While there are only long waits, or none, up to this many sweeps are made as one.
+	napSweeps = 20
 	// dialStagger is how long a node that does not answer delays the try of the next.
 	dialStagger = 200 * time.Millisecond
 	// The Driver moves on from a node through which nothing has worked for nodePatience, or one
@@ -31,6 +33,7 @@ type link struct {
 	conn     *transport.Conn
 	layout   *api.Layout   // the node's greeting
 	early    [][]byte      // what came along with the greeting
+	used     chan struct{} // has a token if an attempt has begun since watch last looked
 	broken   chan struct{} // closed when nothing more will be received
 	replaced chan struct{} // closed when the Driver has another link, or is closed
 }
@@ -82,22 +85,19 @@ func (d *Driver) use(l *link) {
 
 // watch times attempts out, and returns when the link should be replaced, with the patience for the next.
 func (d *Driver) watch(l *link, patience time.Duration) time.Duration {
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-d.life.Done():
-			return 0
-		case <-l.broken:
+	for nap := false; ; {
+		sweeps := d.awaitSweep(l, nap)
+		if sweeps == 0 {
 			return nodePatience
-		case <-ticker.C:
 		}
+		nap = true
 		d.lookouts.sweep()
 		routes := d.routes.Load()
 		var stuck bool
 		for _, lane := range routes.lanes {
 			// A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
-			if awaited := lane.sweep(); awaited {
+			awaited, urgent := lane.sweep(sweeps)
+			if nap = nap && !awaited && !urgent; awaited {
 				d.trouble.begin()
 			}
 			if lane.worksOn.Load() == l {
@@ -109,6 +109,28 @@ func (d *Driver) watch(l *link, patience time.Duration) time.Duration {
 			return min(2*patience, partitionPatience)
 		}
 	}
+}
+
+// awaitSweep returns how many sweeps are due, or 0 if the link or the Driver has ended. A nap ends
+// with the first sweep after an attempt has begun.
+func (d *Driver) awaitSweep(l *link, nap bool) int64 {
+	var slept int64
+	if began := time.Now(); nap {
+		select {
+		case <-d.life.Done():
+		case <-l.broken:
+		case <-l.used:
+		case <-time.After((napSweeps - 1) * sweepEvery):
+		}
+		slept = min(int64(time.Since(began)/sweepEvery), napSweeps-1)
+	}
+	select {
+	case <-d.life.Done():
+	case <-l.broken:
+	case <-time.After(sweepEvery):
+		return slept + 1
+	}
+	return 0
 }
 
 func (d *Driver) receive(l *link) {
@@ -221,7 +243,7 @@ func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 		_ = conn.Close()
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return &link{addr: addr, conn: conn, layout: greeting.Layout, early: messages[1:],
+	return &link{addr: addr, conn: conn, layout: greeting.Layout, early: messages[1:], used: make(chan struct{}, 1),
 		broken: make(chan struct{}), replaced: make(chan struct{})}, nil
 }
 
