@@ -3,7 +3,7 @@ package collector
 import (
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
+	"unsafe"
 )
 
 const (
@@ -35,15 +35,21 @@ func newGround() *ground {
 }
 
 // mapGround goes piece by piece, since the kernel refuses any one mapping that exceeds its memory.
-func mapGround() (start uintptr) {
+func mapGround() uintptr {
 	pieces := make([][]byte, groundBytes/minGarbage)
 	for i := range pieces {
 		pieces[i] = make([]byte, minGarbage)
 	}
-	for _, piece := range slices.Backward(pieces) {
-		start = preferHugePages(piece)
-	}
-	return start
+	return uintptr(unsafe.Pointer(&pieces[0][0]))
+}
+
+func (g *ground) take() { preferHugePages(g.start, groundBytes, true) }
+
+// leave gives back all that the heap does not use. The kernel would fill huge pages up again.
+func (g *ground) leave() {
+	preferHugePages(g.start, groundBytes, false)
+	debug.FreeOSMemory()
+	g.prepared = 0
 }
 
 func (g *ground) prepare() {

@@ -1,19 +1,24 @@
 package collector
 
-import (
-	"unsafe"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // The kernel may lack huge pages or refuse them, and the heap is then only slower.
 
-func preferHugePages(memory []byte) (start uintptr) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	return uintptr(unsafe.Pointer(&memory[0]))
+func preferHugePages(start uintptr, size int, prefer bool) {
+	if prefer {
+		advise(start, size, unix.MADV_HUGEPAGE)
+	} else {
+		advise(start, size, unix.MADV_NOHUGEPAGE)
+	}
 }
 
-// populate takes the page faults of a range, and changes none of its bytes.
+// populate takes the page faults of a range, and changes none of its bytes. Small pages that an
+// idle time has left there are joined.
 func populate(start uintptr, size int) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(size), unix.MADV_POPULATE_WRITE)
+	advise(start, size, unix.MADV_POPULATE_WRITE)
+	advise(start, size, unix.MADV_COLLAPSE)
+}
+
+func advise(start uintptr, size int, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(size), advice)
 }

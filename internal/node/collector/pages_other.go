@@ -2,6 +2,6 @@
 
 package collector
 
-func preferHugePages([]byte) (start uintptr) { return 0 }
+func preferHugePages(uintptr, int, bool) {}
 
 func populate(uintptr, int) {}
