@@ -72,6 +72,10 @@ func (c *courier) carry() {
 	}
 }
 
+func (c *courier) isCarrying() bool {
+	return slices.ContainsFunc(c.channels, func(ch *channel) bool { return len(ch.queue) > 0 })
+}
+
 // deal reads on in the outbox.
 func (c *courier) deal() {
 	var rows int

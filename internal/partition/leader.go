@@ -193,6 +193,14 @@ func (l *leader) untilDue() time.Duration {
 	return wait
 }
 
+// patience is how long all that waits at the leader can do without another look.
+func (l *leader) patience(now time.Duration) time.Duration {
+	if len(l.turns.wanted) > 0 || l.courier.isCarrying() {
+		return replica.TickInterval
+	}
+	return min(l.polls.patience(now), l.abroad.patience(now))
+}
+
 // turnAway refuses an entry that was not logged, as happens while leadership is being handed over.
 func (l *leader) turnAway(b *batch, cause error) {
 	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -88,6 +90,14 @@ func (l *lot) overdue(now time.Duration) *Request {
 	r := l.byDeadline[0]
 	l.remove(r)
 	return r
+}
+
+// patience is how long it is until the first deadline. That need not be met to better than a tick.
+func (l *lot) patience(now time.Duration) time.Duration {
+	if l.len() == 0 {
+		return api.MaxWait
+	}
+	return max(l.byDeadline[0].deadline-now, replica.TickInterval)
 }
 
 func (l *lot) withdraw(caller Caller, tag uint64) {

@@ -106,8 +106,8 @@ func (p *Partition) eachLot(do func(*lot)) {
 	}
 }
 
-// Advance does what can be done now. It returns how long it can wait for the next call. After an
-// error the partition must be closed.
+// Advance does what can be done now. It returns how long it can wait for the next call, ticks
+// apart. After an error the partition must be closed.
 func (p *Partition) Advance() (wait time.Duration, err error) {
 	// Serving comes first, so that the next entry is being committed while the last is applied.
 	if !p.Stopped() {
@@ -146,10 +146,11 @@ func (p *Partition) serve() (wait time.Duration) {
 	// Answers go first, so that their callers are at work while the next entry is made.
 	p.out.flush()
 	if p.leader == nil {
-		return replica.TickInterval
+		return p.reads.patience(p.host.Mono())
 	}
 	p.leader.courier.carry()
-	return p.leader.propose()
+	wait, now := p.leader.propose(), p.host.Mono()
+	return min(wait, p.reads.patience(now), p.leader.patience(now))
 }
 
 func (p *Partition) refuse(r *Request, err *api.Error) {

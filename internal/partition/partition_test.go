@@ -296,3 +296,50 @@ func TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage(t *testing.T) {
 		t.Errorf("the replica stopped with %v", err)
 	}
 }
+
+// sleep lets time pass as a node does: the partition gets a turn only when it has asked for one.
+func (d *desk) sleep(span time.Duration, done func() bool) (turns int) {
+	for end := d.now + span; d.now < end && !done(); turns++ {
+		d.now += min(d.advance(), max(d.p.Rest(), replica.TickInterval))
+		d.p.Tick()
+		d.commit()
+	}
+	return turns
+}
+
+func TestAnIdlePartitionSeldomTurnsOrLogs(t *testing.T) {
+	d, never := newDesk(t), func() bool { return false }
+	d.send(push())
+	d.sleep(time.Hour, never)
+	before := d.p.Applied()
+	if turns, entries := d.sleep(time.Hour, never), d.p.Applied()-before; turns > 4000 || entries > 4 {
+		t.Errorf("%d turns and %d entries in an hour", turns, entries)
+	}
+}
+
+func TestWaitsEndOnTimeAtRest(t *testing.T) {
+	const wait = 5321 * time.Millisecond
+	waitMs := uint32(wait.Milliseconds())
+	for name, begin := range map[string]func(*desk) uint64{
+		"a pop": func(d *desk) uint64 { return d.send(pop(wait)) },
+		"a read": func(d *desk) uint64 {
+			q := &api.Query{Namespace: "test", WaitMs: waitMs, Kind: &api.Query_Read{Read: &api.Read{Stream: "s", Limit: 1}}}
+			q.Address()
+			return d.submit(&api.Call{Query: api.Encode(q)})
+		},
+		"a delay": func(d *desk) uint64 {
+			delayed := push()
+			delayed.Effects[0].GetPush().DelayMs = int64(waitMs)
+			d.send(delayed)
+			return d.send(pop(api.MaxWait))
+		},
+	} {
+		d := newDesk(t)
+		start, tag := d.now, begin(d)
+		d.commit()
+		d.sleep(time.Minute, func() bool { return d.answers[tag] != nil })
+		if took := d.now - start; took < wait || took > wait+2*replica.TickInterval {
+			t.Errorf("%s of %v took %v", name, wait, took)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
 )
 
 // reads are the queries on their way to an answer. A query first waits until the state is new
@@ -103,6 +104,14 @@ func (p *Partition) answerReads() {
 		}
 	}
 	rs.woken = emptied(rs.woken)
+}
+
+// patience is how long the reads can do without another look.
+func (rs *reads) patience(now time.Duration) time.Duration {
+	if len(rs.early) > 0 {
+		return replica.TickInterval
+	}
+	return rs.parked.patience(now)
 }
 
 // answerOrPark returns the size of the answer.

@@ -54,23 +54,24 @@ type chaos struct {
 	backups map[uint32][]*vfs.MemFS
 }
 
-func runChaos(t *testing.T, seed uint64) *group {
+func newChaos(t *testing.T, seed uint64) *chaos {
 	size := []int{3, 5, 3, 3, 1, 3, 5, 3}[seed%8]
-	c := chaos{group: newGroup(t, seed, size, smallLog, repeatable), backups: map[uint32][]*vfs.MemFS{}}
+	c := &chaos{group: newGroup(t, seed, size, smallLog, repeatable), backups: map[uint32][]*vfs.MemFS{}}
 	for _, i := range c.Rand.Perm(size)[:size/2] {
 		c.frail = append(c.frail, c.ids[i])
 	}
 	c.write(1)
+	return c
+}
+
+func runChaos(t *testing.T, seed uint64) *group {
+	c := newChaos(t, seed)
 	stop := c.load(20 * time.Millisecond)
 	for range 60 {
 		c.strike()
 		c.Run(c.Draw(sim.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
 	}
-	c.note("heal everything")
-	c.healNetwork()
-	for _, id := range c.ids {
-		c.healNode(id)
-	}
+	c.healAll()
 	c.write(20)
 	stop()
 	c.settle()
@@ -78,6 +79,14 @@ func runChaos(t *testing.T, seed uint64) *group {
 	c.settle()
 	c.kill(c.ids...)
 	return c.group
+}
+
+func (c *chaos) healAll() {
+	c.note("heal everything")
+	c.healNetwork()
+	for _, id := range c.ids {
+		c.healNode(id)
+	}
 }
 
 func (c *chaos) healNetwork() {

@@ -173,7 +173,7 @@ type partial struct {
 }
 
 func (r *Replica) tickPartial() {
-	if r.partial.removeAt == r.ticks {
+	if r.partial.removeAt != 0 && r.partial.removeAt <= r.ticks {
 		r.partial = partial{removing: true}
 		r.background(r.folder().removeIncoming, func() { r.partial = partial{} })
 	}

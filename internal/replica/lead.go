@@ -57,6 +57,7 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	}
 	if err == nil {
 		l.proposed++
+		r.stir()
 		r.catchUp.allow(2 * len(l.scratch))
 		return l.proposed, nil
 	}
@@ -85,6 +86,7 @@ func (r *Replica) Barrier(done func(error)) {
 func (r *Replica) serveBarriers() {
 	l := &r.leader
 	if len(l.unsent) > 0 {
+		r.stir()
 		l.readCount++
 		l.reads = append(l.reads, read{id: l.readCount, done: l.unsent})
 		l.unsent = nil

@@ -65,6 +65,7 @@ type Replica struct {
 	leader   leader
 	catchUp  catchUp
 	election election
+	rest     rest
 	clock    clock
 	digests  digests
 	forks    forks
@@ -130,12 +131,13 @@ func (r *Replica) Receive(from NodeID, m *replicapb.Message) {
 	}
 }
 
-// Tick moves the replica's time-outs on by TickInterval.
+// Tick moves the replica's time-outs on by TickInterval, unless it rests.
 func (r *Replica) Tick() {
-	if r.err != nil {
+	if r.err != nil || r.Rest() > 0 {
 		return
 	}
 	defer r.catch()
+	r.finishRest()
 	r.ticks++
 	r.tickRollCall()
 	r.tickIncoming()
@@ -152,7 +154,9 @@ func (r *Replica) Tick() {
 	if r.standsAside() {
 		return
 	}
-	r.raft.Tick()
+	if !r.tickRest() {
+		r.raft.Tick()
+	}
 	r.tickElection()
 	if r.soft.RaftState == raft.StateLeader {
 		r.tickLeader()
@@ -185,6 +189,7 @@ func (r *Replica) advance() {
 		r.drain()
 	}
 	r.startInstall()
+	r.checkRest()
 }
 
 // Pending reports whether another Advance has work to do at once.

@@ -87,6 +87,16 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		}
 		r.election.leaderSeen = r.ticks
 	}
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		if w.Term >= r.term {
+			r.hearLeader(w.Rest)
+		}
+	case raftpb.MsgPreVote:
+		if r.leader.leading {
+			r.stir() // the sender has missed a heartbeat
+		}
+	}
 	if p := r.peer(w.From); p != nil {
 		p.heard, p.applied = r.ticks, w.Applied
 	}
@@ -114,6 +124,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		if w.LogTerm, err = r.log.Term(w.Commit); err != nil {
 			w.Commit = 0
 		}
+		w.Rest = r.rest.until != 0
 	case raftpb.MsgApp:
 		if p := r.peer(w.To); p != nil {
 			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)

@@ -52,6 +52,7 @@ var faults = []fault{
 	{"give a new layout to", (*nemesis).changeLayout},
 	{"cut from its peers", (*nemesis).isolate},
 	{"cut some links of", (*nemesis).cutLinks},
+	{"keep all clients away, so that groups rest, not only from", (*nemesis).lull},
 	{"drop the answers of", (*nemesis).dropAnswers},
 	{"spoil the network around", (*nemesis).spoilNetwork},
 	{"stall the disk of", (*nemesis).stallDisk},
@@ -257,6 +258,17 @@ func (n *nemesis) isolate(id uint32) {
 	for _, other := range n.serverIDs() {
 		if other != id {
 			pairs = append(pairs, [2]uint32{id, other}, [2]uint32{other, id})
+		}
+	}
+	n.cut(pairs)
+}
+
+// lull leaves the servers to their timers, and to the faults that follow.
+func (n *nemesis) lull(uint32) {
+	var pairs [][2]uint32
+	for _, client := range idsFrom(firstUserID, userNodes+workerNodes) {
+		for _, server := range n.serverIDs() {
+			pairs = append(pairs, [2]uint32{client, server})
 		}
 	}
 	n.cut(pairs)

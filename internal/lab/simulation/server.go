@@ -118,7 +118,7 @@ func newHosted(s *server, place *api.Partition) *hosted {
 	h := &hosted{Host: sim.Host{Process: s.Process, Group: place.Id}, s: s, place: place}
 	h.open()
 	h.After(s.c.Draw(sim.Span{Max: replica.TickInterval}), func() {
-		h.Every(replica.TickInterval, func() { h.touch((*partition.Partition).Tick) })
+		h.Every(replica.TickInterval, h.tick)
 	})
 	return h
 }
@@ -135,6 +135,15 @@ func (h *hosted) open() {
 		h.note("cannot open: %v", err)
 		h.After(reopenDelay, h.open)
 	}
+}
+
+// tick leaves a resting replica alone, as a node does, so that only its own waits can wake it.
+func (h *hosted) tick() {
+	if h.partition != nil && h.partition.Rest() > 0 {
+		h.s.c.counts["ticks at rest"]++
+		return
+	}
+	h.touch((*partition.Partition).Tick)
 }
 
 // touch calls the partition, if there is one.
@@ -158,7 +167,7 @@ func (h *hosted) advance() {
 		return
 	}
 	now, wait := h.s.c.Now(), max(wait, turnTime)
-	if err == nil && wait < replica.TickInterval && (h.wakeAt <= now || now+wait < h.wakeAt) {
+	if err == nil && wait < max(replica.TickInterval, h.partition.Rest()) && (h.wakeAt <= now || now+wait < h.wakeAt) {
 		h.wakeAt = now + wait
 		h.After(wait, func() { h.touched = true })
 	}

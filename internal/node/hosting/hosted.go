@@ -128,7 +128,12 @@ func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
 }
 
 // SetLayout takes a newer layout, which the loop picks up before it proposes again.
-func (h *Hosted) SetLayout(layout *api.Layout) { h.layout.Store(layout) }
+func (h *Hosted) SetLayout(layout *api.Layout) {
+	h.layout.Store(layout)
+	if l, _ := h.current(); l != nil {
+		l.nudge()
+	}
+}
 
 // Status says why, if the replica is closed.
 func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {

@@ -134,7 +134,7 @@ func (l *loop) turn() (again bool) {
 		return true
 	}
 	now := l.Mono()
-	if at := min(now+wait, l.tickAt); l.alarmAt <= now || (at-l.alarmAt).Abs() > alarmSlack {
+	if at := min(now+wait, max(l.tickAt, now+l.partition.Rest())); l.alarmAt <= now || (at-l.alarmAt).Abs() > alarmSlack {
 		l.alarmAt = at
 		l.alarm.Reset(at - now)
 	}

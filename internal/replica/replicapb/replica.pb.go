@@ -141,7 +141,9 @@ type Raft struct {
 	// Numbered from index + 1.
 	Entries []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// How far the sender has applied.
-	Applied       uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	// In a heartbeat: the group is idle, and the next may be a rest away.
+	Rest          bool `protobuf:"varint,15,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Raft) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *Raft) GetRest() bool {
+	if x != nil {
+		return x.Rest
+	}
+	return false
 }
 
 type Entry struct {
@@ -1352,7 +1361,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xba\x02\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xce\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1367,7 +1376,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x120\n" +
 	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\"X\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x12\n" +
+	"\x04rest\x18\x0f \x01(\bR\x04rest\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +

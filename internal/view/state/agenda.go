@@ -81,10 +81,13 @@ const (
 	maxLookAheadMs = 10_000
 	// lookAheadGaps is the horizon in between, in times the gap since the last entry.
 	lookAheadGaps = maxLookAheadMs / minLookAheadMs
+	// Once the looks are all that it logs, they grow further apart by this factor, up to an hour.
+	idleLookAheadGaps = 8
+	idleLookAheadMs   = 3_600_000
 )
 
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
-	horizon := tx.Now + max(min(tx.gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs)
+	horizon := tx.Now + max(min(tx.gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs, min(tx.gapMs*idleLookAheadGaps, idleLookAheadMs))
 	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
 		if at := dueTime(key); at > tx.Now || len(due) == limit {
 			return due, at
