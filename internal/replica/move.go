@@ -81,6 +81,11 @@ func (r *Replica) tendMembers(progress []progress) {
 	}
 }
 
+// isMoving is true on a leader whose group has yet to reach its placement.
+func (r *Replica) isMoving() bool {
+	return r.leader.leading && (isJoint(r.members) || r.members.Reached < max(r.cfg.Placement.GetVersion(), r.members.Placement.GetVersion()))
+}
+
 // isIdleLearner is true of one that is not wanted any more, or has fallen silent.
 func (r *Replica) isIdleLearner(m *replicapb.Member) bool {
 	return m.Learner && (!slices.Contains(r.members.Placement.GetNodes(), nodeOf(m.Id)) || r.silent(r.peer(m.Id)))

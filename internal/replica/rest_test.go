@@ -68,7 +68,7 @@ func TestFailoverAtRest(t *testing.T) {
 		limit  time.Duration
 	}{
 		{"kill", func(g *group) { g.kill(1) }, 300 * time.Millisecond},
-		{"hand over", func(g *group) { g.procs[1].Do(g.procs[1].r.HandOver) }, 50 * time.Millisecond},
+		{"hand over", func(g *group) { g.procs[1].Do(func() { g.procs[1].r.HandOver() }) }, 50 * time.Millisecond},
 		{"pause", func(g *group) { g.procs[1].Pause() }, silently},
 		{"power cut", func(g *group) { g.powerCut(1) }, silently},
 		{"cut off", func(g *group) { g.Net.Isolate(1) }, silently},
@@ -133,6 +133,15 @@ func TestARestingLeaderIsNotDisturbed(t *testing.T) {
 	if len(g.leaders) != 1 || !g.procs[1].leading {
 		t.Fatalf("leaders by term: %v", g.leaders)
 	}
+}
+
+func TestARestingGroupMovesPromptly(t *testing.T) {
+	g := restingGroup(t, 1, 3)
+	start := g.Now()
+	if g.move(2, 3, 4); g.Now()-start > 2*time.Second {
+		t.Errorf("took %v", g.Now()-start)
+	}
+	g.await("a rest", func() bool { return g.resting(g.ids...) })
 }
 
 func TestLogTimeKeepsUpAtRest(t *testing.T) {
