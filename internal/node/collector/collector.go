@@ -26,13 +26,13 @@ const (
 	// In lookEvery a busy node allocates a small part of minGarbage.
 	lookEvery = 50 * time.Millisecond
 
-	// A node is idle while it has less than idleLive in use, and allocates less than idleGarbage
-	// between two looks, which are idleLookEvery apart. It then collects at that much garbage.
-	idleLive      = 32 << 20
-	idleGarbage   = 8 << 20
-	idleLookEvery = time.Second
-	// A busy node becomes idle after it has looked so for this many times idleLookEvery.
-	calmLooks = 5
+	// A node is idle while it has less than idleLive in use, and allocates less than idleRate a second.
+	idleLive = 32 << 20
+	idleRate = 8 << 20
+	// idlePercent, of the ballast for the most part, is then the runtime's goal: about 8 MiB of garbage.
+	idlePercent = 6
+	// calmTime is how long a busy node must look idle.
+	calmTime = 5 * time.Second
 )
 
 // Run collects whenever there is a third as much garbage as live data, most of which is caches that cost
@@ -46,74 +46,74 @@ func Run(ctx context.Context) {
 	ballast := make([]byte, minGarbage)
 	defer runtime.KeepAlive(ballast)
 	ground := newGround()
-	defer debug.SetGCPercent(debug.SetGCPercent(backstopPercent))
-	h := newHeap()
-	for ctx.Err() == nil {
-		h.runIdle(ctx)
+	defer debug.SetGCPercent(debug.SetGCPercent(idlePercent))
+	for {
+		if awaitWork(ctx); ctx.Err() != nil {
+			return
+		}
+		debug.SetGCPercent(backstopPercent)
 		ground.take()
-		h.runBusy(ctx, ground)
+		collectEarly(ctx, ground)
+		debug.SetGCPercent(idlePercent)
 		ground.leave()
 	}
 }
 
-// heap is what the last look showed, without the ballast.
+// heap is one look at it, without the ballast.
 type heap struct {
-	samples                  []metrics.Sample
+	at                       time.Time
 	live, garbage, allocated int64
 }
 
-func newHeap() *heap {
-	h := &heap{samples: []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-	}}
-	h.look()
-	return h
+func look() heap {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	live, objects := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+	return heap{time.Now(), live - minGarbage, objects - live, int64(samples[2].Value.Uint64())}
 }
 
-func (h *heap) look() {
-	metrics.Read(h.samples)
-	live, objects := int64(h.samples[0].Value.Uint64()), int64(h.samples[1].Value.Uint64())
-	h.live, h.garbage, h.allocated = live-minGarbage, objects-live, int64(h.samples[2].Value.Uint64())
+func (h heap) isIdleSince(before heap) bool {
+	return h.live < idleLive && float64(h.allocated-before.allocated) < idleRate*h.at.Sub(before.at).Seconds()
 }
 
-// lookAfter reports false if ctx ends first.
-func (h *heap) lookAfter(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		h.look()
-		return true
-	case <-ctx.Done():
-		return false
+// awaitWork returns when the node is no longer idle. It needs no timer: it looks after each of the runtime's cycles.
+func awaitWork(ctx context.Context) {
+	for before := look(); ; {
+		collected := make(chan struct{})
+		runtime.AddCleanup(new(*int), func(c chan struct{}) { close(c) }, collected)
+		select {
+		case <-collected:
+		case <-ctx.Done():
+			return
+		}
+		now := look()
+		if !now.isIdleSince(before) {
+			return
+		}
+		before = now
 	}
 }
 
-func (h *heap) isIdleSince(allocated int64) bool {
-	return h.live < idleLive && h.allocated-allocated < idleGarbage
-}
-
-// runIdle returns when the node has become busy.
-func (h *heap) runIdle(ctx context.Context) {
-	for before := h.allocated; h.lookAfter(ctx, idleLookEvery) && h.isIdleSince(before); before = h.allocated {
-		if h.garbage > idleGarbage {
+// collectEarly returns when the node has become idle.
+func collectEarly(ctx context.Context, ground *ground) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for before := look(); ; {
+		ground.prepare()
+		now := look()
+		if now.garbage > max(now.live/3, minGarbage) {
 			runtime.GC()
 		}
-	}
-}
-
-// runBusy returns when the node has become idle.
-func (h *heap) runBusy(ctx context.Context, ground *ground) {
-	for calm := 0; calm < calmLooks; calm++ {
-		before := h.allocated
-		for range idleLookEvery / lookEvery {
-			if ground.prepare(); h.garbage > max(h.live/3, minGarbage) {
-				runtime.GC()
-			}
-			if !h.lookAfter(ctx, lookEvery) {
+		if now.at.Sub(before.at) >= calmTime {
+			if now.isIdleSince(before) {
 				return
 			}
+			before = now
 		}
-		if !h.isIdleSince(before) {
-			calm = -1
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
 		}
 	}
 }

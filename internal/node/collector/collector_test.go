@@ -1,10 +1,10 @@
 package collector
 
 import (
-	"context"
 	"runtime"
 	"runtime/metrics"
 	"testing"
+	"time"
 )
 
 var sink []byte
@@ -15,17 +15,34 @@ func read(name string) uint64 {
 	return samples[0].Value.Uint64()
 }
 
-func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
+// runBusy runs the collector, and allocates until it takes the process for busy.
+func runBusy(t *testing.T) {
 	t.Setenv("GOGC", "")
-	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
-		Run(ctx)
+		Run(t.Context())
 		close(done)
 	}()
+	t.Cleanup(func() { <-done })
 	for read("/gc/gogc:percent") != backstopPercent {
+		sink = make([]byte, 64<<10)
 		runtime.Gosched()
 	}
+}
+
+func TestGivesMemoryBackOnceIdle(t *testing.T) {
+	runBusy(t)
+	for range 64 {
+		sink = make([]byte, 1<<20)
+	}
+	for read("/gc/gogc:percent") != idlePercent ||
+		read("/memory/classes/heap/objects:bytes")+read("/memory/classes/heap/free:bytes") > minGarbage+idleLive {
+		time.Sleep(lookEvery)
+	}
+}
+
+func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
+	runBusy(t)
 	runtime.GC()
 	forced, automatic := read("/gc/cycles/forced:gc-cycles"), read("/gc/cycles/automatic:gc-cycles")
 	for range minGarbage>>20 + 8 {
@@ -37,8 +54,6 @@ func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
 		}
 		runtime.Gosched()
 	}
-	cancel()
-	<-done
 }
 
 func TestTheEnvironmentHasTheLastWord(t *testing.T) {
