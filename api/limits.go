@@ -60,6 +60,8 @@ const (
 	MaxUnreadSignalBytes = 2 << 20
 	// SignalKeysKept is how many of its latest signals' keys a run remembers, to drop duplicates.
 	SignalKeysKept = 16384
+	// CrewSize is how many workers of one kind a partition keeps while it has no work for them.
+	CrewSize = 3
 	// MaxFollowers bounds the runs that wait for the end of one run.
 	MaxFollowers = 64
 )

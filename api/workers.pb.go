@@ -30,8 +30,13 @@ type Renew struct {
 	LeaseMs int64  `protobuf:"varint,2,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
 	GiveUp  bool   `protobuf:"varint,3,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	// For people: who this is, and which workflows it serves. Read only when opening.
-	Worker        string   `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	Workflows     []string `protobuf:"bytes,5,rep,name=workflows,proto3" json:"workflows,omitempty"`
+	Worker    string   `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	Workflows []string `protobuf:"bytes,5,rep,name=workflows,proto3" json:"workflows,omitempty"`
+	// Equal for workers that claim from the same sources, and so can stand in for each other. Read only when opening.
+	Crew uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
+	// The worker can do without this lease. So it is not opened if the partition has CrewSize others of the
+	// crew, and it ends if it holds no run and CrewSize of them are newer. The result's lease is then 0.
+	Spare         bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,12 +106,28 @@ func (x *Renew) GetWorkflows() []string {
 	return nil
 }
 
+func (x *Renew) GetCrew() uint64 {
+	if x != nil {
+		return x.Crew
+	}
+	return 0
+}
+
+func (x *Renew) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
+}
+
 type RenewResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Where the partition's slots ended. If that is lower than when the lease was opened, the
 	// partition has been split, and the same request must go to this slot as well.
-	SlotEnd       uint32 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	SlotEnd uint32 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	// The lease was opened, and the partition had fewer than CrewSize others of the crew.
+	ShortHanded   bool `protobuf:"varint,3,opt,name=short_handed,json=shortHanded,proto3" json:"short_handed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +174,13 @@ func (x *RenewResult) GetSlotEnd() uint32 {
 		return x.SlotEnd
 	}
 	return 0
+}
+
+func (x *RenewResult) GetShortHanded() bool {
+	if x != nil {
+		return x.ShortHanded
+	}
+	return false
 }
 
 // Claim takes ready runs, and turns jobs into runs. Alone in a command, it can wait for work.
@@ -1347,16 +1375,19 @@ var File_api_workers_proto protoreflect.FileDescriptor
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\x87\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xb1\x01\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
 	"\agive_up\x18\x03 \x01(\bR\x06giveUp\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x1c\n" +
-	"\tworkflows\x18\x05 \x03(\tR\tworkflows\">\n" +
+	"\tworkflows\x18\x05 \x03(\tR\tworkflows\x12\x12\n" +
+	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x14\n" +
+	"\x05spare\x18\a \x01(\bR\x05spare\"a\n" +
 	"\vRenewResult\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
-	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\"\xa3\x01\n" +
+	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
+	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xa3\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +

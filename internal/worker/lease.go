@@ -3,9 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,7 +20,7 @@ import (
 //   - While a lease lives, nobody else can take its runs. So each run that was claimed under it is
 //     finished or yielded, even one that is said to be lost, since a pause leaves it with its
 //     worker until then. If the worker cannot be sure of that, it ends the lease.
-//   - The lease ends here before the partition is told so.
+//   - The lease ends here before the partition is told so. Only one that holds no run may end there first.
 //   - If the partition is split, both halves have the lease, and a renewal counts once both have
 //     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
@@ -45,28 +43,34 @@ type lease struct {
 
 	credit credit
 	runs   runCount
+	// claimed counts the runs since the last renewal, and offered says whether that called the lease spare.
+	claimed atomic.Int64
+	offered atomic.Bool
 }
 
-var errSplit = errors.New("the partition was split")
+var (
+	errSplit = errors.New("the partition was split")
+	errSpare = errors.New("the partition has enough other workers")
+)
 
-// openLease takes out a lease on the partition that begins at a slot.
-func (w *worker) openLease(ctx context.Context, slot uint32) (*lease, error) {
-	l := &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{})}
+// openLease takes out a lease on the partition that begins at a slot, and tells whether that was short-handed.
+func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew) (l *lease, shortHanded bool, err error) {
+	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{})}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
-	result, err := l.renew(ctx, &api.Renew{Worker: w.Name, Workflows: slices.Sorted(maps.Keys(w.Handlers))})
+	result, err := l.renew(ctx, opening)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	l.id, l.slotEnd = result.GetLease(), result.GetSlotEnd()
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
-	return l, nil
+	return l, result.GetShortHanded(), nil
 }
 
-// work claims runs until the lease or ctx ends.
-func (l *lease) work(ctx context.Context) {
+// work claims runs until the lease or ctx ends. canSpare says if the worker has enough other leases.
+func (l *lease) work(ctx context.Context, canSpare func() bool) {
 	var loops, claims sync.WaitGroup
-	loops.Go(func() { l.end(l.keepRenewing()) })
+	loops.Go(func() { l.end(l.keepRenewing(canSpare)) })
 	for range parkedClaims {
 		claims.Go(l.keepClaiming)
 	}
@@ -84,11 +88,22 @@ func (l *lease) work(ctx context.Context) {
 		l.runs.awaitNone(stopGrace)
 		l.end(ctx.Err())
 	}
-	l.giveUp()
+	if !errors.Is(l.cause(), errSpare) {
+		l.giveUp()
+	}
 	loops.Wait()
 	if l.isStopping() {
 		l.runs.awaitNone(stopGrace)
 	}
+}
+
+// cause is why the lease has ended. A waiting claim may hear that it was spare before the renewal does.
+func (l *lease) cause() error {
+	err := context.Cause(l.ctx)
+	if l.offered.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
+		return errSpare
+	}
+	return err
 }
 
 func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait time.Duration) (*api.Result, error) {
@@ -105,7 +120,7 @@ func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait ti
 func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
 	for slot := l.slot; ; {
 		result, err := l.do(ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
-		if slot = result.GetRenew().GetSlotEnd(); err != nil || slot >= l.slotEnd {
+		if slot = result.GetRenew().GetSlotEnd(); err != nil || slot >= l.slotEnd || renew.Spare && result.GetRenew().GetLease() == 0 {
 			return result.GetRenew(), err
 		}
 		l.noteSplit.Do(func() { close(l.split) })
@@ -116,6 +131,9 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 	renew.LeaseMs = Millis(leaseTime)
 	sent := time.Since(l.opened)
 	result, err := l.tellAll(ctx, renew)
+	if err == nil && result.GetLease() == 0 {
+		err = errSpare
+	}
 	if err == nil {
 		l.good.Store(int64(sent + leaseTime - leaseSlack))
 		close(*l.renewed.Swap(new(make(chan struct{}))))
@@ -126,10 +144,12 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 // leaseSlack covers clocks that run at different rates, and log time's rounding.
 const leaseSlack = 50 * time.Millisecond
 
-func (l *lease) keepRenewing() error {
+func (l *lease) keepRenewing(canSpare func() bool) error {
 	for {
 		sleep(l.ctx, l.left()-(leaseTime-renewEvery))
-		if _, err := l.renew(l.ctx, &api.Renew{Lease: l.id}); err != nil {
+		spare := l.claimed.Swap(0) < busyRuns && isClosed(l.runs.none()) && !isClosed(l.split) && canSpare()
+		l.offered.Store(spare)
+		if _, err := l.renew(l.ctx, &api.Renew{Lease: l.id, Spare: spare}); err != nil {
 			return err
 		}
 	}
@@ -176,6 +196,7 @@ func (l *lease) keepClaiming() {
 		activations := result.GetClaim().GetRuns()
 		l.credit.add(limit - len(activations))
 		l.runs.add(len(activations))
+		l.claimed.Add(int64(len(activations)))
 		for _, activation := range activations {
 			go l.execute(activation)
 		}

@@ -1,11 +1,10 @@
-// Package worker runs workflows: it keeps a lease on each partition, claims runs under it, replays
+// Package worker runs workflows: it keeps leases on partitions, claims runs under them, replays
 // their histories and records their further steps. It deals in bytes and protocol messages, and
 // package keelson puts the types on top.
 package worker
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -69,67 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done()}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
-
-	var failure error
-	var failed sync.Once
-	served := map[uint32]bool{}
-	for ctx.Err() == nil {
-		layout, changed := w.Driver.FollowLayout()
-		for _, partition := range layout.DataPartitions() {
-			if served[partition.Id] {
-				continue
-			}
-			served[partition.Id] = true
-			w.running.Go(func() {
-				if err := w.serve(ctx, partition); err != nil {
-					failed.Do(func() { failure = err })
-					stop()
-				}
-			})
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	w.running.Wait()
-	return failure
-}
-
-// serve holds one lease after another on a partition.
-func (w *worker) serve(ctx context.Context, partition *api.Partition) error {
-	for {
-		err := w.holdLease(ctx, partition.Slot)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if errors.Is(err, errSplit) {
-			continue
-		}
-		code := driver.Refusal(err).GetCode()
-		if code == api.Code_CODE_INVALID || code == api.Code_CODE_TOO_LARGE || errors.Is(err, driver.ErrClosed) {
-			return err
-		}
-		w.Logger.Warn("keelson: the worker's lease has ended, and its runs will be claimed anew", "partition", partition.Id, "cause", err)
-		if code != api.Code_CODE_LEASE_LOST {
-			sleep(ctx, renewEvery)
-		}
-	}
-}
-
-// holdLease opens a lease, and returns why the next is needed.
-func (w *worker) holdLease(ctx context.Context, slot uint32) error {
-	l, err := w.openLease(ctx, slot)
-	if err != nil {
-		return err
-	}
-	w.running.Go(func() { l.work(ctx) })
-	select {
-	case <-l.split:
-		return errSplit
-	case <-l.ctx.Done():
-		return context.Cause(l.ctx)
-	}
+	return newTour(w, stop).run(ctx)
 }
 
 func (w *worker) isStopping() bool { return isClosed(w.stopping) }

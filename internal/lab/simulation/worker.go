@@ -33,6 +33,13 @@ func (c *cluster) startWorker(id uint32) {
 				t.holdLease(&lease{slot: p.Slot})
 			}
 		})
+		// There are too few workers for any to be spare, so each also plays one who comes by on a tour.
+		worker.spawn(func(t *task) {
+			for !c.winding {
+				t.sleep(renewEvery)
+				t.holdLease(&lease{slot: p.Slot})
+			}
+		})
 	}
 }
 
@@ -60,9 +67,10 @@ func (t *task) holdLease(l *lease) {
 
 func (t *task) renew(l *lease) {
 	sent, renew := t.Mono(), &api.Renew{Lease: l.id, LeaseMs: leaseTime.Milliseconds(), Workflows: []string{workflow}}
+	renew.Spare = t.c.Rand.IntN(2) == 0 // also while it holds runs, as it may without knowing
 	cmd := command(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}})
 	cmd.Slot = l.slot
-	if reply := t.do(cmd, leaseLost); reply.Error != nil {
+	if reply := t.do(cmd, leaseLost); reply.Error != nil || reply.Results[0].GetRenew().Lease == 0 {
 		l.ended = true
 	} else {
 		l.id, l.good = reply.Results[0].GetRenew().Lease, sent+leaseTime

@@ -49,17 +49,21 @@ func errNotHeld(hold *api.Hold) *api.Error {
 func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	number, lease := req.Lease, new(pb.Lease)
 	lives := number != 0 && tx.Load(leaseKey(tx, number), lease)
+	result := &api.RenewResult{SlotEnd: tx.Config().SlotEnd}
 	switch {
-	case req.GiveUp:
+	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
 		if lives {
 			tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, 0)
 			endLease(tx, number)
 		}
-		return &api.RenewResult{Lease: number, SlotEnd: tx.Config().SlotEnd}, nil
+		return result, nil
 	case req.LeaseMs == 0:
 		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
 	case number == 0:
-		number, lease.Worker, lease.Workflows = tx.Next(), req.Worker, req.Workflows
+		if result.ShortHanded = !fullCrewAfter(tx, 0, req.Crew); req.Spare && !result.ShortHanded {
+			return result, nil
+		}
+		number, lease.Worker, lease.Workflows, lease.Crew = tx.Next(), req.Worker, req.Workflows, req.Crew
 		lease.ScheduledMs = tx.FromSteady(tx.LeaseEnd(req.LeaseMs))
 		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, lease.ScheduledMs)
 	case !lives:
@@ -68,7 +72,28 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	// The agenda is left as it is, and finds the later end when it calls.
 	lease.LengthMs, lease.EndsMs = req.LeaseMs, max(lease.EndsMs, tx.LeaseEnd(req.LeaseMs))
 	tx.Save(leaseKey(tx, number), lease)
-	return &api.RenewResult{Lease: number, SlotEnd: tx.Config().SlotEnd}, nil
+	result.Lease = number
+	return result, nil
+}
+
+// holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
+func holdsRuns(tx *state.Tx, number uint64) bool {
+	return len(keysIn(tx, tx.Key(held).Uint(number), 1)) > 0
+}
+
+// fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
+func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
+	var read, found int
+	for _, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
+		var lease pb.Lease
+		if state.Decode(value, &lease); lease.Crew == crew {
+			found++
+		}
+		if read++; found == api.CrewSize || read == maxWorkersRead {
+			break
+		}
+	}
+	return found == api.CrewSize
 }
 
 func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
@@ -112,7 +137,7 @@ func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 	return len(keys)
 }
 
-// maxWorkersRead bounds the work of describing a run. Workers beyond it go unnamed.
+// maxWorkersRead bounds the work of describing a run, or counting a crew. Workers beyond it go unnoticed.
 const maxWorkersRead = 4096
 
 // workers is what the live leases say.

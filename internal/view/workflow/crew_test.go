@@ -1,0 +1,56 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// open opens a lease in the first partition. The worker's is 0 if it was declined.
+func (c *cluster) open(crew uint64, spare bool) (w *worker, shortHanded bool) {
+	w = &worker{c: c, length: longLease}
+	result := c.ok(c.try(w.command(&api.Renew{LeaseMs: longLease, Crew: crew, Spare: spare}))).Results[0].GetRenew()
+	w.lease = result.Lease
+	return w, result.ShortHanded
+}
+
+// isSpared renews the lease as spare, and tells whether that has ended it.
+func (w *worker) isSpared() bool {
+	reply := w.c.ok(w.c.try(w.command(&api.Renew{Lease: w.lease, LeaseMs: w.length, Spare: true})))
+	return reply.Results[0].GetRenew().Lease == 0
+}
+
+func TestSpareLeaseIsOpenedOnlyForAShortCrew(t *testing.T) {
+	c := newCluster(t)
+	for crew := range uint64(2) {
+		var last *worker
+		for range api.CrewSize {
+			w, short := c.open(crew, true)
+			want(t, "opened, and short-handed", w.lease != 0 && short, true)
+			last = w
+		}
+		w, short := c.open(crew, true)
+		want(t, "opened or short-handed, with a full crew", w.lease != 0 || short, false)
+		last.giveUp()
+		w, _ = c.open(crew, true)
+		want(t, "opened after one has left", w.lease != 0, true)
+	}
+}
+
+func TestSpareLeaseEndsOnlyBehindAFullCrewAndWithoutRuns(t *testing.T) {
+	c := newCluster(t)
+	oldest, _ := c.open(1, false)
+	second, _ := c.open(1, false)
+	for range api.CrewSize - 1 {
+		want(t, "spared with too few behind it", oldest.isSpared(), false)
+		c.open(2, false)
+		c.open(1, false)
+	}
+	want(t, "spared, though an older one makes up the crew", second.isSpared(), false)
+
+	run := oldest.begin("b1")
+	want(t, "spared with a run", oldest.isSpared(), false)
+	run.finish("")
+	want(t, "spared", oldest.isSpared(), true)
+	want(t, "the next renewal", oldest.renew().Error.GetCode(), api.Code_CODE_LEASE_LOST)
+}
