@@ -159,28 +159,13 @@ func (s *session) follow(layout *api.Layout, kind string, subject uint32, done s
 		} else if i < 0 {
 			return s.print(&api.Operation{Kind: kind, Subject: subject, Progress: "done"}, "%s", done)
 		}
-		if line := progress(operations[i], operations); line != shown {
+		if line := operations[i].Progress + "; waiting for " + operations[i].Waiting; line != shown {
 			if err := s.print(operations[i], "%s", line); err != nil {
 				return err
 			}
 			shown = line
 		}
 	}
-}
-
-// progress has the moves' details too, where an operation waits for them.
-func progress(op *api.Operation, all []*api.Operation) string {
-	line := fmt.Sprintf("%s; waiting for %s", op.Progress, op.Waiting)
-	if i := slices.IndexFunc(all, func(other *api.Operation) bool {
-		return other.Kind == "move" && op.Waiting == "the move of "+partitionName(other.Subject)
-	}); i >= 0 {
-		line += fmt.Sprintf(" %s, and that for %s", all[i].Progress, all[i].Waiting)
-	}
-	return line
-}
-
-func partitionName(id uint32) string {
-	return choose(id == 0, "the directory", fmt.Sprint("partition ", id))
 }
 
 // follower asks one node for as long as that answers, and then the next.

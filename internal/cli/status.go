@@ -137,7 +137,7 @@ func operationListing(status *api.ClusterStatus) listing {
 		subject := fmt.Sprint("node ", op.Subject)
 		switch op.Kind {
 		case "move", "split":
-			subject = partitionName(op.Subject)
+			subject = choose(op.Subject == 0, "directory", fmt.Sprint("partition ", op.Subject))
 		case "replicas":
 			subject = fmt.Sprint(op.Subject)
 		}

@@ -38,18 +38,23 @@ func (p *Partition) Load() Load {
 }
 
 // rate is a moving average that is brought up to date when it is read, and so costs nothing meanwhile.
+// It begins at the first reading. Until it has a full past, it averages the one that it has.
 type rate struct {
-	perS  float64
-	count uint64
-	at    time.Duration
+	// sum is of the rates between readings, each times its weight.
+	sum, weight float64
+	count       uint64
+	at          time.Duration
 }
 
 func (r *rate) update(count uint64, now time.Duration) uint64 {
-	if passed := (now - r.at).Seconds(); passed > 0 {
-		r.perS += (float64(count-r.count)/passed - r.perS) * (1 - math.Exp(-passed/rateTime.Seconds()))
-		r.count, r.at = count, now
+	if passed := (now - r.at).Seconds(); r.at != 0 && passed > 0 {
+		kept := math.Exp(-passed / rateTime.Seconds())
+		r.sum, r.weight = r.sum*kept+float64(count-r.count)/passed*(1-kept), r.weight*kept+1-kept
 	}
-	return uint64(r.perS)
+	if r.count, r.at = count, now; r.weight == 0 {
+		return 0
+	}
+	return uint64(math.Round(r.sum / r.weight))
 }
 
 type slotSample struct {

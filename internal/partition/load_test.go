@@ -6,15 +6,18 @@ import (
 )
 
 func TestTheRateDoesNotDependOnHowOftenItIsRead(t *testing.T) {
-	var often, seldom rate
-	for at := 100 * time.Millisecond; at <= 10*time.Second; at += 100 * time.Millisecond {
-		often.update(uint64(at.Milliseconds()), at)
-	}
-	if a, b := often.update(10_000, 10*time.Second), seldom.update(10_000, 10*time.Second); a != 632 || b != 632 {
-		t.Errorf("after 10 s at 1,000 a second: %d and %d", a, b)
-	}
-	if idle := often.update(10_000, 2*time.Minute); idle != 0 {
-		t.Errorf("long after: %d", idle)
+	for _, every := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
+		var r rate
+		var got []uint64
+		// It is first read at second 10. The load is 1,000 a second, and ends at second 100.
+		for at := 10 * time.Second; at <= 200*time.Second; at += every {
+			if perS := r.update(uint64(min(at.Milliseconds(), 100_000)), at); at%(10*time.Second) == 0 {
+				got = append(got, perS)
+			}
+		}
+		if got[0] != 0 || got[1] != 1000 || got[9] != 1000 || got[10] != 368 || got[19] != 0 {
+			t.Errorf("read every %v, it was %v", every, got)
+		}
 	}
 }
 

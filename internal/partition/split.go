@@ -68,6 +68,7 @@ func (l *leader) splitEntry() *batch {
 
 // afterSplit ends every wait, since what it is for may now happen in the other half.
 func (p *Partition) afterSplit() {
+	p.rate = rate{}
 	p.reads.wakeAll()
 	if l := p.leader; l != nil {
 		for _, r := range l.polls.takeAny(every) {

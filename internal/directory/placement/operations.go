@@ -71,7 +71,8 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 // waitingOf is what stands between groups and the moves that they need.
 func waitingOf(groups []*group, short bool) string {
 	if i := slices.IndexFunc(groups, (*group).moving); i >= 0 {
-		return groups[i].obstacle()
+		g := groups[i]
+		return fmt.Sprintf("the move of %v %s, and so for %s", g, g.course(), g.arrival())
 	}
 	for _, g := range groups {
 		switch obstacle := g.obstacle(); {
@@ -108,7 +109,7 @@ func (g *group) arrival() string {
 	}
 	for _, n := range g.members {
 		if trouble := g.trouble(n); trouble != "" && slices.Contains(g.Arriving, n.Id) {
-			return fmt.Sprintf("node %d, which %s", n.Id, trouble)
+			return fmt.Sprintf("node %d (%s)", n.Id, trouble)
 		}
 	}
 	return "the group to change its members"

@@ -307,12 +307,12 @@ func TestOperationsSayWhatTheyWaitFor(t *testing.T) {
 	w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1}))
 	w.settle(patient)
 	const split = "split 1 | 1 of 3: to be split at slot 8192 | "
-	expect("replace 3 | replicas to go: 2 | a spare node: add one with `keelson node --join`", split+"node 3, which does not answer")
+	expect("replace 3 | replicas to go: 2 | a spare node: add one with `keelson node --join`", split+"node 3 (silent)")
 	w.join("")
 	w.round()
-	expect("replace 3 | replicas to go: 2 | the move of partition 1",
-		"move 1 | from node 3 to node 4 | node 4, which has not opened its replica", split+"the move of partition 1",
-		"move 0 | from node 3 to node 4 | node 4, which has not opened its replica")
+	const arrival = "node 4 (its replica is not open)"
+	expect("replace 3 | replicas to go: 2 | the move of partition 1 from node 3 to node 4, and so for "+arrival,
+		"move 1 | from node 3 to node 4 | "+arrival, split+"the move of partition 1", "move 0 | from node 3 to node 4 | "+arrival)
 	w.settle(patient)
 	w.must(placement.SetReplicas(w.layout, 1))
 	expect("replicas 1 | 0 of 3 groups done | its turn")

@@ -65,7 +65,7 @@ func (r *round) divide(g *group) {
 func (g *group) unsplit() string {
 	for _, n := range g.members {
 		if r := n.replica(g.Id); g.well(n) && (r.Slot != g.Slot || r.SlotEnd != g.SlotEnd) {
-			return fmt.Sprintf("node %d, whose replica of %v has not reached the split", n.Id, g)
+			return fmt.Sprintf("node %d (it has not applied the split)", n.Id)
 		}
 	}
 	return g.unwell()

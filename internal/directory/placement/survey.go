@@ -188,17 +188,17 @@ func (g *group) well(n *node) bool { return g.trouble(n) == "" }
 func (g *group) trouble(n *node) string {
 	switch r := n.replica(g.Id); {
 	case !n.answers():
-		return "does not answer"
+		return "silent"
 	case n.status.Stopping:
-		return "is stopping"
+		return "stopping"
 	case r == nil:
-		return "has not opened its replica"
+		return "its replica is not open"
 	case r.Problem != "":
-		return "says: " + r.Problem
+		return r.Problem
 	case r.Role != "leader" && r.Role != "follower":
-		return "is a " + r.Role
+		return r.Role
 	case slices.Contains(g.report.GetBehind(), n.Id):
-		return "is behind the leader"
+		return "behind the leader"
 	}
 	return ""
 }
@@ -207,7 +207,7 @@ func (g *group) trouble(n *node) string {
 func (g *group) unwell() string {
 	for _, n := range g.members {
 		if trouble := g.trouble(n); trouble != "" {
-			return fmt.Sprintf("node %d, which %s", n.Id, trouble)
+			return fmt.Sprintf("node %d (%s)", n.Id, trouble)
 		}
 	}
 	if g.leader == nil {
