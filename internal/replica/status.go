@@ -131,6 +131,8 @@ func (r *Replica) waiting() string {
 		return "waiting for a majority to elect a leader"
 	case !r.Serving():
 		return "waiting to catch up with the leader"
+	case findMember(r.members, r.home.member).GetIncoming():
+		return "waiting for the group to do without the member that it relieves"
 	}
 	return ""
 }
