@@ -182,7 +182,7 @@ func announce(out io.Writer, opts Options, nodes *nodes) {
 		fmt.Fprintf(&list, "  node %-2d  %s  pid %d\n", i+1, n.addr, n.cmd.Process.Pid)
 	}
 	if more := len(nodes.all) - listed; more > 0 {
-		fmt.Fprintf(&list, "  and %d more\n", more)
+		fmt.Fprintf(&list, "  and %d more, each with its pid in a file beside its log\n", more)
 	}
 	// Three addresses, so that new clients still connect when one of the nodes is killed.
 	var addrs []string

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -36,9 +37,20 @@ type node struct {
 func newNodes(opts Options) *nodes {
 	ns := &nodes{exited: make(chan *node, opts.Nodes)}
 	for i, addr := range opts.init().Addrs {
-		ns.all = append(ns.all, &node{addr: addr, dir: filepath.Join(opts.Dir, fmt.Sprint("node", i+1))})
+		ns.all = append(ns.all, &node{addr: addr, dir: nodeDir(opts.Dir, i+1)})
 	}
 	return ns
+}
+
+func nodeDir(dir string, id int) string { return filepath.Join(dir, fmt.Sprint("node", id)) }
+
+// ProcessID is that with which a node of the cluster in dir was last started by Run.
+func ProcessID(dir string, id int) (int, error) {
+	text, err := os.ReadFile(nodeDir(dir, id) + ".pid")
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(text))
 }
 
 // NodeEnvironment gives each of the nodes on one machine its share of the cores, unless $GOMAXPROCS
@@ -84,6 +96,9 @@ func (ns *nodes) start() error {
 			_ = cmd.Wait() // ProcessState tells how it went
 			ns.exited <- n
 		})
+		if err := os.WriteFile(n.dir+".pid", []byte(strconv.Itoa(cmd.Process.Pid)), 0o600); err != nil {
+			return err
+		}
 	}
 	return nil
 }

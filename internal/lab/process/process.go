@@ -115,7 +115,7 @@ func (p *Process) end(signal syscall.Signal) error {
 	if l == nil {
 		return fmt.Errorf("signal %q to %s: it is not running", signal, p.Name)
 	}
-	p.past, p.life = p.past.Plus(readUsage(l.Pid)), nil
+	p.past, p.life = p.past.Plus(ReadUsage(l.Pid)), nil
 	p.past.RSSBytes = 0
 	err := l.Signal(signal)
 	late := time.AfterFunc(endTime, func() { _ = l.Kill() }) // it may have just gone
@@ -166,7 +166,7 @@ func (p *Process) Usage() Usage {
 	if p.life == nil {
 		return p.past
 	}
-	return p.past.Plus(readUsage(p.life.Pid))
+	return p.past.Plus(ReadUsage(p.life.Pid))
 }
 
 // LogTail is the end of the process's output.

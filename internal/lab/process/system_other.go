@@ -10,4 +10,8 @@ func dieWithParent() *syscall.SysProcAttr { return nil }
 
 func awaitFrozen(int) {}
 
-func readUsage(int) Usage { return Usage{} }
+// ReadUsage gives zeros.
+func ReadUsage(int) Usage { return Usage{} }
+
+// ProportionalBytes gives zero.
+func ProportionalBytes(int) int64 { return 0 }
