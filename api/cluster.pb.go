@@ -273,7 +273,9 @@ type Partition struct {
 	// On both halves of a split, from when the layout has them until the split is over: the id of the other.
 	OtherHalf uint32 `protobuf:"varint,11,opt,name=other_half,json=otherHalf,proto3" json:"other_half,omitempty"`
 	// The size of the whole at its last split, until this half has been seen to be much smaller.
-	BytesAtSplit  uint64 `protobuf:"varint,12,opt,name=bytes_at_split,json=bytesAtSplit,proto3" json:"bytes_at_split,omitempty"`
+	BytesAtSplit uint64 `protobuf:"varint,12,opt,name=bytes_at_split,json=bytesAtSplit,proto3" json:"bytes_at_split,omitempty"`
+	// The move that is under way changes its number of replicas.
+	Resizing      bool `protobuf:"varint,13,opt,name=resizing,proto3" json:"resizing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Partition) GetBytesAtSplit() uint64 {
 		return x.BytesAtSplit
 	}
 	return 0
+}
+
+func (x *Partition) GetResizing() bool {
+	if x != nil {
+		return x.Resizing
+	}
+	return false
 }
 
 // Settings apply to the whole cluster.
@@ -1458,7 +1467,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xc4\x02\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xe0\x02\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1473,7 +1482,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\rR\asplitAt\x12\x1d\n" +
 	"\n" +
 	"other_half\x18\v \x01(\rR\totherHalf\x12$\n" +
-	"\x0ebytes_at_split\x18\f \x01(\x04R\fbytesAtSplit\"\x92\x03\n" +
+	"\x0ebytes_at_split\x18\f \x01(\x04R\fbytesAtSplit\x12\x1a\n" +
+	"\bresizing\x18\r \x01(\bR\bresizing\"\x92\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +

@@ -75,7 +75,7 @@ func DefaultSettings() *Settings {
 		ReplaceAfterMs:         (5 * time.Minute).Milliseconds(),
 		BalanceAfterMs:         time.Minute.Milliseconds(),
 		SplitAfterMs:           (5 * time.Minute).Milliseconds(),
-		SplitCommandsPerS:      30_000,
+		SplitCommandsPerS:      25_000,
 		SplitBytes:             32 << 30,
 	}
 }

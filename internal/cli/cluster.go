@@ -23,6 +23,9 @@ func (g *globals) clusterCommand() *cobra.Command {
 		g.clusterDrain(), g.clusterUndrain(), g.clusterRemove(), g.clusterSplit(), g.clusterReplicas())
 }
 
+// leastShare lets a node wait 2 s for a silent one, and still answer.
+const leastShare = 3 * time.Second
+
 // administer makes a call of the Cluster service on one node after the other, until one answers.
 // Each gets an equal share of the time-out, so that a frozen one cannot use it up.
 func administer[Request, Response any](
@@ -34,7 +37,7 @@ func administer[Request, Response any](
 	}
 	silence := api.Errorf(api.Code_CODE_UNAVAILABLE, "--addr names no node")
 	for _, addr := range addrs {
-		ctx, cancel := context.WithTimeout(s.ctx, s.timeout/time.Duration(len(addrs)))
+		ctx, cancel := context.WithTimeout(s.ctx, max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare)))
 		response, err = call(apiconnect.NewClusterClient(http.DefaultClient, "http://"+addr), ctx, request)
 		if cancel(); err == nil {
 			return response, nil

@@ -43,9 +43,11 @@ type controller struct {
 	planner placement.Planner
 	rounds  uint32
 
-	asks sync.WaitGroup
-	mu   sync.Mutex
-	// asking has the nodes to which a question is on its way.
+	asks  sync.WaitGroup
+	seats chan struct{}
+
+	mu sync.Mutex
+	// asking has the nodes to which a question is on its way, or waits in line for a seat.
 	asking   map[uint32]bool
 	statuses placement.Statuses
 }
@@ -53,7 +55,10 @@ type controller struct {
 // Control carries out the layout's operations and keeps the cluster balanced, until ctx ends. It
 // should run where the directory is led. d must be trusted with the directory.
 func Control(ctx context.Context, cluster Cluster, d *driver.Driver, logger *slog.Logger) {
-	c := &controller{cluster: cluster, driver: d, logger: logger, asking: map[uint32]bool{}, statuses: placement.Statuses{}}
+	c := &controller{
+		cluster: cluster, driver: d, logger: logger,
+		seats: make(chan struct{}, askingAtOnce), asking: map[uint32]bool{}, statuses: placement.Statuses{},
+	}
 	defer c.asks.Wait()
 	for informed := false; ; c.rounds++ {
 		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)
@@ -86,7 +91,7 @@ func (c *controller) survey(ctx context.Context, layout *api.Layout) {
 			known[n.Id] = status
 		}
 		due := status == nil || concerned[n.Id] || (n.Id+c.rounds)%roundsPerSurvey == 0
-		if due && !c.asking[n.Id] && len(c.asking) < askingAtOnce {
+		if due && !c.asking[n.Id] {
 			c.asking[n.Id] = true
 			c.asks.Go(func() { c.ask(ctx, n) })
 		}
@@ -95,7 +100,9 @@ func (c *controller) survey(ctx context.Context, layout *api.Layout) {
 }
 
 func (c *controller) ask(ctx context.Context, n *api.Node) {
+	c.seats <- struct{}{}
 	status := c.cluster.Ask(ctx, n)
+	<-c.seats
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.statuses[n.Id] = status

@@ -14,8 +14,12 @@ import (
 	"keelson.dev/keelson/internal/node/hosting"
 )
 
-// changeTime bounds a change of the layout whose caller named no deadline.
-const changeTime = 30 * time.Second
+const (
+	// changeTime bounds a change of the layout whose caller named no deadline.
+	changeTime = 30 * time.Second
+	// statusesAtOnce is enough for an answer in 8 s when all of 1,000 nodes are silent.
+	statusesAtOnce = 256
+)
 
 // change edits the layout in the directory, and takes up the result at once.
 func (s clusterService) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
@@ -95,7 +99,7 @@ func (s clusterService) askEach(ctx context.Context, layout *api.Layout, ids []u
 	statuses := placement.Statuses{}
 	var mu sync.Mutex
 	var all errgroup.Group
-	all.SetLimit(askingAtOnce)
+	all.SetLimit(statusesAtOnce)
 	for _, node := range layout.GetNodes() {
 		if slices.Contains(ids, node.Id) {
 			all.Go(func() error {

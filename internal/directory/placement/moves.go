@@ -41,7 +41,7 @@ func (r *round) finishMoves() {
 	for _, g := range r.groups {
 		if g.moving() && slices.ContainsFunc(g.members, func(n *node) bool { return n.replica(g.Id).GetPlaced() >= g.Placed }) {
 			r.countMove(g, -1)
-			g.Arriving, g.Leaving = nil, nil
+			g.Arriving, g.Leaving, g.Resizing = nil, nil, false
 			r.change("%v has arrived on nodes %v", g, g.Nodes)
 		}
 	}
@@ -86,7 +86,7 @@ func (r *round) replace(g *group, from *node) {
 	if len(g.members) > int(r.layout.Replicas) && from.silent() {
 		r.move(g, "it has too many replicas", []*node{from}, nil)
 	} else if to := r.freeTarget(g, from); to != nil && r.hasRoom(g) {
-		r.move(g, "node "+choose(from.Lost, "lost", "drained"), []*node{from}, []*node{to})
+		r.move(g, "that node is "+choose(from.Lost, "lost", "being emptied"), []*node{from}, []*node{to})
 	}
 }
 
@@ -165,7 +165,7 @@ func (r *round) move(g *group, why string, from, to []*node) {
 		g.add(n)
 		g.Nodes, g.Arriving, g.Leaving = append(g.Nodes, n.Id), append(g.Arriving, n.Id), without(g.Leaving, n.Id)
 	}
-	g.Placed = r.layout.Version
+	g.Placed, g.Resizing = r.layout.Version, g.Resizing || len(from) != len(to)
 	r.countMove(g, 1)
 	r.sortOpen()
 	r.change("%v moves %s: %s", g, g.course(), why)

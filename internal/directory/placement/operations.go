@@ -36,7 +36,10 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 	list := func(kind string, subject uint32, progress, waiting string) {
 		operations = append(operations, &api.Operation{Kind: kind, Subject: subject, Progress: progress, Waiting: waiting})
 	}
-	usable, _ := capacity(layout, nil)
+	usable := 0
+	for _, n := range s.nodes {
+		usable += choose(n.wanted() && !n.silent(), 1, 0)
+	}
 	held, short := s.holdings(), usable < int(layout.Replicas)
 	for _, n := range layout.Nodes {
 		if groups := held[n.Id]; len(groups) > 0 || n.Duty == api.Duty_DUTY_REMOVE {
@@ -44,10 +47,7 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waitingOf(groups, short))
 		}
 	}
-	// A move that changes the number of replicas has more on one side than on the other.
-	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool {
-		return len(g.Nodes) == int(layout.Replicas) && len(g.Arriving) == len(g.Leaving)
-	})
+	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return len(g.Nodes) == int(layout.Replicas) && !g.Resizing })
 	if len(resized) > 0 {
 		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), waitingOf(resized, short))
 	}

@@ -169,6 +169,11 @@ func TestAMoveToANodeThatDiesGoesElsewhere(t *testing.T) {
 	w.must(w.setDuty(3, api.Duty_DUTY_REMOVE))
 	w.round()
 	w.down[w.layout.Partition(1).Arriving[0]] = true
+	for range patient {
+		if w.round(); slices.ContainsFunc(placement.Operations(w.layout, nil), func(op *api.Operation) bool { return op.Kind == "replicas" }) {
+			t.Fatalf("it is taken for a change of the number of replicas: %v", w.layout.Partitions)
+		}
+	}
 	w.settle(patient)
 	w.requireDone()
 }
@@ -243,10 +248,10 @@ func TestPartitionsSplitByThemselvesOnlyWhileThatHelps(t *testing.T) {
 		rate, size func(from, to uint32) uint64
 		partitions int
 	}{
-		{"within the limits", hotSlot(0, 0, 29_000), hotSlot(0, 0, 31<<30), 1},
-		{"busy all over", hotSlot(0, 0, 100_000), nothing, 4},
+		{"within the limits", hotSlot(0, 0, 24_000), hotSlot(0, 0, 31<<30), 1},
+		{"busy all over", hotSlot(0, 0, 90_000), nothing, 4},
 		{"one hot slot", hotSlot(5000, 90_000, 10_000), nothing, 1},
-		{"a hot slot in a busy partition", hotSlot(100, 40_000, 25_000), nothing, 2},
+		{"a hot slot in a busy partition", hotSlot(100, 40_000, 20_000), nothing, 2},
 		{"large all over", nothing, hotSlot(0, 0, 100<<30), 4},
 		{"one large slot", nothing, hotSlot(5000, 90<<30, 10<<30), 2},
 	} {
