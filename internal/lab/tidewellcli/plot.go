@@ -36,7 +36,14 @@ func plotCommand() *cobra.Command {
 		return kind
 	}
 	add("load RESULT...", "Latency and CPU against the rate: a dot for each run, and a line through the medians", cobra.MinimumNArgs(1), chart.Load)
-	add("partitions RESULT...", "The same against the number of partitions", cobra.MinimumNArgs(1), chart.Partitions)
+	var before []*figures.Result
+	sizes := add("partitions RESULT...", "The same against the number of partitions", cobra.MinimumNArgs(1),
+		func(results []*figures.Result) *chart.Chart { return chart.Partitions(results, before) })
+	beforeFiles := sizes.Flags().StringSlice("before", nil, "results from before a change, to draw beside them")
+	sizes.PreRunE = func(*cobra.Command, []string) (err error) {
+		before, err = readResults(*beforeFiles)
+		return err
+	}
 	add("footprint RESULT", "The nodes' memory, disk and CPU over a run", cobra.ExactArgs(1),
 		func(results []*figures.Result) *chart.Chart { return chart.Footprint(results[0]) })
 

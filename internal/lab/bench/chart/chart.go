@@ -14,9 +14,10 @@ import (
 
 // Chart is panels, one above the other, that share their x axis.
 type Chart struct {
-	x      string
-	panels []panel
-	faults []figures.Fault
+	x           string
+	logarithmic bool
+	panels      []panel
+	faults      []figures.Fault
 }
 
 type panel struct {
@@ -33,30 +34,40 @@ type series struct {
 
 // Load shows latency and cost against the rate, from one result for each run.
 func Load(results []*figures.Result) *Chart {
-	return across(results, "thousand steps a second", func(r *figures.Result) float64 { return r.StepsPerS / 1000 })
-}
-
-// Partitions is Load against the size of the cluster.
-func Partitions(results []*figures.Result) *Chart {
-	return across(results, "partitions", func(r *figures.Result) float64 { return float64(r.Partitions) })
-}
-
-func across(results []*figures.Result, label string, x func(*figures.Result) float64) *Chart {
-	runs := func(name string, y func(*figures.Result) float64) series {
-		dots := points(results, x, y)
-		return series{name, medians(dots), dots}
-	}
-	return &Chart{x: label, panels: []panel{
+	rate := func(r *figures.Result) float64 { return r.StepsPerS / 1000 }
+	return &Chart{x: "thousand steps a second", panels: []panel{
 		{"time to reserve, ms", true, []series{
-			runs("p50", func(r *figures.Result) float64 { return r.TimeToReserve.P50 }),
-			runs("p99", func(r *figures.Result) float64 { return r.TimeToReserve.P99 }),
-			runs("p99.9", func(r *figures.Result) float64 { return r.TimeToReserve.P999 }),
+			runs("p50", results, rate, func(r *figures.Result) float64 { return r.TimeToReserve.P50 }),
+			runs("p99", results, rate, p99),
+			runs("p99.9", results, rate, func(r *figures.Result) float64 { return r.TimeToReserve.P999 }),
 		}},
-		{"CPU for 1,000 steps, s", true, []series{
-			runs("workers", func(r *figures.Result) float64 { return r.CPU.Workers }),
-			runs("nodes", func(r *figures.Result) float64 { return *cmp.Or(r.CPU.Nodes, new(float64)) }),
-		}},
+		{"CPU for 1,000 steps, s", true, []series{runs("workers", results, rate, workersCPU), runs("nodes", results, rate, nodesCPU)}},
 	}}
+}
+
+// Partitions shows latency and cost against the size of the cluster, beside any results from before a change.
+func Partitions(results, before []*figures.Result) *Chart {
+	size := func(r *figures.Result) float64 { return float64(r.Partitions) }
+	both := func(y func(*figures.Result) float64) []series {
+		if len(before) == 0 {
+			return []series{runs("", results, size, y)}
+		}
+		return []series{runs("after", results, size, y), runs("before", before, size, y)}
+	}
+	return &Chart{x: "partitions", logarithmic: true, panels: []panel{
+		{"time to reserve p99, ms", true, both(p99)},
+		{"nodes' CPU for a step, ms", true, both(nodesCPU)},
+		{"workers' CPU for a step, ms", true, both(workersCPU)},
+	}}
+}
+
+func p99(r *figures.Result) float64        { return r.TimeToReserve.P99 }
+func workersCPU(r *figures.Result) float64 { return r.CPU.Workers }
+func nodesCPU(r *figures.Result) float64   { return *cmp.Or(r.CPU.Nodes, new(float64)) }
+
+func runs(name string, results []*figures.Result, x, y func(*figures.Result) float64) series {
+	dots := points(results, x, y)
+	return series{name, medians(dots), dots}
 }
 
 // medians gives one point for each group of repeated runs, which are those within 2% on the x axis.

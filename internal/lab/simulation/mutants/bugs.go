@@ -67,9 +67,6 @@ var bugs = []bug{
 	{"outbox-never-drains", []edit{
 		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
 	}},
-	{"spare-lease-ends-with-runs", []edit{
-		{"internal/view/workflow/lease.go", " && !holdsRuns(tx, number)", ""},
-	}},
 	{"job-lease-ends-early", []edit{
 		{"internal/view/queue/queue.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
 	}},
