@@ -42,6 +42,9 @@ type member struct {
 	// mu orders changes of the layout. Each closes and replaces outdated.
 	mu       sync.Mutex
 	outdated chan struct{}
+
+	// saving is held while the layout is written to the disk.
+	saving sync.Mutex
 }
 
 func (n *Node) become(identity *nodepb.Identity) (err error) {
@@ -144,6 +147,12 @@ func (m *member) followDirectory(ctx context.Context) {
 	}
 }
 
+func (m *member) saveLayout() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	return saveIdentity(m.node.cfg.FS, m.node.cfg.Dir, &nodepb.Identity{Node: m.id, Layout: m.layout.Load()})
+}
+
 // keepDisk saves newer layouts than the one that is on the disk, and the last when ctx ends.
 func (m *member) keepDisk(ctx context.Context, saved *api.Layout) {
 	save := func() {
@@ -151,7 +160,7 @@ func (m *member) keepDisk(ctx context.Context, saved *api.Layout) {
 		if layout == saved {
 			return
 		}
-		if err := saveIdentity(m.node.cfg.FS, m.node.cfg.Dir, &nodepb.Identity{Node: m.id, Layout: layout}); err != nil {
+		if err := m.saveLayout(); err != nil {
 			m.node.logger.Warn("cannot save the layout, and will fetch it again after a restart", "error", err)
 		}
 		saved = layout

@@ -183,6 +183,10 @@ func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
 	}
 	m.setLayout(newest)
 	return rs.inTurn(ctx, func() (err error) {
+		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/old-disks.md).
+		if err := m.saveLayout(); err != nil {
+			return fmt.Errorf("save the layout before deleting replicas: %w", err)
+		}
 		for _, id := range strays {
 			// A node that was removed keeps what it has, which may be the last copy of something.
 			if ctx.Err() == nil && rs.unwanted(m.layout.Load(), id) {

@@ -26,6 +26,9 @@ type client struct {
 	sessions map[uint32]*session // by partition
 	seen     map[uint32]uint64   // by partition: the highest index in any answer
 	tasks    []*task
+	// duty has been begun for each of the known partitions.
+	duty  func(*api.Partition)
+	known map[uint32]bool
 	// newest is the highest version of each key, and the end of each stream, that it has heard of.
 	newest map[string]uint64
 }
@@ -38,14 +41,33 @@ type session struct {
 
 func (c *cluster) startClient(id uint32) *client {
 	c.Node(id).Start(func(p *sim.Process) sim.Program {
-		c.clients[id] = &client{
-			Process: p, c: c, id: id, link: newLink(c, p),
+		cl := &client{
+			Process: p, c: c, id: id, known: map[uint32]bool{},
 			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, newest: map[string]uint64{},
 		}
-		return c.clients[id]
+		cl.link, c.clients[id] = newLink(c, id, p, c.layout, cl.beginDuties), cl
+		return cl
 	})
 	return c.clients[id]
 }
+
+// forEachPartition begins a duty for each partition that there is, or will be.
+func (cl *client) forEachPartition(duty func(*api.Partition)) {
+	cl.duty = duty
+	cl.beginDuties()
+}
+
+func (cl *client) beginDuties() {
+	for _, p := range cl.link.layout.DataPartitions() {
+		if cl.duty != nil && !cl.known[p.Id] {
+			cl.known[p.Id] = true
+			cl.duty(p)
+		}
+	}
+}
+
+// owner is the slot's partition, as far as the client knows.
+func (cl *client) owner(slot uint32) uint32 { return cl.link.layout.Owner(slot).Id }
 
 func (cl *client) Receive(_ uint32, message any) { cl.link.receive(message.(*api.Answer)) }
 func (cl *client) Unreachable(node uint32)       { cl.link.broke(node) }
@@ -119,14 +141,13 @@ func (t *task) sleep(d time.Duration) {
 }
 
 // exchange sends a call until it gets a reply other than "try again", or gives nil after that many copies.
-func (t *task) exchange(call *api.Call, waitMs uint32, copies int) *api.Reply {
-	partition := t.c.layout.Owner(call.Slot).Id
+func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.Reply {
 	for n := range copies {
 		var answer *api.Answer
-		t.link.attempt(call, time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) { answer = a; t.wake() })
+		t.link.attempt(call(), time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) { answer = a; t.wake() })
 		if t.block(); answer != nil && !answer.Behind {
 			if reply := replyOf(answer); !reply.Error.GetCode().Retryable() {
-				t.seen[partition] = max(t.seen[partition], answer.Index)
+				t.seen[answer.Partition] = max(t.seen[answer.Partition], answer.Index)
 				return reply
 			}
 		}
@@ -145,12 +166,13 @@ func (t *task) try(cmd *api.Command, copies int, expected ...api.Code) *api.Repl
 	cmd.Namespace = namespace
 	err := cmd.Address(func() string { return pick(t.c, t.c.routes) })
 	t.c.require(err == nil, protocol, "address %v: %v", cmd, err)
-	s := t.session(t.c.layout.Owner(cmd.Slot).Id)
+	s := t.session(t.owner(cmd.Slot))
 	s.last++
 	s.open = append(s.open, s.last)
 	cmd.Id = &api.RequestId{Session: s.id, Number: s.last, DoneBelow: s.open[0], FirstSentMs: t.Wall().UnixMilli()}
 
-	reply := t.exchange(&api.Call{Slot: cmd.Slot, Command: api.Encode(cmd)}, cmd.WaitMs, copies)
+	call := &api.Call{Slot: cmd.Slot, Command: api.Encode(cmd)}
+	reply := t.exchange(func() *api.Call { return call }, cmd.WaitMs, copies)
 	s.open = slices.DeleteFunc(s.open, func(number uint64) bool { return number == cmd.Id.Number })
 	t.c.counts["commands"]++
 	return t.heard(cmd, reply, expected)
@@ -167,12 +189,13 @@ func (cl *client) session(partition uint32) *session {
 func (t *task) ask(q *api.Query, expected ...api.Code) *api.Reply {
 	q.Namespace = namespace
 	q.Address()
-	stale := q.Consistency == api.Consistency_CONSISTENCY_STALE
-	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
-		q.MinIndex = t.seen[t.c.layout.Owner(q.Slot).Id]
-	}
 	t.c.counts["queries"]++
-	return t.heard(q, t.exchange(&api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: stale}, q.WaitMs, math.MaxInt), expected)
+	return t.heard(q, t.exchange(func() *api.Call {
+		if owner := t.owner(q.Slot); q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE && q.Partition != owner {
+			q.Partition, q.MinIndex = owner, t.seen[owner]
+		}
+		return &api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: q.Consistency == api.Consistency_CONSISTENCY_STALE}
+	}, q.WaitMs, math.MaxInt), expected)
 }
 
 func (t *task) heard(request proto.Message, reply *api.Reply, expected []api.Code) *api.Reply {

@@ -49,11 +49,17 @@ const (
 	protocol     = "expected answers"
 )
 
-// shape is what stays the same throughout a run.
+// shape is drawn once for a run.
 type shape struct {
+	// What the cluster is founded with.
 	nodes, partitions, replicas int
-	flushBytes                  int
-	keepLogBytes                int64
+	// sizes are the numbers of replicas that a partition may be given.
+	sizes []int
+	// changeable is the chance that a fault comes just after a change of the cluster.
+	changeable float64
+
+	flushBytes   int
+	keepLogBytes int64
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
 }
@@ -62,11 +68,19 @@ type shape struct {
 type cluster struct {
 	*sim.World
 	shape
+	// layout is the directory's, and the last of layouts.
 	layout  *api.Layout
+	layouts []*api.Layout
+	// directoryBack is when the directory will answer again. deaf nodes hear of no layout.
+	directoryBack time.Duration
+	deaf          map[uint32]bool
+	// down servers are dead or removed, and are not started again.
+	down map[uint32]bool
+
 	servers map[uint32]*server // those that are up
 	clients map[uint32]*client
 	groups  map[uint32]*group
-	// routes has two for each partition, in the partitions' order.
+	// routes has two for each of the first partitions, in the partitions' order.
 	routes []string
 
 	keys    keys
@@ -83,6 +97,8 @@ type cluster struct {
 	awaited string
 	// onWrite, if set, is called once, as the next command is acknowledged by a node.
 	onWrite func(node uint32)
+	// onFork is the same for the next fork that a node applies.
+	onFork func(node uint32)
 
 	counts map[string]int
 	trace  hash.Hash64
@@ -95,16 +111,23 @@ func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
 	c := &cluster{
 		World: w, shape: s, log: log, trace: fnv.New64a(), counts: map[string]int{},
 		servers: map[uint32]*server{}, clients: map[uint32]*client{}, groups: map[uint32]*group{},
+		deaf: map[uint32]bool{}, down: map[uint32]bool{},
 		keys: newKeys(), streams: newStreams(), jobs: newJobs(), runs: newRuns(),
 	}
 	init := &api.Init{Partitions: uint32(s.partitions), Replicas: uint32(s.replicas)}
+	for _, id := range idsFrom(1, maxServers) {
+		w.Node(id).Drift = []time.Duration{-490, 490, 0}[id%3]
+	}
 	for id := range s.nodes {
-		w.Node(uint32(id + 1)).Drift = []time.Duration{490, 0, -490}[id%3]
 		init.Addrs = append(init.Addrs, fmt.Sprint("node:", id+1))
 	}
 	var err *api.Error
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
+	c.layouts = []*api.Layout{c.layout}
+	for _, id := range c.serverIDs() {
+		c.require(saveLayout(c.Node(id).Disk(), c.layout) == nil, protocol, "save node %d's layout", id)
+	}
 	for _, p := range c.layout.DataPartitions() {
 		c.groups[p.Id] = newGroup()
 		c.routes = append(c.routes, c.findRoute(p, "a"), c.findRoute(p, "b"))
@@ -122,7 +145,7 @@ func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
 func newWorld(seed uint64) *sim.World { return sim.New(seed, auditorID) }
 
 const (
-	maxServers    = 6
+	maxServers    = 7
 	firstUserID   = maxServers + 1
 	firstWorkerID = firstUserID + userNodes
 	auditorID     = firstWorkerID + workerNodes
@@ -135,7 +158,13 @@ func idsFrom(first uint32, n int) (ids []uint32) {
 	return ids
 }
 
-func (c *cluster) serverIDs() []uint32 { return idsFrom(1, c.nodes) }
+// serverIDs are those of the nodes that are in the cluster.
+func (c *cluster) serverIDs() (ids []uint32) {
+	for _, node := range c.layout.Nodes {
+		ids = append(ids, node.Id)
+	}
+	return ids
+}
 
 func (c *cluster) findRoute(p *api.Partition, prefix string) string {
 	for n := 0; ; n++ {
@@ -148,7 +177,7 @@ func (c *cluster) findRoute(p *api.Partition, prefix string) string {
 // start starts those of the servers that are down.
 func (c *cluster) start(ids ...uint32) {
 	for _, id := range ids {
-		if c.Node(id).Process() == nil {
+		if c.Node(id).Process() == nil && !c.down[id] {
 			c.note("start %d", id)
 			c.Node(id).Start(func(p *sim.Process) sim.Program { return newServer(c, id, p) })
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/sim"
@@ -29,6 +28,8 @@ type nemesis struct {
 	// tainted nodes may hold damage that has not been found yet, and so stay frail.
 	tainted map[uint32]bool
 	backups map[uint32][]*vfs.MemFS
+	// retiring nodes are being emptied, and will then be removed.
+	retiring map[uint32]bool
 	// undoneBy is when the last fault will be over.
 	undoneBy time.Duration
 }
@@ -44,12 +45,16 @@ var faults = []fault{
 	{"cut the power of", (*nemesis).cutPower},
 	{"cut the power of all, at a write, not only of", (*nemesis).blackOut},
 	{"crash at a write", (*nemesis).crashAtWrite},
+	{"crash at a fork", (*nemesis).crashAtFork},
 	{"crash at a sync", (*nemesis).crashAtSync},
 	{"crash amid the files of", (*nemesis).crashAmidFiles},
 	{"pause", (*nemesis).pause},
 	{"pause at a write", (*nemesis).pauseAtWrite},
 	{"hand over from", (*nemesis).handOver},
-	{"give a new layout to", (*nemesis).changeLayout},
+	{"hand over to some node from", (*nemesis).handOverTo},
+	{"make a new layout for all, not only for", (*nemesis).changeLayout},
+	{"withhold layouts from", (*nemesis).withholdLayouts},
+	{"stop the directory for all, not only for", (*nemesis).stopDirectory},
 	{"cut from its peers", (*nemesis).isolate},
 	{"cut some links of", (*nemesis).cutLinks},
 	{"keep all clients away, so that groups rest, not only from", (*nemesis).lull},
@@ -71,19 +76,20 @@ var frailFaults = []fault{
 
 var workerFaults = []fault{
 	{"kill worker", (*nemesis).killWorker},
+	{"withhold layouts from worker", (*nemesis).withholdLayouts},
 	{"freeze worker", (*nemesis).pause},
 	{"cut some links of worker", (*nemesis).cutLinks},
 }
 
 func newNemesis(c *cluster) *nemesis {
-	n := &nemesis{cluster: c, tainted: map[uint32]bool{}, backups: map[uint32][]*vfs.MemFS{}}
-	for _, i := range c.Rand.Perm(c.nodes)[:c.replicas/2] {
+	n := &nemesis{cluster: c, tainted: map[uint32]bool{}, retiring: map[uint32]bool{}, backups: map[uint32][]*vfs.MemFS{}}
+	for _, i := range c.Rand.Perm(c.nodes)[:slices.Min(c.sizes)/2] {
 		n.frail = append(n.frail, uint32(i+1))
 	}
 	return n
 }
 
-// rage returns when the last fault is over. Each run has only some of the faults, since a rare
+// rage returns when the last fault or change is over. Each run has only some of the faults, since a rare
 // pair of them meets more often among few.
 func (n *nemesis) rage() {
 	var chosen []func()
@@ -101,15 +107,21 @@ func (n *nemesis) rage() {
 			choose(frailFaults, n.someFrail)
 		}
 	}
+	wishes := []func(*nemesis){pick(n.cluster, changes), pick(n.cluster, changes), (*nemesis).move, (*nemesis).split}
+	n.control()
 	for range strikes {
-		n.Run(n.upTo(3 * time.Second))
+		if n.Run(n.upTo(3 * time.Second)); n.Chance(n.changeable) {
+			pick(n.cluster, wishes)(n)
+			n.Run(n.upTo(2 * time.Second))
+		}
 		pick(n.cluster, chosen)()
 	}
-	n.onWrite = nil
+	n.onWrite, n.onFork = nil, nil
 	for n.Now() <= n.undoneBy {
 		n.Run(time.Second)
 	}
 	n.note("all faults are over")
+	n.mend()
 }
 
 func (n *nemesis) strike(f fault, id uint32) {
@@ -146,7 +158,7 @@ func (n *nemesis) later(undo func()) {
 // restartLater may strike again while the node recovers, which is when it installs snapshots.
 func (n *nemesis) restartLater(id uint32) {
 	n.later(func() {
-		if n.start(id); n.Chance(0.15) {
+		if n.start(id); n.Node(id).Process() != nil && n.Chance(0.15) {
 			n.note("crash amid the files of %d", id)
 			n.crashAmidFiles(id)
 		}
@@ -164,11 +176,13 @@ func (n *nemesis) cutPower(id uint32) {
 }
 
 func (n *nemesis) blackOut(uint32) {
-	n.onWrite = func(uint32) {
-		n.note("the power of all goes")
-		for _, id := range n.serverIDs() {
-			n.cutPower(id)
-		}
+	n.onWrite = n.cutAllPower
+}
+
+func (n *nemesis) cutAllPower(uint32) {
+	n.note("the power of all goes")
+	for _, id := range n.serverIDs() {
+		n.cutPower(id)
 	}
 }
 
@@ -235,10 +249,8 @@ func (n *nemesis) handOver(id uint32) {
 }
 
 // changeLayout changes only the version, which is enough to replace a leader's courier.
-func (n *nemesis) changeLayout(id uint32) {
-	layout := proto.CloneOf(n.layout)
-	layout.Version = n.next()
-	n.onReplicas(id, func(p *partition.Partition) { p.SetLayout(layout) })
+func (n *nemesis) changeLayout(uint32) {
+	n.publish(func(*api.Layout) {}, "nothing changes")
 }
 
 func (n *nemesis) cut(pairs [][2]uint32) {
@@ -357,7 +369,7 @@ func (n *nemesis) rewindUnseen(id uint32) {
 	if len(hosted) == 0 {
 		return
 	}
-	peers := slices.DeleteFunc(slices.Clone(pick(n.cluster, hosted).place.Nodes), func(peer uint32) bool { return peer == id })
+	peers := without(n.layout.Partition(pick(n.cluster, hosted).Group).Hosts(), id)
 	n.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	ignorant, knowing := peers[:len(peers)/2], peers[len(peers)/2:]
 	backup := n.Node(id).CopyDisk()
@@ -377,7 +389,7 @@ func (n *nemesis) damage(id uint32) {
 	n.tainted[id] = true
 	n.kill(id)
 	// Pebble's write-ahead logs are empty and unused, and it deletes them at no fixed point.
-	files := slices.DeleteFunc(node.Files("data"), func(path string) bool { return strings.HasSuffix(path, ".log") })
+	files := slices.DeleteFunc(node.Files(dataDir), func(path string) bool { return strings.HasSuffix(path, ".log") })
 	which, where, remove := n.Rand.Float64(), n.Rand.Float64(), n.Chance(0.3)
 	if len(files) == 0 {
 		return

@@ -104,8 +104,12 @@ func (t *task) holdJob(j *job, lease *jobLease, proof string, length time.Durati
 // jobsLeft counts the jobs that a partition has, in any state.
 func (t *task) jobsLeft(p *api.Partition, queue string) uint64 {
 	describe := &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}
-	info := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: describe}).GetQueue()
-	return info.Ready + info.Waiting + info.Leased + info.Dead
+	for {
+		if info := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: describe}).GetQueue(); !info.Overcounted {
+			return info.Ready + info.Waiting + info.Leased + info.Dead
+		}
+		t.sleep(10 * time.Millisecond)
+	}
 }
 
 func (t *task) drainJobs() {

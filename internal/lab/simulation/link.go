@@ -17,8 +17,16 @@ import (
 type link struct {
 	c       *cluster
 	process *sim.Process
+	// layout is the newest that the process has heard of.
+	layout  *api.Layout
 	guesses map[uint32]uint32 // by partition
 	pending []*attempt
+}
+
+// request is a call, with the partition that its sender takes to own the slot.
+type request struct {
+	*api.Call
+	partition uint32
 }
 
 type attempt struct {
@@ -27,18 +35,36 @@ type attempt struct {
 	done func(*api.Answer)
 }
 
-func newLink(c *cluster, process *sim.Process) *link {
-	return &link{c: c, process: process, guesses: map[uint32]uint32{}}
+// newLink calls learned whenever the layout has changed.
+func newLink(c *cluster, node uint32, process *sim.Process, layout *api.Layout, learned func()) *link {
+	l := &link{c: c, process: process, layout: layout, guesses: map[uint32]uint32{}}
+	l.follow(node, learned)
+	return l
+}
+
+// follow hears of newer layouts late, and skips some.
+func (l *link) follow(node uint32, learned func()) {
+	c := l.c
+	l.process.After(20*time.Millisecond+c.upTo(time.Second), func() {
+		if newer := c.layouts[slices.Index(c.layouts, l.layout)+1:]; len(newer) > 0 && !c.deaf[node] {
+			l.layout = pick(c, []*api.Layout{c.layout, pick(c, newer)})
+			learned()
+		}
+		l.follow(node, learned)
+	})
 }
 
 // attempt sends one copy of a call. done gets nil if no answer comes in time.
 func (l *link) attempt(call *api.Call, wait time.Duration, done func(*api.Answer)) {
-	p := l.c.layout.Owner(call.Slot)
+	p := l.layout.Owner(call.Slot)
+	if l.c.Chance(l.c.wander) { // through a gateway that is behind
+		p = pick(l.c, l.c.layouts[:slices.Index(l.c.layouts, l.layout)+1]).Owner(call.Slot)
+	}
 	node := l.guesses[p.Id]
 	if node == 0 || call.Stale || l.c.Chance(l.c.wander) {
-		node = pick(l.c, p.Nodes)
+		node = pick(l.c, p.Hosts())
 	}
-	l.attemptAt(node, call, wait, func(answer *api.Answer) {
+	l.attemptAt(node, p.Id, call, wait, func(answer *api.Answer) {
 		switch {
 		case call.Stale:
 		case answer != nil && answer.Index != 0:
@@ -50,11 +76,11 @@ func (l *link) attempt(call *api.Call, wait time.Duration, done func(*api.Answer
 	})
 }
 
-func (l *link) attemptAt(node uint32, call *api.Call, wait time.Duration, done func(*api.Answer)) {
+func (l *link) attemptAt(node, partition uint32, call *api.Call, wait time.Duration, done func(*api.Answer)) {
 	call = proto.CloneOf(call)
 	call.Tag = l.c.next()
 	l.pending = append(l.pending, &attempt{call.Tag, node, done})
-	l.process.Send(node, call)
+	l.process.Send(node, request{call, partition})
 	l.process.After(wait+10*time.Millisecond+l.c.upTo(2*time.Second), func() { l.end(call.Tag, nil) })
 }
 

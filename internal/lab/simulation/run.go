@@ -41,8 +41,13 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 func drawShape(w *sim.World) shape {
 	of := func(choices ...int) int { return choices[w.Rand.IntN(len(choices))] }
 	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(32<<10, 128<<10, 128<<10, 32<<20)}
-	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas+1)
+	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas)
 	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
+	s.sizes = []int{s.replicas}
+	if other := of(1, 3, 3, 3, 5); w.Chance(0.5) {
+		s.sizes = append(s.sizes, other)
+	}
+	s.changeable = float64(of(0, 20, 50, 50)) / 100
 	s.wander = float64(of(2, 2, 40)) / 100
 	return s
 }
@@ -63,9 +68,7 @@ func (c *cluster) startLoad() {
 		user.repeat(streamGap, (*task).useStream)
 		user.repeat(jobGap, (*task).pushJob)
 		user.repeat(runGap, (*task).useWorkflows)
-		for _, p := range c.layout.DataPartitions() {
-			user.repeat(jobGap, func(t *task) { t.popJobs(p) })
-		}
+		user.forEachPartition(func(p *api.Partition) { user.repeat(jobGap, func(t *task) { t.popJobs(p) }) })
 		watch := c.watchKey(pick(c, c.registers()))
 		user.repeat(keyGap, func(t *task) { watch(t, t.someConsistency(), 500) })
 		stream, from := streamOf(pick(c, c.routes)), uint64(0)
@@ -164,7 +167,7 @@ func (t *task) compareReplicas(q *api.Query) {
 	for _, node := range p.Nodes {
 		var answer *api.Answer
 		for answer.GetIndex() == 0 {
-			t.link.attemptAt(node, &api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: true}, 0, func(a *api.Answer) { answer = a; t.wake() })
+			t.link.attemptAt(node, p.Id, &api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: true}, 0, func(a *api.Answer) { answer = a; t.wake() })
 			t.block()
 		}
 		reply := replyOf(answer)

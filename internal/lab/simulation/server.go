@@ -19,9 +19,9 @@ const (
 	reopenDelay = 200 * time.Millisecond
 	// turnTime is the least that passes between two turns of a loop that has more to do.
 	turnTime = 20 * time.Microsecond
+	// settleEvery separates a server's looks at the folders that it waits for, or has yet to delete.
+	settleEvery = 200 * time.Millisecond
 )
-
-func folderOf(partition uint32) string { return fmt.Sprint("data/", partition) }
 
 // server is the program of a node, and stands in for package node.
 type server struct {
@@ -35,25 +35,18 @@ type server struct {
 }
 
 func newServer(c *cluster, id uint32, process *sim.Process) *server {
-	s := &server{Process: process, c: c, id: id, link: newLink(c, process)}
-	c.servers[id] = s
-	for _, p := range c.layout.DataPartitions() {
-		for _, node := range p.Nodes {
-			if node == id {
-				s.hosted = append(s.hosted, newHosted(s, p))
-			}
-		}
-	}
+	s := &server{Process: process, c: c, id: id}
+	s.link, c.servers[id] = newLink(c, id, process, c.savedLayout(process.FS), s.setLayout), s
+	s.settle()
+	s.Every(settleEvery, s.settle)
 	return s
 }
 
 // replica gives nil unless the server is up and has the partition open.
 func (c *cluster) replica(node, partition uint32) *hosted {
 	if s := c.servers[node]; s != nil {
-		for _, h := range s.hosted {
-			if h.Group == partition && h.partition != nil {
-				return h
-			}
+		if h := s.find(partition); h != nil && h.partition != nil {
+			return h
 		}
 	}
 	return nil
@@ -63,10 +56,13 @@ func (s *server) Receive(from uint32, message any) {
 	s.events++
 	switch m := message.(type) {
 	case sim.Envelope:
-		s.c.replica(s.id, m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
-	case *api.Call:
-		h := s.c.replica(s.id, s.c.layout.Owner(m.Slot).Id)
-		h.touch(func(p *partition.Partition) { p.Submit(partition.Decode(caller{h, from}, m)) })
+		s.find(m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
+	case request:
+		if h := s.find(m.partition); h != nil {
+			h.touch(func(p *partition.Partition) { p.Submit(partition.Decode(caller{h, from}, m.Call)) })
+		} else {
+			s.Send(from, &api.Answer{Tag: m.Tag, Reply: api.Errorf(api.Code_CODE_UNAVAILABLE, "no such replica here").Encoded()})
+		}
 	case *api.Answer:
 		s.link.receive(m)
 	}
@@ -92,19 +88,17 @@ func (s *server) Advance() {
 func (s *server) Stop() {
 	delete(s.c.servers, s.id)
 	for _, h := range s.hosted {
-		if h.partition != nil {
-			_ = h.partition.Close() // on a disk that nobody will read
-		}
+		h.close()
 	}
 }
 
 // hosted keeps one replica running, and is its partition.Host.
 type hosted struct {
 	sim.Host
-	s     *server
-	place *api.Partition
+	s *server
 	// partition is nil while the replica is closed.
 	partition *partition.Partition
+	stopped   bool // for good
 
 	touched bool // it needs an Advance
 	wakeAt  time.Duration
@@ -114,36 +108,52 @@ type hosted struct {
 	answered bool
 }
 
-func newHosted(s *server, place *api.Partition) *hosted {
-	h := &hosted{Host: sim.Host{Process: s.Process, Group: place.Id}, s: s, place: place}
+func newHosted(s *server, partition uint32) *hosted {
+	h := &hosted{Host: sim.Host{Process: s.Process, Group: partition}, s: s}
 	h.open()
-	h.After(s.c.Draw(sim.Span{Max: replica.TickInterval}), func() {
-		h.Every(replica.TickInterval, h.tick)
-	})
+	h.After(s.c.Draw(sim.Span{Max: replica.TickInterval}), h.tick)
 	return h
-}
-
-func (h *hosted) open() {
-	c := h.s.c
-	p, err := partition.Open(replica.Config{
-		Group: h.Group, Node: h.s.id, FS: h.FS, Dir: folderOf(h.Group), Witness: h.Host,
-		FlushBytes: c.flushBytes, KeepLogBytes: c.keepLogBytes, Logger: slog.New(tracer{h}),
-		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
-		Store: store.Options{RowCache: store.NewRowCache(64 << 10), CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
-	}, h, c.layout)
-	if h.partition, h.answered = p, false; err != nil {
-		h.note("cannot open: %v", err)
-		h.After(reopenDelay, h.open)
-	}
 }
 
 // tick leaves a resting replica alone, as a node does, so that only its own waits can wake it.
 func (h *hosted) tick() {
 	if h.partition != nil && h.partition.Rest() > 0 {
 		h.s.c.counts["ticks at rest"]++
+	} else {
+		h.touch((*partition.Partition).Tick)
+	}
+	if !h.stopped {
+		h.After(replica.TickInterval, h.tick)
+	}
+}
+
+func (s *server) configure(partition uint32) replica.Config {
+	return replica.Config{
+		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: sim.Host{Process: s.Process, Group: partition},
+		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver,
+		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
+		Store: store.Options{RowCache: store.NewRowCache(64 << 10), CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
+	}
+}
+
+func (h *hosted) open() {
+	if h.stopped {
 		return
 	}
-	h.touch((*partition.Partition).Tick)
+	cfg := h.s.configure(h.Group)
+	cfg.Logger = slog.New(tracer{h})
+	p, err := partition.Open(cfg, h, h.s.link.layout)
+	if h.partition, h.answered = p, false; err != nil {
+		h.note("cannot open: %v", err)
+		h.After(reopenDelay, h.open)
+	}
+}
+
+func (h *hosted) close() {
+	if h.partition != nil {
+		_ = h.partition.Close() // a failed disk may fail again
+		h.partition = nil
+	}
 }
 
 // touch calls the partition, if there is one.
@@ -161,10 +171,13 @@ func (h *hosted) advance() {
 	h.touched = false
 	wait, err := h.partition.Advance()
 	if err != nil && h.working == 0 {
-		_ = h.partition.Close() // a failed disk may fail again
-		h.partition = nil
+		h.close()
 		h.After(reopenDelay, h.open)
 		return
+	}
+	if c, strike := h.s.c, h.s.c.onFork; strike != nil && h.partition.Forking() {
+		c.onFork = nil
+		c.After(c.upTo(5*time.Millisecond), func() { strike(h.s.id) })
 	}
 	now, wait := h.s.c.Now(), max(wait, turnTime)
 	if err == nil && wait < max(replica.TickInterval, h.partition.Rest()) && (h.wakeAt <= now || now+wait < h.wakeAt) {
@@ -175,7 +188,11 @@ func (h *hosted) advance() {
 
 func (h *hosted) Go(work, done func()) {
 	h.working++
-	h.Host.Go(work, func() {
+	h.Host.Go(func() {
+		if !h.stopped {
+			work()
+		}
+	}, func() {
 		h.working--
 		h.s.events++
 		h.touched = true

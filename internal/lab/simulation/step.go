@@ -85,7 +85,7 @@ func numberOf(kv *api.KeyValue) int {
 }
 
 func (s *liveStep) atHome() bool {
-	return s.c.layout.Owner(api.RouteSlot(namespace, s.site)).Slot == s.lease.slot
+	return s.owner(api.RouteSlot(namespace, s.site)) == s.owner(api.NameSlot(namespace, s.run.id))
 }
 
 func (s *liveStep) reserve(cmd *api.Command) {

@@ -12,14 +12,18 @@ const (
 	leaseLost  = api.Code_CODE_LEASE_LOST
 )
 
-// lease is a worker's hold on one partition. With activation it stands in for package worker, and
-// keeps the same rules.
+// lease is a worker's hold on one partition, and on both halves if that is split. With activation
+// it stands in for package worker, and keeps the same rules.
 type lease struct {
-	id   uint64
-	slot uint32
+	id uint64
+	// The partition's slots when the lease was opened. split is set once it is known to have fewer.
+	slot, slotEnd uint32
+	split         bool
 	// good is the monotonic time until which it is sure to be live.
 	good  time.Duration
 	ended bool
+	// users counts its activations, and the task that claims.
+	users int
 }
 
 func (c *cluster) startWorker(id uint32) {
@@ -27,30 +31,42 @@ func (c *cluster) startWorker(id uint32) {
 		return
 	}
 	worker := c.startClient(id)
-	for _, p := range c.layout.DataPartitions() {
+	worker.forEachPartition(func(p *api.Partition) {
 		worker.spawn(func(t *task) {
 			for {
-				t.holdLease(&lease{slot: p.Slot})
+				t.holdLease(&lease{slot: p.Slot, users: 1})
 			}
 		})
 		// There are too few workers for any to be spare, so each also plays one who comes by on a tour.
 		worker.spawn(func(t *task) {
 			for !c.winding {
 				t.sleep(renewEvery)
-				t.holdLease(&lease{slot: p.Slot})
+				t.holdLease(&lease{slot: p.Slot, users: 1})
 			}
 		})
+	})
+}
+
+// holdLease returns when the next is needed.
+func (t *task) holdLease(l *lease) {
+	if t.renew(l); l.ended {
+		return
+	}
+	t.spawn(func(t *task) { t.claim(l) })
+	t.spawn(func(t *task) {
+		for t.sleep(renewEvery); !l.ended && l.users > 0; t.sleep(renewEvery) {
+			t.renew(l)
+		}
+		l.ended = true
+		t.tellAll(l, &api.Renew{Lease: l.id, GiveUp: true})
+	})
+	for !l.ended && !l.split {
+		t.sleep(20 * time.Millisecond)
 	}
 }
 
-func (t *task) holdLease(l *lease) {
-	t.renew(l)
-	t.spawn(func(t *task) {
-		for t.sleep(renewEvery); !l.ended; t.sleep(renewEvery) {
-			t.renew(l)
-		}
-	})
-	for !l.ended {
+func (t *task) claim(l *lease) {
+	for !l.ended && !l.split {
 		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}}}
 		cmd := command(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
 		cmd.Slot, cmd.WaitMs = l.slot, 1000
@@ -60,20 +76,46 @@ func (t *task) holdLease(l *lease) {
 			return
 		}
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
-			t.spawn(func(t *task) { t.activate(l, claimed) })
+			l.users++
+			t.spawn(func(t *task) {
+				t.activate(l, claimed)
+				l.users--
+			})
+		}
+	}
+	l.users--
+}
+
+// tellAll sends a Renew to each partition that has some of the lease's slots. It gives nil if one refuses.
+func (t *task) tellAll(l *lease, renew *api.Renew) *api.RenewResult {
+	for slot := l.slot; ; l.split = true {
+		cmd := command(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}})
+		cmd.Slot = slot
+		reply := t.do(cmd, leaseLost)
+		if reply.Error != nil {
+			return nil
+		}
+		result := reply.Results[0].GetRenew()
+		if slot = result.GetSlotEnd(); slot >= l.slotEnd || renew.Spare && result.Lease == 0 {
+			return result
+		}
+		if l.users > 1 {
+			t.c.counts["leases held across a split"]++
 		}
 	}
 }
 
 func (t *task) renew(l *lease) {
-	sent, renew := t.Mono(), &api.Renew{Lease: l.id, LeaseMs: leaseTime.Milliseconds(), Workflows: []string{workflow}}
-	renew.Spare = t.c.Rand.IntN(2) == 0 // also while it holds runs, as it may without knowing
-	cmd := command(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}})
-	cmd.Slot = l.slot
-	if reply := t.do(cmd, leaseLost); reply.Error != nil || reply.Results[0].GetRenew().Lease == 0 {
+	sent := t.Mono()
+	renew := &api.Renew{Lease: l.id, LeaseMs: leaseTime.Milliseconds(), Workflows: []string{workflow}}
+	renew.Spare = !l.split && t.c.Chance(0.5) // also while it holds runs, as it may without knowing
+	result := t.tellAll(l, renew)
+	if result.GetLease() == 0 {
 		l.ended = true
-	} else {
-		l.id, l.good = reply.Results[0].GetRenew().Lease, sent+leaseTime
+		return
+	}
+	if l.good = sent + leaseTime; l.id == 0 {
+		l.id, l.slotEnd = result.Lease, result.SlotEnd
 	}
 }
 

@@ -49,6 +49,6 @@ func TestADeposedLeaderDoesNotRepeatAnOldRefusal(t *testing.T) {
 
 func awaitsAtHome(message any) bool {
 	var q api.Query
-	call, ok := message.(*api.Call)
+	call, ok := message.(request)
 	return ok && q.UnmarshalVT(call.Query) == nil && q.GetAwaitStep() != nil && !q.GetAwaitStep().PastSite
 }
