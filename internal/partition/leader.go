@@ -42,6 +42,10 @@ type leader struct {
 	// arrivals are the polls that have not been looked at yet.
 	arrivals []*Request
 
+	// riders are the reads that the next entry will confirm, and receipts the relay batches that are
+	// applied and not yet answered.
+	riders, receipts []*Request
+
 	// abroad are the steps whose replies are held back.
 	abroad  *lot
 	sluice  sluice
@@ -55,6 +59,7 @@ type batch struct {
 	index                    uint64
 	child                    uint32 // the new half, if the entry is a split
 	relayed, commands, polls []*Request
+	riders                   []*Request
 	proposedAt               time.Duration
 }
 
@@ -140,6 +145,7 @@ func (l *leader) gather() (*batch, time.Duration) {
 		}
 	}
 	entry.Delivered = l.courier.takeDelivered()
+	b.riders, l.riders = l.riders, nil
 	return b, 0
 }
 
@@ -204,7 +210,7 @@ func (l *leader) patience(now time.Duration) time.Duration {
 // turnAway refuses an entry that was not logged, as happens while leadership is being handed over.
 func (l *leader) turnAway(b *batch, cause error) {
 	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)
-	for _, r := range slices.Concat(b.relayed, b.commands, b.polls) {
+	for _, r := range slices.Concat(b.relayed, b.commands, b.polls, b.riders) {
 		l.refuse(r, err)
 		l.turns.settled(r.command)
 	}
@@ -220,7 +226,10 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.sluice.observe(b.proposedAt, l.host.Mono(), applied.Behind)
 	}
 	for i, r := range b.relayed {
-		l.out.add(r, &api.Answer{Reply: applied.Relayed[i], Index: index})
+		l.holdReceipt(r, applied.Relayed[i])
+	}
+	for _, r := range b.riders {
+		l.reads.admit(r)
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)

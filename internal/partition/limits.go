@@ -48,6 +48,9 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
+	// receiptDelay is how long a busy leader gathers its answers to relay batches.
+	receiptDelay = 20 * time.Millisecond
+
 	// abroadPatience is how long a step's reply waits for the outcome from another partition. Until then
 	// the partition must keep all later replies to the same session.
 	abroadPatience = 250 * time.Millisecond

@@ -142,6 +142,7 @@ func (p *Partition) serve() (wait time.Duration) {
 	if p.leader != nil {
 		p.leader.turns.grant()
 		p.leader.releaseOverdue()
+		p.leader.sendReceipts()
 	}
 	// Answers go first, so that their callers are at work while the next entry is made.
 	p.out.flush()

@@ -43,6 +43,7 @@ func (p *Partition) admitReads() {
 		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied():
 			// A leader that is behind its caller may have been deposed, and must find out.
 			rs.admit(r)
+		case p.leader.takeRider(r):
 		default:
 			linearizable = append(linearizable, r)
 		}

@@ -1,0 +1,39 @@
+package partition
+
+import "keelson.dev/keelson/api"
+
+// A message wakes a thread on another node, which costs more than applying a command. So a busy
+// leader saves on those that nobody is in a hurry for. An idle one holds nothing back.
+
+// takeRider has the next entry confirm the leader for a read that is willing to wait, in place of a
+// round of heartbeats. That entry is made after the read came, and only a leader can commit it.
+func (l *leader) takeRider(r *Request) bool {
+	rides := r.query.WaitMs > 0 && l.queue.len > 0 && len(l.riders) < entryRequests
+	if rides {
+		l.riders = append(l.riders, r)
+	}
+	return rides
+}
+
+// holdReceipt answers a relay batch. A refusal leaves at once, since it stops the channel. A
+// success only lets the sender tidy its outbox.
+func (l *leader) holdReceipt(r *Request, reply []byte) {
+	if len(reply) > 0 {
+		l.out.add(r, &api.Answer{Reply: reply, Index: l.Applied()})
+		return
+	}
+	r.body, r.arrivals, r.deadline = nil, nil, l.host.Mono()+receiptDelay
+	l.receipts = append(l.receipts, r)
+}
+
+// sendReceipts needs no alarm: it holds them only while another entry is on its way.
+func (l *leader) sendReceipts() {
+	busy := l.queue.len+len(l.inFlight) > 0
+	if len(l.receipts) == 0 || busy && l.host.Mono() < l.receipts[0].deadline {
+		return
+	}
+	for _, r := range l.receipts {
+		l.out.add(r, &api.Answer{Index: l.Applied()})
+	}
+	l.receipts = emptied(l.receipts)
+}

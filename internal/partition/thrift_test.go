@@ -1,0 +1,65 @@
+package partition_test
+
+import (
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// follow reads a stream from its start.
+func (d *desk) follow(wait time.Duration) (tag uint64) {
+	q := &api.Query{Namespace: "test", WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_Read{Read: &api.Read{Stream: "s"}}}
+	q.Address()
+	return d.submit(&api.Call{Query: api.Encode(q)})
+}
+
+func TestAReadThatCanWaitIsConfirmedByTheNextEntryOfABusyLeader(t *testing.T) {
+	d := newDesk(t)
+	d.do(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: [][]byte{{1}}}}})
+	want(t, "answered by an idle leader", d.reply(d.follow(time.Minute)) != nil, true)
+	d.pass(time.Second)
+
+	earlier, later := d.send(push()), d.send(push())
+	patient, hasty := d.follow(time.Minute), d.follow(0)
+	want(t, "a read that cannot wait is answered", d.reply(hasty) != nil, true)
+	for d.reply(earlier) == nil {
+		d.work[0]()
+		d.work = d.work[1:]
+		d.advance()
+	}
+	want(t, "answered after an entry that was made before it came", d.reply(patient) != nil, false)
+	d.commit()
+	want(t, "its records", len(d.reply(patient).GetRead().GetRecords()), 1)
+	want(t, "its index", d.answers[patient].Index, d.answers[later].Index)
+}
+
+func TestABusyLeaderHoldsBackReceiptsForAWhileButNotRefusals(t *testing.T) {
+	p := newTrip(t)
+	p.home.send(p.add("", 0, 9))
+	p.home.commit()
+	// busily has a desk apply a call while another waits for an entry.
+	busily := func(d *desk, call *api.Call) (tag uint64) {
+		d.pass(time.Second)
+		applied := d.p.Applied()
+		tag = d.submit(call)
+		for d.send(push()); d.p.Applied() == applied; d.advance() {
+			d.work[0]()
+			d.work = d.work[1:]
+		}
+		return tag
+	}
+	misdirected := busily(p.home, p.home.lastBatch())
+	want(t, "the refusal has left", p.home.answers[misdirected] != nil, true)
+
+	batch := busily(p.site, p.home.lastBatch())
+	want(t, "the receipt has left at once", p.site.reply(batch) != nil, false)
+	p.site.now += time.Second
+	p.site.advance()
+	want(t, "the receipt has left, though an entry is in flight", p.site.reply(batch) != nil, true)
+
+	again := busily(p.site, p.home.lastBatch())
+	began := p.site.now
+	p.site.commit()
+	want(t, "the receipt has left once the leader was idle", p.site.reply(again) != nil && p.site.now-began < 10*time.Millisecond, true)
+}
