@@ -67,7 +67,9 @@ func newLoop(ctx context.Context, h *Hosted) *loop {
 }
 
 func (l *loop) run() (err error) {
+	l.turning.Lock() // work that Open starts may end before it does
 	if l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse); err == nil {
+		l.turning.Unlock()
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)
 		err = l.keepTurning()
@@ -147,8 +149,8 @@ func (l *loop) post(event func()) {
 	l.nudge()
 }
 
-// bring is post for an event that makes little work. If nobody is taking a turn, the caller takes
-// one itself, since waking a thread would cost more than that.
+// bring is post for an event that makes little work, or whose thread has nothing else to do. If nobody
+// is taking a turn, the caller takes one itself, since waking a thread would cost more than that.
 func (l *loop) bring(event func()) {
 	if l.put(event); !l.turning.TryLock() {
 		return // Whoever has the lock looks at the inbox after giving it up.
@@ -186,7 +188,7 @@ func (l *loop) Mono() time.Duration { return time.Since(l.began) }
 func (l *loop) Go(work, done func()) {
 	l.working.Go(func() {
 		work()
-		l.post(done)
+		l.bring(done)
 	})
 }
 
