@@ -72,8 +72,10 @@ func look() heap {
 	return heap{time.Now(), live - minGarbage, objects - live, int64(samples[2].Value.Uint64())}
 }
 
-func (h heap) isIdleSince(before heap) bool {
-	return h.live < idleLive && float64(h.allocated-before.allocated) < idleRate*h.at.Sub(before.at).Seconds()
+func (h heap) isIdleSince(before heap) bool { return h.live < idleLive && !h.isBusySince(before) }
+
+func (h heap) isBusySince(before heap) bool {
+	return float64(h.allocated-before.allocated) >= idleRate*h.at.Sub(before.at).Seconds()
 }
 
 // awaitWork returns when the node is no longer idle. It needs no timer: it looks after each of the runtime's cycles.
@@ -96,9 +98,8 @@ func awaitWork(ctx context.Context) {
 
 // collectEarly returns when the node has become idle.
 func collectEarly(ctx context.Context, ground *ground) {
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
-	for before := look(); ; {
+	defer addProcessor()()
+	for before, last := look(), look(); ctx.Err() == nil; {
 		ground.prepare()
 		now := look()
 		if now.garbage > max(now.live/3, minGarbage) {
@@ -110,10 +111,11 @@ func collectEarly(ctx context.Context, ground *ground) {
 			}
 			before = now
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
+		if now.isBusySince(last) {
+			keepVigil()
+		} else {
+			time.Sleep(lookEvery)
 		}
+		last = now
 	}
 }

@@ -31,6 +31,7 @@ func runBusy(t *testing.T) {
 }
 
 func TestGivesMemoryBackOnceIdle(t *testing.T) {
+	processors := runtime.GOMAXPROCS(0)
 	runBusy(t)
 	for range 64 {
 		sink = make([]byte, 1<<20)
@@ -38,6 +39,9 @@ func TestGivesMemoryBackOnceIdle(t *testing.T) {
 	for read("/gc/gogc:percent") != idlePercent ||
 		read("/memory/classes/heap/objects:bytes")+read("/memory/classes/heap/free:bytes") > minGarbage+idleLive {
 		time.Sleep(lookEvery)
+	}
+	if now := runtime.GOMAXPROCS(0); now != processors {
+		t.Errorf("it has %d processors, and had %d before it was busy", now, processors)
 	}
 }
 
@@ -52,7 +56,7 @@ func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
 		if read("/gc/cycles/automatic:gc-cycles") != automatic {
 			t.Fatal("the runtime started a cycle of its own")
 		}
-		runtime.Gosched()
+		time.Sleep(lookEvery) // reading makes garbage too
 	}
 }
 

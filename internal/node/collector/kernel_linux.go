@@ -1,6 +1,10 @@
 package collector
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // The kernel may lack huge pages or refuse them, and the heap is then only slower.
 
@@ -22,3 +26,6 @@ func populate(start uintptr, size int) {
 func advise(start uintptr, size int, advice uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(size), advice)
 }
+
+// napInKernel keeps its processor, unlike time.Sleep. A signal may cut it short.
+func napInKernel(d time.Duration) { _ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil) }

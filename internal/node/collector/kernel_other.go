@@ -2,6 +2,10 @@
 
 package collector
 
+import "time"
+
 func preferHugePages(uintptr, int, bool) {}
 
 func populate(uintptr, int) {}
+
+func napInKernel(d time.Duration) { time.Sleep(d) }

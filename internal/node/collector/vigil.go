@@ -1,0 +1,26 @@
+package collector
+
+import (
+	"runtime"
+)
+
+// napTime is under the 10 ms after which the runtime takes a processor back from a system call.
+const napTime = lookEvery / 6
+
+// keepVigil sleeps for lookEvery in the kernel, so that the runtime never sees all processors idle.
+//
+// Whenever it does, its monitor thread goes to sleep, and the next system call wakes that to poll
+// every 20 µs. A follower is idle before each write to its log, and spent an eighth of its CPU so.
+// Left undisturbed, the monitor backs off to 10 ms. journal/commit-cycle.md has the numbers.
+func keepVigil() {
+	for range lookEvery / napTime {
+		napInKernel(napTime)
+		runtime.Gosched()
+	}
+}
+
+// addProcessor makes up for the one that a vigil holds.
+func addProcessor() (undo func()) {
+	before := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
+	return func() { runtime.GOMAXPROCS(before) }
+}
