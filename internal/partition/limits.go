@@ -41,6 +41,13 @@ const (
 	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
 	readBytesPerRound = 16 << 20
 
+	// browseSlice is for how long queries for many rows may hold up the loop, unless its other work
+	// has just taken more than otherWorkPerSlice times as long.
+	browseSlice       = 250 * time.Microsecond
+	otherWorkPerSlice = 3
+	// drafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
+	drafts = 16
+
 	// followerPatience is how long a follower tries to reach a stale read's index before it passes
 	// the read on to the leader.
 	followerPatience = 50 * time.Millisecond

@@ -69,6 +69,13 @@ func (l *lot) take(taken []*Request, topic state.Topic, pick func(*Request) bool
 	return taken
 }
 
+// first takes the first request of a topic, which must have one.
+func (l *lot) first(topic state.Topic) *Request {
+	r := l.lines[topic].Front().Value.(*Request)
+	l.remove(r)
+	return r
+}
+
 // takeAny is take for all topics.
 func (l *lot) takeAny(pick func(*Request) bool) (taken []*Request) {
 	for _, r := range slices.Clone(l.byDeadline) {

@@ -47,7 +47,7 @@ type Partition struct {
 
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
-	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot()}, out: outbox{partition: cfg.Group}}
+	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot(), browsing: newLot()}, out: outbox{partition: cfg.Group}}
 	cfg.Placement = placement(layout.Partition(p.id))
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
@@ -100,6 +100,7 @@ func (p *Partition) Forget(caller Caller) {
 
 func (p *Partition) eachLot(do func(*lot)) {
 	do(p.reads.parked)
+	do(p.reads.browsing)
 	if p.leader != nil {
 		do(p.leader.polls)
 		do(p.leader.abroad)
@@ -124,20 +125,26 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 	if p.Pending() || p.Applied() != applied || p.leader != leader || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
 		wait = 0
 	}
+	if err == nil && p.reads.browsing.len() > 0 {
+		p.browse(wait == 0)
+		wait = 0
+	}
 	return wait, err
 }
 
-// serve is all that reads the views outside of Apply.
+// failOnBadRead is deferred by all that reads the views outside of Apply.
+func (p *Partition) failOnBadRead() {
+	switch cause := recover().(type) {
+	case nil:
+	case store.Failure:
+		p.Fail(cause.Err)
+	default:
+		panic(cause)
+	}
+}
+
 func (p *Partition) serve() (wait time.Duration) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case store.Failure:
-			p.Fail(cause.Err)
-		default:
-			panic(cause)
-		}
-	}()
+	defer p.failOnBadRead()
 	p.answerReads()
 	if p.leader != nil {
 		p.leader.turns.grant()

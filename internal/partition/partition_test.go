@@ -32,6 +32,8 @@ type desk struct {
 	answers map[uint64]*api.Answer
 	// relayed are the batches that it has sent, none of which is ever answered.
 	relayed [][]byte
+	// glance is how much time passes at each look at the clock.
+	glance time.Duration
 }
 
 func newDesk(t *testing.T) *desk { return newDeskOf(t, 1, &api.Partition{Id: 1, SlotEnd: api.Slots}) }
@@ -60,10 +62,14 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 }
 
 func (d *desk) Wall() time.Time                 { return time.Unix(1_800_000_000, 0).Add(d.now) }
-func (d *desk) Mono() time.Duration             { return d.now }
 func (d *desk) Send(uint32, *replicapb.Message) {}
 func (d *desk) Leading(leading bool)            { d.leading = leading }
 func (d *desk) Go(work, done func())            { d.work = append(d.work, work, done) }
+
+func (d *desk) Mono() time.Duration {
+	d.now += d.glance
+	return d.now
+}
 
 func (d *desk) Relay(_ uint32, batch []byte, _ func(*api.Error)) {
 	d.relayed = append(d.relayed, batch)

@@ -6,11 +6,17 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
 )
 
 // reads are the queries on their way to an answer. A query first waits until the state is new
 // enough for its consistency. If the views then have nothing for it yet, it is parked; since the
 // state only gets newer, it may be answered whenever it is woken.
+//
+// A query for one row is answered at once, since a step may be waiting for it. One for many rows could
+// hold up every write for tens of milliseconds. So those stand in line, and between two looks at all
+// its other work the loop gives them one short slice of time. Whoever is not done by then goes to the back.
 type reads struct {
 	arrived []*Request
 	// confirming counts those that wait for a majority to confirm the leader.
@@ -19,6 +25,13 @@ type reads struct {
 	early  []*Request
 	woken  []*Request
 	parked *lot
+
+	// browsing is that line: a lot with one topic.
+	browsing *lot
+	// slicedAt is when the line was last served, or found empty.
+	slicedAt time.Duration
+	// answered counts the bytes of all answers.
+	answered int
 }
 
 func (p *Partition) admitReads() {
@@ -30,7 +43,7 @@ func (p *Partition) admitReads() {
 			p.leader.turns.end(r.query.EndsTurn)
 		}
 		switch consistency := r.query.Consistency; {
-		case rs.confirming+len(linearizable)+len(rs.early) >= parkedRequests,
+		case rs.confirming+len(linearizable)+len(rs.early)+rs.browsing.len() >= parkedRequests,
 			r.query.WaitMs > 0 && rs.parked.len() >= parkedRequests:
 			p.refuse(r, errOverloaded)
 		case r.query.Partition != 0 && r.query.Partition != p.id:
@@ -93,15 +106,18 @@ func (p *Partition) answerReads() {
 	for r := rs.parked.overdue(now); r != nil; r = rs.parked.overdue(now) {
 		rs.woken = append(rs.woken, r)
 	}
-	room := readBytesPerRound
+	if rs.browsing.len() == 0 {
+		rs.slicedAt = now
+	}
+	round := rs.answered
 	for _, r := range rs.woken {
 		switch {
-		case !p.Serving():
-			p.out.add(r, &api.Answer{Behind: true})
-		case room <= 0:
-			p.refuse(r, errOverloaded)
-		default:
-			room -= p.answerOrPark(r, now)
+		case view.Browses(r.query):
+			r.topic, r.answeredBefore = 0, round
+			rs.browsing.park(r)
+		case p.mayAnswer(r, round):
+			reply, topic := p.views.Query(r.query)
+			p.answerOrPark(r, reply, topic, now)
 		}
 	}
 	rs.woken = emptied(rs.woken)
@@ -115,17 +131,55 @@ func (rs *reads) patience(now time.Duration) time.Duration {
 	return rs.parked.patience(now)
 }
 
-// answerOrPark returns the size of the answer.
-func (p *Partition) answerOrPark(r *Request, now time.Duration) int {
-	reply, topic := p.views.Query(r.query)
+// browse gives the line a slice. While the loop is busy, the line gets only its share of the time.
+func (p *Partition) browse(busy bool) {
+	rs, now := &p.reads, p.host.Mono()
+	share := (now - rs.slicedAt) / otherWorkPerSlice
+	if busy && share < browseSlice {
+		return
+	}
+	defer p.failOnBadRead()
+	end := now + max(browseSlice, share)
+	late := func() bool { return p.host.Mono() >= end }
+	for more := true; more; more = rs.browsing.len() > 0 && !late() {
+		r := rs.browsing.first(0)
+		if !p.mayAnswer(r, r.answeredBefore) {
+			continue
+		}
+		reply, topic, draft := p.views.Browse(r.query, r.draft, late)
+		if r.draft = nil; draft == nil || rs.browsing.len() >= drafts && !draft.Empty() {
+			p.answerOrPark(r, reply, topic, now)
+		} else {
+			r.draft, r.answeredBefore = draft, rs.answered
+			rs.browsing.park(r)
+		}
+	}
+	p.out.flush()
+	rs.slicedAt = p.host.Mono()
+}
+
+// mayAnswer turns a query away if the replica cannot serve, or has answered too much since a count.
+func (p *Partition) mayAnswer(r *Request, since int) bool {
+	switch {
+	case !p.Serving():
+		p.out.add(r, &api.Answer{Behind: true})
+	case p.reads.answered-since >= readBytesPerRound:
+		p.refuse(r, errOverloaded)
+	default:
+		return true
+	}
+	return false
+}
+
+func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
 	if r.topic = topic; topic != 0 && now < r.deadline {
 		p.reads.parked.park(r)
-		return 0
+		return
 	}
 	reply.Busy = r.busy
 	encoded := api.Encode(reply)
 	p.out.add(r, &api.Answer{Reply: encoded, Index: p.Applied()})
-	return len(encoded)
+	p.reads.answered += len(encoded)
 }
 
 // emptied keeps a slice's room, and lets go of what it held.

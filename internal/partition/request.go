@@ -30,6 +30,9 @@ type Request struct {
 
 	// busy is set on a read that only asks whether its key is.
 	busy bool
+	// For a query that browses: its answer so far, and reads.answered when it joined the line.
+	draft          *view.Draft
+	answeredBefore int
 	// arrivals are those of a relay batch, and reply is that of a step, while it is held back.
 	arrivals []view.Arrival
 	reply    []byte

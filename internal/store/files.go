@@ -13,10 +13,37 @@ type files struct {
 	db             *pebble.DB
 	start, end     []byte
 	points, ranges *pebble.Iterator
+	leash          leash
 }
 
-func (f *files) open() *pebble.Iterator {
-	it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: f.start, UpperBound: f.end, UseL6Filters: true})
+// leash ends a scan after some rows, counting the deleted ones that Pebble steps over by itself.
+//
+// Pebble shows those only to SkipPoint, and stops among them only at a limit. So the one pulls in the
+// other. No answer depends on whether Pebble notices.
+type leash struct {
+	rows    int // 0 for no end
+	limit   []byte
+	reached []byte // once it is taut: the key after the last row
+}
+
+func (l *leash) step(key []byte) (skip bool) {
+	if l.rows--; l.rows == 0 {
+		l.reached = append(bytes.Clone(key), 0)
+		clear(l.limit)
+	}
+	return false
+}
+
+// end is where a scan ends that was to go on to a key.
+func (l *leash) end(to []byte) []byte {
+	if l.reached != nil {
+		return l.reached
+	}
+	return to
+}
+
+func (f *files) open(skip func(key []byte) bool) *pebble.Iterator {
+	it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: f.start, UpperBound: f.end, UseL6Filters: true, SkipPoint: skip})
 	must(err)
 	return it
 }
@@ -24,7 +51,7 @@ func (f *files) open() *pebble.Iterator {
 // get seeks by prefix, which here is the whole key, since pebble.DB.Get ignores the last level's filters.
 func (f *files) get(key []byte) ([]byte, bool) {
 	if f.points == nil {
-		f.points = f.open()
+		f.points = f.open(nil)
 	}
 	if !f.points.SeekPrefixGE(key) {
 		must(f.points.Error())
@@ -37,11 +64,12 @@ func (f *files) get(key []byte) ([]byte, bool) {
 
 func (f *files) scan(from, to []byte, visit visitor) bool {
 	if f.ranges == nil {
-		f.ranges = f.open()
+		f.ranges = f.open(f.leash.step)
 	}
-	it := f.ranges
+	it, l := f.ranges, &f.leash
+	l.limit = append(l.limit[:0], to...)
 	// Pebble may return a key past the limit, if it is already there.
-	for at := it.SeekGEWithLimit(from, to); at == pebble.IterValid && bytes.Compare(it.Key(), to) < 0; at = it.NextWithLimit(to) {
+	for at := it.SeekGEWithLimit(from, l.limit); at == pebble.IterValid && bytes.Compare(it.Key(), l.end(to)) < 0; at = it.NextWithLimit(l.limit) {
 		value, err := it.ValueAndErr()
 		must(err)
 		if !visit(it.Key(), value) {

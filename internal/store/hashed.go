@@ -92,12 +92,17 @@ func (h *hashed) free(hole int) {
 
 // rows lists them all, in order.
 func (h *hashed) rows() []*row {
+	rows := h.unordered()
+	sortRows(rows)
+	return rows
+}
+
+func (h *hashed) unordered() []*row {
 	rows := make([]*row, 0, h.count)
 	for _, s := range h.slots {
 		if s.row != nil {
 			rows = append(rows, s.row)
 		}
 	}
-	sortRows(rows)
 	return rows
 }

@@ -1,6 +1,9 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 // layer holds one table's writes between two flushes.
 //
@@ -11,6 +14,8 @@ type layer struct {
 	hashed
 	order *sorted // has no deleted rows, so that a scan never steps over them
 	least []byte  // without an order: no row but a deleted one has a lower key
+	// unsorted are the rows that it had when the order was begun, and that are not in it yet.
+	unsorted []*row
 }
 
 func (l *layer) empty() bool { return l.count == 0 }
@@ -72,16 +77,26 @@ func (l *layer) next() *layer {
 }
 
 func (l *layer) seek(key []byte) cursor {
-	if l.order == nil {
-		l.order, l.least = new(sorted), nil
-		for _, r := range l.rows() {
-			if r.exists() {
-				l.order.put(r)
-			}
-		}
-	}
+	l.sort(math.MaxInt)
 	at, _ := l.order.find(key)
 	return at
+}
+
+// sort puts so many rows in order, and reports whether all are. Writes may go on between its calls.
+func (l *layer) sort(rows int) bool {
+	if l.order == nil {
+		l.order, l.least, l.unsorted = new(sorted), nil, l.unordered()
+	}
+	for ; rows > 0 && len(l.unsorted) > 0; rows-- {
+		r := l.unsorted[0]
+		if l.unsorted = l.unsorted[1:]; r.exists() && l.get(hashOf(r.key()), r.key()) == r {
+			l.order.put(r)
+		}
+	}
+	if len(l.unsorted) == 0 {
+		l.unsorted = nil
+	}
+	return l.unsorted == nil
 }
 
 // merge puts a layer's rows, from a key on, between those that a scan finds below it.

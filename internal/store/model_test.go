@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"testing"
@@ -183,6 +184,14 @@ func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
 	scan := m.store.Scan
 	if rapid.Bool().Draw(t, "no further") {
 		scan = m.store.ScanNoFurther
+	} else if rows := rapid.SampledFrom([]int{0, 1, 3, longWalk + 2}).Draw(t, "rows at a time"); rows > 0 && from[0] == to[0] {
+		scan = func(from, to []byte) iter.Seq2[[]byte, []byte] {
+			return func(yield func(key, value []byte) bool) {
+				for from != nil {
+					from = m.store.ScanSome(from, to, rows, yield)
+				}
+			}
+		}
 	}
 	for key, value := range scan(from, to) {
 		m.get(t, key)
@@ -210,9 +219,13 @@ func (m *model) Miss(t *rapid.T) {
 func (m *model) Disorder(*rapid.T) {
 	for _, t := range m.store.tables {
 		if t != nil && t.active.empty() {
-			t.active.order = nil
+			t.active.order, t.active.unsorted = nil, nil
 		}
 	}
+}
+
+func (m *model) SortSome(t *rapid.T) {
+	m.store.SortSome(anyKey.Draw(t, "key"), rapid.IntRange(0, 3).Draw(t, "rows"))
 }
 
 func (m *model) Savepoint(*rapid.T) {

@@ -115,9 +115,12 @@ func (s *sorted) put(r *row) {
 	*s.leaves[at.leaf].slot(at.index) = r
 }
 
-// remove takes out a key's row, which must be there.
+// remove takes out a key's row, if it is there.
 func (s *sorted) remove(key []byte) {
-	at, _ := s.find(key)
+	at, r := s.find(key)
+	if r == nil {
+		return
+	}
 	l := s.leaves[at.leaf]
 	*l.slot(at.index) = nil
 	freed := l.marks[at.index]

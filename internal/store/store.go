@@ -181,6 +181,29 @@ func (s *Store) ScanNoFurther(from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) { s.scan(from, to, to, yield) }
 }
 
+// ScanSome is ScanNoFurther within one table, but reads at most so many rows of the files, deleted ones
+// included. If that is what ends it, it returns the key to go on from.
+func (s *Store) ScanSome(from, to []byte, rows int, visit func(key, value []byte) bool) (next []byte) {
+	leash, more := &s.table(from).files.leash, true
+	leash.rows = rows
+	defer func() { leash.rows, leash.reached = 0, nil }()
+	s.scan(from, to, to, func(key, value []byte) bool {
+		more = visit(key, value)
+		return more
+	})
+	if !more {
+		return nil
+	}
+	return leash.reached
+}
+
+// SortSome does for so many rows what the first scan of a key's table would do for all that are in
+// memory. It reports whether none are left.
+func (s *Store) SortSome(key []byte, rows int) bool {
+	t := s.table(key)
+	return t.active.sort(rows) && t.frozen.sort(rows)
+}
+
 func (s *Store) scan(from, to, horizon []byte, yield visitor) {
 	if s.scanning {
 		panic("store: Scan during a Scan: collect the keys first")

@@ -56,7 +56,7 @@ func (t *table) freeze() {
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
 	m := merge{layer: t.active, from: from}
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
-		m.until(to, visit)
+		m.until(t.files.leash.end(to), visit)
 }
 
 // scanBase visits the rows of the base, which is the frozen layer over the files, except those that
@@ -85,6 +85,10 @@ func (t *table) scanBase(from, to, horizon []byte, visit visitor) bool {
 		if !whole {
 			return !stopped
 		}
+		if reached := t.files.leash.reached; reached != nil {
+			t.noteGap(reached, false, walked)
+			return true
+		}
 		from = end
 	}
 }
@@ -107,7 +111,7 @@ func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	m := merge{layer: t.frozen, from: from}
 	return t.files.scan(from, to, func(key, value []byte) bool {
 		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
-	}) && m.until(to, unlessDeleted)
+	}) && m.until(t.files.leash.end(to), unlessDeleted)
 }
 
 func (t *table) hides(l *layer, key []byte) bool {

@@ -233,9 +233,13 @@ func (m *Machine) owns(slot, end uint32) *api.Error {
 // Query answers from the state as of the last entry. If the answer is only "nothing yet", it also
 // gives the topic to wait on, and may have changed the query so that the next try goes on from here.
 func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
+	m.tx.Enter(q.Namespace)
+	return m.query(q)
+}
+
+func (m *Machine) query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	err := m.owns(q.Slot, q.SlotEnd)
 	if err == nil {
-		m.tx.Enter(q.Namespace)
 		err = guarded(m.tx, func() (err *api.Error) {
 			reply, wait, err = answer(m.tx, q)
 			return err

@@ -108,20 +108,22 @@ func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.Change
 	if !q.Prefix {
 		match = append(match, 0)
 	}
-	page := state.NewPage(api.PageLimit(q.Limit))
-	for key, value := range tx.Scan(changeKey(tx, *q.After+1), changeKey(tx, tx.Last()+1)) {
+	page, position := tx.Page(q.Limit), *q.After
+	for key, value := range tx.Browse(changeKey(tx, *q.After+1), changeKey(tx, tx.Last()+1)) {
 		parts := key.Parts()
 		version := parts.Uint()
 		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)
 		if !page.Visit(wanted, len(parts)+len(value)) {
-			result.Position = version - 1
-			return
+			break
 		}
-		if wanted {
+		if position = version; wanted {
 			var write viewpb.KeyWrite
 			state.Decode(bytes.Clone(value), &write)
 			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})
 		}
+	}
+	if page.Cut() {
+		result.Position = position
 	}
 }
 

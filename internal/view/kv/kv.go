@@ -218,21 +218,22 @@ func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
 	if scan.After >= scan.Prefix {
 		from = tx.Key(Values).Name(scan.After).End()
 	}
-	result, page := new(api.ScanResult), state.NewPage(api.PageLimit(scan.Limit))
-	for key, value := range tx.Scan(from, to) {
+	result, page := &api.ScanResult{After: scan.After}, tx.Page(scan.Limit)
+	for key, value := range tx.Browse(from, to) {
 		var row viewpb.KeyWrite
 		state.Decode(value, &row)
 		parts := key.Parts()
 		name, wanted := parts.Name(), slots.Has(key.Slot()) && !expired(tx, &row)
 		if !page.Visit(wanted, len(name)+len(value)) {
-			result.More = true
-			return result
+			break
 		}
 		if result.After = name; wanted {
 			row.Value = bytes.Clone(row.Value)
 			result.Keys = append(result.Keys, keyValue(name, &row))
 		}
 	}
-	result.After = ""
+	if result.More = page.Cut(); !result.More {
+		result.After = ""
+	}
 	return result
 }

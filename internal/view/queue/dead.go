@@ -11,7 +11,7 @@ import (
 // ListDead lists some slots' dead letters by number.
 func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
 	after, _, _ := api.ParseJobID(q.After)
-	result, page := new(api.ListDeadResult), state.NewPage(api.PageLimit(q.Limit))
+	result, page := &api.ListDeadResult{After: q.After}, tx.Page(q.Limit)
 	for j := range deadAfter(tx, q.Queue, after) {
 		wanted := slots.Has(j.slot)
 		if !page.Visit(wanted, j.size()) {

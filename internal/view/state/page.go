@@ -1,6 +1,11 @@
 package state
 
-import "keelson.dev/keelson/api"
+import (
+	"bytes"
+	"iter"
+
+	"keelson.dev/keelson/api"
+)
 
 // Slots is a range of slots that a query covers.
 type Slots struct{ From, End uint32 }
@@ -10,17 +15,55 @@ func (s Slots) Has(slot uint32) bool { return s.From <= slot && slot < s.End }
 
 // Page bounds one answer by its items, by its bytes, and by the rows that were passed over to find
 // them. It always has room for a first item.
-type Page struct{ limit, items, bytes, skipped int }
+//
+// A query's page may be filled in several goes. To a view, the end of a go is like that of the page.
+type Page struct {
+	limit, items, bytes, skipped int
+	full                         bool
+
+	// late tells whether the present go has had its time. If whole is set, that counts only until it begins to read.
+	late          func() bool
+	whole, paused bool
+	visits        int
+	// passed is how far earlier goes have come through deleted rows.
+	passed Key
+}
 
 const (
-	// maxSkipped keeps a query that filters from holding up the partition.
+	// maxSkipped keeps a query that filters from going long without an answer.
 	maxSkipped = 8192
 	// itemBytes is more than what an item's numbers and framing add to its names and data.
 	itemBytes = 96
+	// leastVisits makes every go worth its seek.
+	leastVisits = 8
+	// unseenRows is how many rows the store may sort or step over between two looks at the time.
+	unseenRows = 256
 )
 
 // NewPage has room for up to limit items.
 func NewPage(limit int) Page { return Page{limit: limit} }
+
+// Page is what is left of the present query's answer.
+func (tx *Tx) Page(limit uint32) *Page {
+	tx.Room.limit = api.PageLimit(limit)
+	return &tx.Room
+}
+
+// Resume begins a go, which ends once it is late.
+func (p *Page) Resume(late func() bool, whole bool) {
+	p.late, p.whole, p.paused, p.visits = late, whole, false, 0
+}
+
+func (p *Page) pause() bool {
+	p.paused = p.late != nil && p.late()
+	return p.paused
+}
+
+// Paused tells whether the go has ended before the page.
+func (p *Page) Paused() bool { return p.paused }
+
+// Cut tells whether the answer ends before the rows that were asked for do.
+func (p *Page) Cut() bool { return p.full || p.paused }
 
 // Fits makes room for an item of about this size, if there is any.
 func (p *Page) Fits(size int) bool {
@@ -37,9 +80,35 @@ func (p *Page) Bytes() int { return p.bytes }
 
 // Visit accounts for a row that a scan has come to. False means that the answer ends before it.
 func (p *Page) Visit(wanted bool, size int) bool {
-	if wanted {
-		return p.Fits(size)
+	switch p.visits++; {
+	case p.visits > leastVisits && !p.whole && p.pause():
+	case wanted:
+		p.full = !p.Fits(size)
+	default:
+		p.skipped++
+		p.full = p.skipped > maxSkipped
 	}
-	p.skipped++
-	return p.skipped <= maxSkipped
+	return !p.Cut()
+}
+
+// Browse is Scan for the rows of a query's page, within one table. It may end early, and the page is then cut.
+func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		p, next := &tx.Room, from
+		for !tx.store.SortSome(from, unseenRows) {
+			if p.pause() {
+				return
+			}
+		}
+		if bytes.Compare(p.passed, from) > 0 {
+			next = p.passed
+		}
+		visit := func(key, value []byte) bool { return yield(key, value) }
+		for {
+			if next = tx.store.ScanSome(next, to, unseenRows, visit); next == nil || !p.whole && p.pause() {
+				p.passed = next
+				return
+			}
+		}
+	}
 }

@@ -60,7 +60,7 @@ type Tx struct {
 	// Origin names the request being applied, and is the same in a cluster restored from a backup.
 	// It is valid until the next Enter.
 	Origin []byte
-	// Room is what is left of the present command's reply, for all of its pops together.
+	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
 	Room Page
 	// Awaited is set by a command that has sent a step to another partition: see view.Applied.
 	Awaited Topic

@@ -96,9 +96,9 @@ func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) 
 	if from >= s.End {
 		return result, s.topic(tx), nil
 	}
-	page := state.NewPage(api.PageLimit(q.Limit))
+	page := tx.Page(q.Limit)
 	for value := range s.recordsFrom(tx, from) {
-		if !page.Fits(len(value)) {
+		if !page.Visit(true, len(value)) {
 			break
 		}
 		var record viewpb.StreamRecord
@@ -115,7 +115,7 @@ func (s *stream) recordsFrom(tx *state.Tx, from uint64) iter.Seq[[]byte] {
 	const few = 32
 	return func(yield func([]byte) bool) {
 		if s.End-from > few {
-			for _, value := range tx.Scan(s.recordKey(tx, from), s.recordKey(tx, s.End)) {
+			for _, value := range tx.Browse(s.recordKey(tx, from), s.recordKey(tx, s.End)) {
 				if !yield(bytes.Clone(value)) {
 					return
 				}

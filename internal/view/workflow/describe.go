@@ -2,14 +2,12 @@ package workflow
 
 import (
 	"bytes"
+	"math"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
-
-// One call of ListRuns holds up its partition, so it loads no more runs than this, even if few of them match.
-const maxLoadedRuns = api.MaxPage
 
 // DescribeRun answers for a run. Until that has ended, it also gives the topic to wait on. So that a
 // caller can wait for a run that has not started, NOT_FOUND is an answer and not an error.
@@ -68,17 +66,16 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
 		table = troubled
 	}
-	from, to := tx.Key(table), listKey(tx, table, q.CreatedAfterMs)
-	prefix := len(from)
+	from, to, prefix := listKey(tx, table, math.MaxInt64), listKey(tx, table, q.CreatedAfterMs), len(tx.Key(table))
 	if len(q.Page) > 0 {
-		from = from.Bytes(q.Page...)
+		from = tx.Key(table).Bytes(q.Page...)
 	} else if q.CreatedBeforeMs != 0 {
 		from = listKey(tx, table, q.CreatedBeforeMs-1)
 	}
 
-	result, page, w := new(api.ListRunsResult), state.NewPage(api.PageLimit(q.Limit)), liveWorkers(tx)
-	loaded := 0
-	for key, workflow := range tx.Scan(from, to) {
+	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
+	next := bytes.Clone(from[prefix:])
+	for key, workflow := range tx.Browse(from, to) {
 		var info *api.RunInfo
 		if slots.Has(key.Slot()) && (q.Workflow == "" || q.Workflow == string(workflow)) {
 			parts := key.Parts()
@@ -86,15 +83,16 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 			if r := load(tx, parts.Name()); r.matches(q) {
 				info = r.info(w)
 			}
-			loaded++
 		}
-		if loaded > maxLoadedRuns || !page.Visit(info != nil, info.SizeVT()) {
-			result.NextPage = bytes.Clone(key[prefix:])
+		if !page.Visit(info != nil, info.SizeVT()) {
 			break
 		}
-		if info != nil {
+		if next = append(append(next[:0], key[prefix:]...), 0); info != nil {
 			result.Runs = append(result.Runs, info)
 		}
+	}
+	if page.Cut() {
+		result.NextPage = next
 	}
 	return result
 }

@@ -209,7 +209,7 @@ func TestTroubledRunsAreFoundInOneCallAmongMany(t *testing.T) {
 	c, _, h := story(t)
 	c.control(h.id(), pause)
 	c.pass(1)
-	for i := range 2 * api.MaxPage {
+	for i := range 9 * api.MaxPage { // more than one answer passes over
 		c.do(&api.Start{RunId: in(home, fmt.Sprint(i)), Workflow: flow})
 	}
 	want(t, "paused runs", len(c.ask(&api.ListRuns{Status: paused}).GetListRuns().Runs), 1)

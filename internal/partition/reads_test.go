@@ -1,0 +1,75 @@
+package partition_test
+
+import (
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
+)
+
+// slowReaders has so many readers ask at once for a whole stream, whose every record takes long to read.
+func slowReaders(t *testing.T, readers int) (d *desk, tags []uint64) {
+	d = newDesk(t)
+	d.send(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxPage)}}}}})
+	d.commit()
+	d.glance = 20 * time.Microsecond
+	q := &api.Query{Namespace: "test", Consistency: api.Consistency_CONSISTENCY_STALE}
+	q.Kind = &api.Query_Read{Read: &api.Read{Stream: "s", From: &api.Read_Offset{}, Limit: api.MaxPage}}
+	q.Address()
+	for range readers {
+		d.tags++
+		tags = append(tags, d.tags)
+		d.p.Submit(partition.Decode(d, &api.Call{Tag: d.tags, Query: api.Encode(q)}))
+	}
+	return d, tags
+}
+
+// turn is one Advance, and then the disk's work.
+func (d *desk) turn() {
+	if _, err := d.p.Advance(); err != nil {
+		d.t.Fatal(err)
+	}
+	work := d.work
+	d.work = nil
+	for _, fn := range work {
+		fn()
+	}
+}
+
+func TestAWriteCommitsWhileAPageIsRead(t *testing.T) {
+	d, readers := slowReaders(t, 1)
+	d.turn()
+	cmd := push()
+	cmd.Namespace, cmd.Id = "test", &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1, FirstSentMs: d.Wall().UnixMilli()}
+	want(t, "error", cmd.Address(func() string { return "any" }), nil)
+	const write = 1000
+	for d.p.Submit(partition.Decode(d, &api.Call{Tag: write, Command: api.Encode(cmd)})); d.reply(write) == nil; {
+		d.turn()
+	}
+	want(t, "the page came first", d.reply(readers[0]) != nil, false)
+	d.commit()
+	want(t, "records", len(d.reply(readers[0]).GetRead().Records), api.MaxPage)
+}
+
+func TestOnlySomePagesAreKeptHalfRead(t *testing.T) {
+	d, readers := slowReaders(t, 100)
+	d.commit()
+	whole := 0
+	for _, tag := range readers {
+		read := d.reply(tag).GetRead()
+		want(t, "a page with records, and the way on", len(read.Records) > 0 && read.NextOffset == uint64(len(read.Records)), true)
+		if len(read.Records) == api.MaxPage {
+			whole++
+		}
+	}
+	want(t, "whole pages", whole, 16)
+}
+
+func TestAPageIsNotFinishedForACallerThatHasGone(t *testing.T) {
+	d, readers := slowReaders(t, 1)
+	d.turn()
+	d.p.Forget(d)
+	d.commit()
+	want(t, "answered", d.reply(readers[0]) != nil, false)
+}

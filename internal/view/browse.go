@@ -1,0 +1,91 @@
+package view
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Browses tells whether a query may read many rows. No step of a run waits for such a one.
+func Browses(q *api.Query) bool {
+	switch q.Kind.(type) {
+	case *api.Query_Get, *api.Query_AwaitStep, *api.Query_DescribeRun, *api.Query_DescribeQueue, *api.Query_DescribeGroup:
+		return false
+	}
+	return true
+}
+
+// Draft is a page that has run out of time.
+//
+// Each go at it is a whole query, which begins where the last one ended. So entries may be applied in
+// between, and the answer is what a client would have made of several short pages.
+type Draft struct {
+	reply *api.Reply
+	page  state.Page
+}
+
+// Empty tells whether it has no items yet. To send it then would get its reader nowhere.
+func (d *Draft) Empty() bool { return d.page.Bytes() == 0 }
+
+// Browse is Query, but stops soon after it is late. It then gives a draft to go on from, with the same
+// query, and the reply is a short page that may be sent instead.
+func (m *Machine) Browse(q *api.Query, draft *Draft, late func() bool) (*api.Reply, state.Topic, *Draft) {
+	tx := m.tx
+	if tx.Enter(q.Namespace); draft != nil {
+		tx.Room = draft.page
+	}
+	tx.Room.Resume(late, inOneGo(q))
+	reply, wait := m.query(q)
+	if draft != nil && !draft.Empty() {
+		if reply.Error != nil {
+			return draft.reply, 0, nil // The client meets the error when it goes on.
+		}
+		join(draft.reply, reply)
+		wait = 0
+	}
+	if !tx.Room.Paused() {
+		return reply, wait, nil
+	}
+	if !inOneGo(q) {
+		goOn(q, reply)
+	}
+	return reply, 0, &Draft{reply, tx.Room}
+}
+
+// inOneGo is true of two pages whose rows lie together, and so are cheap. That of a route's keys must not
+// show half of a transaction. The first of a stream may begin at a record that is about to be dropped.
+func inOneGo(q *api.Query) bool {
+	_, byOffset := q.GetRead().GetFrom().(*api.Read_Offset)
+	return q.GetScan() != nil && q.SlotEnd == q.Slot+1 || q.GetRead() != nil && !byOffset
+}
+
+// goOn makes a query begin where a reply ends.
+func goOn(q *api.Query, reply *api.Reply) {
+	switch kind := reply.Kind.(type) {
+	case *api.Reply_Scan:
+		q.GetScan().After = kind.Scan.After
+	case *api.Reply_Changes:
+		q.GetChanges().After = new(kind.Changes.Position)
+	case *api.Reply_Read:
+		q.GetRead().From = &api.Read_Offset{Offset: kind.Read.NextOffset}
+	case *api.Reply_ListDead:
+		q.GetListDead().After = kind.ListDead.After
+	case *api.Reply_ListRuns:
+		q.GetListRuns().Page = kind.ListRuns.NextPage
+	}
+}
+
+// join puts the items of an earlier reply before those of the next.
+func join(earlier, next *api.Reply) {
+	switch kind := next.Kind.(type) {
+	case *api.Reply_Scan:
+		kind.Scan.Keys = append(earlier.GetScan().Keys, kind.Scan.Keys...)
+	case *api.Reply_Changes:
+		kind.Changes.Changes = append(earlier.GetChanges().Changes, kind.Changes.Changes...)
+	case *api.Reply_Read:
+		kind.Read.Records = append(earlier.GetRead().Records, kind.Read.Records...)
+	case *api.Reply_ListDead:
+		kind.ListDead.Jobs = append(earlier.GetListDead().Jobs, kind.ListDead.Jobs...)
+	case *api.Reply_ListRuns:
+		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
+	}
+}
