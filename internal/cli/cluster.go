@@ -19,7 +19,7 @@ import (
 
 func (g *globals) clusterCommand() *cobra.Command {
 	return noun("cluster", "Found, inspect, configure and reshape the cluster",
-		g.clusterInit(), g.clusterStatus(), g.clusterConfigure(), g.clusterVouch(),
+		g.clusterInit(), g.clusterStatus(), g.clusterWait(), g.clusterConfigure(), g.clusterVouch(),
 		g.clusterDrain(), g.clusterUndrain(), g.clusterRemove(), g.clusterSplit(), g.clusterReplicas())
 }
 

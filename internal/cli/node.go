@@ -34,7 +34,9 @@ func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
 
 A node with an empty folder never founds a cluster by itself. It waits for "keelson cluster init",
 or joins the cluster of the nodes in --join. If its address is part of that already, it takes up
-that place and rebuilds its replicas from their peers. A node that is removed says so and exits.`,
+that place and rebuilds its replicas from their peers. A node that is removed says so and exits.
+
+On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stopping the next one.`,
 		Example: `  keelson node --dir /var/lib/keelson --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -78,8 +80,7 @@ that place and rebuilds its replicas from their peers. A node that is removed sa
 func run(ctx context.Context, n *node.Node, logger *slog.Logger) error {
 	select {
 	case <-ctx.Done():
-		n.HandOver()
-		return n.Close()
+		return n.Stop()
 	case <-n.Done():
 	}
 	if !errors.Is(n.Err(), node.ErrRemoved) {

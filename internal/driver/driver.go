@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,8 @@ type routes struct {
 	layout   *api.Layout
 	lanes    map[uint32]*lane
 	replaced chan struct{}
+	// removed are those of Options.Addrs that were once in the layout.
+	removed []string
 }
 
 // Connect returns once a node has told it the cluster's layout. It keeps trying until ctx ends, or
@@ -138,6 +141,11 @@ func (d *Driver) learn(layout *api.Layout) {
 	for _, partition := range layout.Partitions {
 		if next.lanes[partition.Id] == nil {
 			next.lanes[partition.Id] = newLane(partition.Id)
+		}
+	}
+	for _, addr := range d.opts.Addrs {
+		if layout.NodeAt(addr) == nil && (old.layout.NodeAt(addr) != nil || slices.Contains(old.removed, addr)) {
+			next.removed = append(next.removed, addr)
 		}
 	}
 	d.routes.Store(next)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -152,17 +153,29 @@ func (d *Driver) receive(l *link) {
 	}
 }
 
-// candidates lists every known address in random order, so that a dead node's clients spread
-// out, but with the one that has just failed last.
+// candidates lists every known address in random order, so that a dead node's clients spread out.
+// Those that are lost or on their way out come after the others, and the one that has just failed last.
 func (d *Driver) candidates(failed string) []string {
-	addrs := slices.Clone(d.opts.Addrs)
-	for _, node := range d.Layout().Nodes {
-		addrs = append(addrs, node.Addr)
+	routes := d.routes.Load()
+	doubtful := map[string]bool{}
+	for _, addr := range d.opts.Addrs {
+		doubtful[addr] = slices.Contains(routes.removed, addr)
 	}
-	slices.Sort(addrs)
-	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == failed })
+	for _, node := range routes.layout.Nodes {
+		doubtful[node.Addr] = node.Lost || node.Duty == api.Duty_DUTY_REMOVE
+	}
+	delete(doubtful, failed)
+	addrs := slices.Collect(maps.Keys(doubtful))
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return append(addrs, failed)
+	var first, last []string
+	for _, addr := range addrs {
+		if doubtful[addr] {
+			last = append(last, addr)
+		} else {
+			first = append(first, addr)
+		}
+	}
+	return slices.Concat(first, last, []string{failed})
 }
 
 // dial goes through addrs again and again, until one answers or ctx ends.

@@ -23,7 +23,7 @@ func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, err
 }
 
 func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.NodeStatus, error) {
-	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr(), Zone: s.cfg.Zone}}
+	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr(), Zone: s.cfg.Zone}, Stopping: s.stopping.Load()}
 	m := s.member.Load()
 	if m == nil {
 		return status, nil

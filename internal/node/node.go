@@ -61,6 +61,8 @@ type Node struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
+	// stopping keeps new clients and leads away.
+	stopping atomic.Bool
 
 	// member is nil while the node is empty.
 	member atomic.Pointer[member]
@@ -69,8 +71,11 @@ type Node struct {
 	empty emptiness
 }
 
-// handOverTime is how long Close tries to pass leadership on.
-const handOverTime = time.Second
+// Stop tries for handOverTime to pass leadership on, and gives requests finishTime.
+const (
+	handOverTime = 2 * time.Second
+	finishTime   = 500 * time.Millisecond
+)
 
 // Start returns once the node listens. It owns cfg.Listener, also if it fails.
 func Start(cfg Config) (*Node, error) {
@@ -155,19 +160,23 @@ func (n *Node) Layout() *api.Layout {
 	return nil
 }
 
-// HandOver passes on what the node leads, so that stopping it costs its clients no election.
-func (n *Node) HandOver() {
-	m := n.member.Load()
-	if m == nil {
-		return
+// Stop is Close for a node that has time. It passes on what it leads, so that its clients see no
+// election, and lets unary requests finish. Other clients move to another node when it has closed.
+func (n *Node) Stop() error {
+	n.stopping.Store(true)
+	if m := n.member.Load(); m != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, handOverTime)
+		defer cancel()
+		var all sync.WaitGroup
+		for _, hosted := range m.replicas.all() {
+			all.Go(func() { hosted.HandOver(ctx) })
+		}
+		all.Wait()
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, handOverTime)
+	ctx, cancel := context.WithTimeout(n.ctx, finishTime)
 	defer cancel()
-	var all sync.WaitGroup
-	for _, hosted := range m.replicas.all() {
-		all.Go(func() { hosted.HandOver(ctx) })
-	}
-	all.Wait()
+	_ = n.server.Shutdown(ctx) // Close ends what is left
+	return n.Close()
 }
 
 // Close stops the node at once. It flushes nothing, since all that was acknowledged is in the logs.

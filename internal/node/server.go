@@ -82,6 +82,10 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
 		return
 	}
+	if n.stopping.Load() {
+		http.Error(w, "this node is stopping: use another", http.StatusServiceUnavailable)
+		return
+	}
 	if conn, err := transport.Accept(w, r); err == nil {
 		guest := n.lobby.Enter(func() { go conn.Close() })
 		conn.Meter(guest.Hold)
@@ -92,11 +96,11 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// health is serving once the node can take requests for a cluster.
+// health is serving while the node can take requests for a cluster.
 type health struct{ *Node }
 
 func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	if h.Layout() == nil {
+	if h.Layout() == nil || h.stopping.Load() {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

@@ -31,7 +31,7 @@ const (
 
 func needsFaultyNodes(w *workload.Workload) bool {
 	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
-		return f.OnNodes() && !slices.Contains([]string{"split", "kill", "pause", "corrupt", "wipe", "rewind"}, f.Do)
+		return f.OnNodes() && !slices.Contains([]string{"split", "kill", "pause", "corrupt", "wipe", "rewind", "rolling_restart"}, f.Do)
 	})
 }
 
@@ -80,20 +80,15 @@ func (f *injection) play(ctx context.Context) error {
 		return err
 	}
 	record.At = f.now().Seconds()
-	undos := make([]undo, len(targets))
 	for _, t := range targets {
 		record.On = append(record.On, t.name)
 	}
 	f.say("   >>> %s: %s%s", f.Do, strings.Join(record.On, ", "), f.explain())
-	err = process.Count(len(targets), len(targets), func(i int) (err error) {
-		undos[i], err = targets[i].harm(ctx)
-		return err
-	})
-	if err := errors.Join(err, f.sleepUntil(ctx, (f.At+f.For).Duration())); err != nil {
-		return err
+	inflict := f.atOnce
+	if f.Do == "rolling_restart" {
+		inflict = f.restartInTurn
 	}
-	record.Undone = f.now().Seconds()
-	if err := f.undoAll(ctx, undos); err != nil {
+	if record.Undone, err = inflict(ctx, targets); err != nil {
 		return err
 	}
 	f.say("   <<< back from %s: %s", f.Do, strings.Join(record.On, ", "))
@@ -102,6 +97,48 @@ func (f *injection) play(ctx context.Context) error {
 	defer f.mu.Unlock()
 	f.faults = append(f.faults, record)
 	return nil
+}
+
+// atOnce harms all targets together, and returns the second at which it began to undo that.
+func (f *injection) atOnce(ctx context.Context, targets []target) (undone float64, err error) {
+	undos := make([]undo, len(targets))
+	err = process.Count(len(targets), len(targets), func(i int) (err error) {
+		undos[i], err = targets[i].harm(ctx)
+		return err
+	})
+	if err := errors.Join(err, f.sleepUntil(ctx, (f.At+f.For).Duration())); err != nil {
+		return 0, err
+	}
+	undone = f.now().Seconds()
+	return undone, f.undoAll(ctx, undos)
+}
+
+// restartInTurn does as an operator should: SIGTERM, start, and wait until all have caught up. It
+// returns the second at which it started the last node.
+func (f *injection) restartInTurn(ctx context.Context, targets []target) (undone float64, err error) {
+	for _, t := range targets {
+		began := f.now()
+		if began > f.Workload.Length() {
+			return 0, fmt.Errorf("%w: the phases ended before the turn of %s", cluster.ErrMissed, t.name)
+		}
+		if err := t.node.Terminate(); err != nil {
+			return 0, err
+		}
+		stopped := f.now()
+		if err := f.sleepUntil(ctx, stopped+f.For.Duration()); err != nil {
+			return 0, err
+		}
+		undone = f.now().Seconds()
+		waiting, cancel := context.WithTimeout(ctx, startTimeout)
+		if err = t.node.Start(waiting); err == nil {
+			err = f.cluster.AwaitCaughtUp(waiting)
+		}
+		if cancel(); err != nil {
+			return 0, err
+		}
+		f.say("       %s stopped in %.2f s, and caught up in %.2f s", t.name, (stopped - began).Seconds(), f.now().Seconds()-undone)
+	}
+	return undone, nil
 }
 
 // awaitCatchUp returns the time at which the targets had caught up, if they are nodes and did.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/process"
 )
 
@@ -291,6 +293,17 @@ func (c *Cluster) checkHealth(ctx context.Context, p *api.Partition) error {
 		return fmt.Errorf("the %d replicas of partition %d are %v%s", len(p.Nodes), p.Id, roles, problems)
 	}
 	return nil
+}
+
+// AwaitCaughtUp is `keelson cluster wait`.
+func (c *Cluster) AwaitCaughtUp(ctx context.Context) error {
+	return directory.AwaitCaughtUp(ctx, func(ctx context.Context) (*api.ClusterStatus, error) {
+		up := slices.DeleteFunc(c.Members(), func(n *Node) bool { return !n.Up() })
+		if len(up) == 0 {
+			return nil, errors.New("no node is up")
+		}
+		return up[rand.N(len(up))].Admin.Status(ctx, &api.Empty{})
+	})
 }
 
 // await polls until check passes, ctx ends or a node has crashed.

@@ -26,7 +26,7 @@ const (
 var (
 	nodeFaults = []string{
 		"kill", "power_loss", "pause", "isolate", "isolate_one_way", "drop_replies", "slow_disk", "disk_full",
-		"corrupt", "wipe", "rewind", "skew_clock",
+		"corrupt", "wipe", "rewind", "skew_clock", "rolling_restart",
 	}
 	workerFaults  = []string{"kill", "power_loss", "pause"}
 	nodeTargets   = []string{"leader", "follower", "all_leaders", "any_node", "all_nodes"}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+)
+
+func (g *globals) clusterWait() *cobra.Command {
+	var atMost time.Duration
+	cmd := g.bareVerb("wait", cobra.NoArgs, "Wait until every replica has caught up, so that any one node may stop",
+		"  for db in db1 db2 db3; do ssh $db systemctl restart keelson && keelson cluster wait || break; done",
+		func(s *session, _ []string) error {
+			ctx, cancel := context.WithTimeout(s.ctx, atMost)
+			defer cancel()
+			s.ctx = ctx
+			err := directory.AwaitCaughtUp(ctx, func(context.Context) (*api.ClusterStatus, error) {
+				return administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
+			})
+			if err != nil {
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %v", err)
+			}
+			return s.print(&api.Empty{}, "every replica has caught up")
+		})
+	cmd.Flags().DurationVar(&atMost, "at-most", 10*time.Minute, "fail if it takes longer")
+	return cmd
+}

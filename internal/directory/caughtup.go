@@ -1,0 +1,83 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// lookGap separates two looks at the cluster, and so is about how far a replica that has caught up may trail.
+const lookGap = 100 * time.Millisecond
+
+// AwaitCaughtUp returns once any one node could stop and no partition would have to wait for
+// another: all have a leader, and all their replicas vote and have applied what was committed at the
+// look before. Otherwise its error says what was still amiss when ctx ended.
+func AwaitCaughtUp(ctx context.Context, look func(context.Context) (*api.ClusterStatus, error)) error {
+	var before *api.ClusterStatus
+	for amiss := ctx.Err(); ; {
+		now, err := look(ctx)
+		if err == nil {
+			if err = checkCaughtUp(before, now); err == nil {
+				return nil
+			}
+		}
+		if before = now; amiss == nil || ctx.Err() == nil {
+			amiss = err
+		}
+		select {
+		case <-time.After(lookGap):
+		case <-ctx.Done():
+			return amiss
+		}
+	}
+}
+
+// replicasOf sorts the replicas by partition and node. A node that is stopping counts as gone.
+func replicasOf(status *api.ClusterStatus) map[uint32]map[uint32]*api.ReplicaStatus {
+	all := map[uint32]map[uint32]*api.ReplicaStatus{}
+	for _, node := range status.GetNodes() {
+		for _, r := range node.Replicas {
+			if all[r.Partition] == nil {
+				all[r.Partition] = map[uint32]*api.ReplicaStatus{}
+			}
+			if !node.Stopping {
+				all[r.Partition][node.Node.GetId()] = r
+			}
+		}
+	}
+	return all
+}
+
+func leaderOf(replicas map[uint32]*api.ReplicaStatus) (leader *api.ReplicaStatus) {
+	for _, r := range replicas {
+		if r.Role == "leader" && r.Term > leader.GetTerm() {
+			leader = r
+		}
+	}
+	return leader
+}
+
+func checkCaughtUp(before, now *api.ClusterStatus) error {
+	earlier, later := replicasOf(before), replicasOf(now)
+	for _, p := range now.Layout.Partitions {
+		for _, node := range p.Nodes {
+			switch r := later[p.Id][node]; {
+			case r == nil:
+				return fmt.Errorf("node %d, which has a replica of partition %d, is down or stopping", node, p.Id)
+			case r.Problem != "" || !slices.Contains([]string{"leader", "follower"}, r.Role):
+				return fmt.Errorf("the replica of partition %d on node %d is a %s: %s", p.Id, node, r.Role, r.Problem)
+			case r.AppliedIndex < leaderOf(earlier[p.Id]).GetCommitIndex():
+				return fmt.Errorf("the replica of partition %d on node %d is still catching up", p.Id, node)
+			}
+		}
+	}
+	for _, p := range now.Layout.Partitions {
+		if leaderOf(earlier[p.Id]) == nil || leaderOf(later[p.Id]) == nil {
+			return fmt.Errorf("partition %d has not had a leader for two looks in a row", p.Id)
+		}
+	}
+	return nil
+}
