@@ -87,6 +87,7 @@ func TestEveryKindOfFault(t *testing.T) {
 			{"at_s": 8, "do": "power_loss", "who": "all_nodes", "for_s": 1}`,
 		"files": `{"at_s": 2, "do": "rewind", "who": "leader", "for_s": 1}, {"at_s": 4, "do": "pause", "who": "worker", "for_s": 5},
 			{"at_s": 4, "do": "stop_gateway", "for_s": 1}, {"at_s": 8, "do": "wipe", "who": "follower", "for_s": 1}`,
+		"restarts": `{"at_s": 0, "do": "rolling_restart", "who": "all_leaders", "for_s": 0.5}`,
 		"processes": `{"at_s": 1, "do": "pause", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "kill", "who": "all_workers", "for_s": 1},
 			{"at_s": 8, "do": "corrupt", "who": "leader", "for_s": 1}`,
 	} {
