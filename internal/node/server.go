@@ -43,11 +43,12 @@ func (n *Node) newServer() *http.Server {
 	mux.HandleFunc(LinksPath+"{partition}/{purpose}", n.serveLink)
 	rpc.Register(mux, n.driver)
 	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
-	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options()))
-	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded))
-	mux.Handle(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options()))
-	// Compressing a layout would cost more than sending it.
-	mux.Handle(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, connect.WithCompressMinBytes(math.MaxInt)))
+	// Compressing a layout or a status would cost more than sending it.
+	plain := connect.WithCompressMinBytes(math.MaxInt)
+	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain))
+	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))
+	mux.Handle(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options(), plain))
+	mux.Handle(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
 	mux.Handle(grpchealth.NewHandler(health{n}, bounded))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -31,6 +31,8 @@ const (
 	idleRate = 8 << 20
 	// idlePercent, of the ballast for the most part, is then the runtime's goal: about 8 MiB of garbage.
 	idlePercent = 6
+	// idleBurst is how much it may allocate at any rate, as it does when it starts.
+	idleBurst = 3 * idleRate
 	// calmTime is how long a busy node must look idle.
 	calmTime = 5 * time.Second
 )
@@ -88,17 +90,19 @@ func awaitWork(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		now := look()
-		if !now.isIdleSince(before) {
-			return
+		if now := look(); now.allocated-before.allocated >= idleBurst {
+			if !now.isIdleSince(before) {
+				return
+			}
+			before = now
 		}
-		before = now
 	}
 }
 
 // collectEarly returns when the node has become idle.
 func collectEarly(ctx context.Context, ground *ground) {
 	defer addProcessor()()
+	wasCalm := false
 	for before, last := look(), look(); ctx.Err() == nil; {
 		ground.prepare()
 		now := look()
@@ -106,10 +110,16 @@ func collectEarly(ctx context.Context, ground *ground) {
 			runtime.GC()
 		}
 		if now.at.Sub(before.at) >= calmTime {
-			if now.isIdleSince(before) {
+			calm := !now.isBusySince(before)
+			if calm && !wasCalm && now.live < minGarbage {
+				// What is live was counted amid the work. It takes two cycles to empty the pools.
+				runtime.GC()
+				runtime.GC()
+			}
+			if look().isIdleSince(before) {
 				return
 			}
-			before = now
+			before, wasCalm = now, calm
 		}
 		if now.isBusySince(last) {
 			keepVigil()
