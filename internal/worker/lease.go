@@ -146,13 +146,21 @@ const leaseSlack = 50 * time.Millisecond
 
 func (l *lease) keepRenewing(canSpare func() bool) error {
 	for {
-		sleep(l.ctx, l.left()-(leaseTime-renewEvery))
+		sleep(l.ctx, l.untilRenewal())
 		spare := l.claimed.Swap(0) < busyRuns && isClosed(l.runs.none()) && !isClosed(l.split) && canSpare()
 		l.offered.Store(spare)
 		if _, err := l.renew(l.ctx, &api.Renew{Lease: l.id, Spare: spare}); err != nil {
 			return err
 		}
 	}
+}
+
+// untilRenewal gives each partition its own moment on the wall clock. So its workers' renewals share
+// an entry, and a worker's renewals in many partitions do not all come at once.
+func (l *lease) untilRenewal() time.Duration {
+	past := (time.Duration(time.Now().UnixNano()) + renewEvery*time.Duration(l.slot)/api.Slots) % renewEvery
+	overdue := l.left() - (leaseTime - renewEvery - 2*leaseSlack)
+	return min(renewEvery-past, overdue)
 }
 
 // giveUp frees the lease's runs at once. If it fails, they are freed when the lease expires.

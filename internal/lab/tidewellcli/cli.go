@@ -2,6 +2,7 @@
 package tidewellcli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,9 +35,10 @@ func Main() int {
 
 func benchCommand() *cobra.Command {
 	var (
-		opts bench.Options
-		out  string
-		rate float64
+		opts    bench.Options
+		out     string
+		rate    float64
+		workers int
 	)
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
@@ -52,7 +54,7 @@ func benchCommand() *cobra.Command {
   tidewell worker --bench host:7500        # as many times as the file has workers`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if opts.Workload, err = load(args[0], rate); err != nil {
+			if opts.Workload, err = load(args[0], rate, workers); err != nil {
 				return err
 			}
 			opts.Progress = cmd.OutOrStdout()
@@ -76,12 +78,13 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&opts.Profiles, "profiles", "", "a folder for CPU profiles of every process, from the first measured phase")
 	flags.StringVar(&out, "json", "", "a file for the full result")
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
+	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("addr", "partitions")
 	return cmd
 }
 
-func load(file string, rate float64) (*workload.Workload, error) {
+func load(file string, rate float64, workers int) (*workload.Workload, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
@@ -93,6 +96,7 @@ func load(file string, rate float64) (*workload.Workload, error) {
 	for i := 0; i < len(w.Phases) && rate != 0; i++ {
 		w.Phases[i].BookingsPerS = rate
 	}
+	w.Workers = cmp.Or(workers, w.Workers)
 	return w, w.Check()
 }
 
