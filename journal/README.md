@@ -12,6 +12,9 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [old and empty disks](old-disks.md), with the proof ·
 [splits](splits.md)
 
+**The cluster**
+[placement](placement.md)
+
 **The views**
 [their storage](view-storage.md) ·
 [duplicate detection](duplicate-detection.md) ·

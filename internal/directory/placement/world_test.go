@@ -259,20 +259,28 @@ func (w *world) check(next *api.Layout) {
 				require(slices.Contains(named, id), "node %d votes in %v, and would delete its replica", id, p)
 			}
 		}
-		old := w.layout.Partition(p.Id)
-		if old == nil || old.SlotEnd != p.SlotEnd {
-			whole := w.layout.Owner(p.Slot)
+		switch old, whole := w.layout.Partition(p.Id), w.layout.Owner(p.Slot); {
+		case old == nil || old.SlotEnd != p.SlotEnd:
 			require(whole.Splitting && len(whole.Arriving)+len(whole.Leaving) == 0 && slices.Equal(whole.Nodes, p.Nodes), "%v was not ready to split", whole)
-		} else if require((p.Placed == next.Version) != slices.Equal(old.Nodes, p.Nodes), "%v does not say when its nodes changed", p); p.Placed != old.Placed {
+		case slices.Equal(old.Nodes, p.Nodes):
+			require(p.Placed == old.Placed, "%v says that its nodes changed", p)
+		default:
 			w.moves++
+			require(p.Placed == next.Version, "%v does not say that its nodes changed", p)
 			require(len(p.Nodes) >= min(len(old.Nodes), int(next.Replicas)), "%v has too few replicas", p)
 			for _, id := range p.Nodes {
 				require(slices.Contains(old.Nodes, id) || nodes[id].Duty == api.Duty_DUTY_HOST && !nodes[id].Lost, "%v goes to an unwanted node", p)
 			}
-			require(p.OtherHalf == 0 || w.statuses[p.Leaving[len(p.Leaving)-1]].Error != "", "%v moves while it is split", p)
+			unwell := slices.DeleteFunc(slices.Clone(old.Nodes), func(id uint32) bool { return w.saysItVotes(id, p.Id) })
+			mends := slices.ContainsFunc(unwell, func(id uint32) bool { return !slices.Contains(p.Nodes, id) })
+			require(mends || len(unwell) == 0 && p.OtherHalf == 0, "%v moves while it is split, or while %v are not well", p, unwell)
 		}
 	}
 	require(slot == api.DirectorySlot+1, "the slots end at %d", slot)
+}
+
+func (w *world) saysItVotes(node, partition uint32) bool {
+	return slices.ContainsFunc(w.statuses[node].GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.Role != "learner" })
 }
 
 // counts are how many replicas of data partitions each node has, and how many it leads.
