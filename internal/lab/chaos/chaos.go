@@ -115,7 +115,7 @@ var alarms = regexp.MustCompile(`.*(replicas disagree|met a bug|DATA RACE).*`)
 
 // CheckLogs fails if replicas found that their digests differ, or a request met a bug.
 func CheckLogs(c *cluster.Cluster) error {
-	return process.Each(c.Nodes, func(n *cluster.Node) error {
+	return process.Each(c.All(), func(n *cluster.Node) error {
 		log, err := os.ReadFile(n.Log)
 		if alarm := alarms.Find(log); alarm != nil {
 			return fmt.Errorf("%s logged: %s", n.Name, alarm)

@@ -191,7 +191,7 @@ func (t *trial) interrupt(cmd *exec.Cmd, at stage) (hit bool) {
 	controller, err := t.Leader(t.ctx, directory.ID)
 	t.check(err, controller.Kill())
 	hit = inStage()
-	<-ended
+	t.Log("the command ended with:", <-ended)
 	_, err = t.Leader(t.ctx, directory.ID)
 	t.check(err, controller.Start(t.ctx))
 	t.awaitNoOperation()
