@@ -45,6 +45,8 @@ const (
 	// has just taken more than otherWorkPerSlice times as long.
 	browseSlice       = 250 * time.Microsecond
 	otherWorkPerSlice = 3
+	// busyLeader is how long after an entry a leader rests between the slices of a page.
+	busyLeader = 4 * gatherTime
 	// drafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
 	drafts = 16
 

@@ -126,8 +126,7 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 		wait = 0
 	}
 	if err == nil && p.reads.browsing.len() > 0 {
-		p.browse(wait == 0)
-		wait = 0
+		wait = p.browse(wait)
 	}
 	return wait, err
 }

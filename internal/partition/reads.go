@@ -30,6 +30,9 @@ type reads struct {
 	browsing *lot
 	// slicedAt is when the line was last served, or found empty.
 	slicedAt time.Duration
+	// restUntil is set by a busy leader in the middle of a page. A loop that never sleeps keeps a thread
+	// from the log and the connections.
+	restUntil time.Duration
 	// answered counts the bytes of all answers.
 	answered int
 }
@@ -131,12 +134,13 @@ func (rs *reads) patience(now time.Duration) time.Duration {
 	return rs.parked.patience(now)
 }
 
-// browse gives the line a slice. While the loop is busy, the line gets only its share of the time.
-func (p *Partition) browse(busy bool) {
+// browse gives the line a slice, if its time has come. It is told how long all other work can wait, and
+// returns that for the line too. While that work is urgent, the line gets only its share of the time.
+func (p *Partition) browse(wait time.Duration) time.Duration {
 	rs, now := &p.reads, p.host.Mono()
 	share := (now - rs.slicedAt) / otherWorkPerSlice
-	if busy && share < browseSlice {
-		return
+	if now < rs.restUntil || wait == 0 && share < browseSlice {
+		return min(wait, max(rs.restUntil-now, 0))
 	}
 	defer p.failOnBadRead()
 	end := now + max(browseSlice, share)
@@ -152,10 +156,14 @@ func (p *Partition) browse(busy bool) {
 		} else {
 			r.draft, r.answeredBefore = draft, rs.answered
 			rs.browsing.park(r)
+			if p.leader != nil && now-p.leader.proposedAt < busyLeader {
+				rs.restUntil = p.host.Mono() + browseSlice
+			}
 		}
 	}
 	p.out.flush()
 	rs.slicedAt = p.host.Mono()
+	return 0
 }
 
 // mayAnswer turns a query away if the replica cannot serve, or has answered too much since a count.
