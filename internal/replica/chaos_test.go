@@ -160,8 +160,9 @@ func (c *chaos) strikeProcess(id uint32) {
 	case 1:
 		c.powerCut(id)
 	case 2:
-		c.powerCut(c.ids...)
-		c.restartSoon(c.ids...)
+		all := slices.Concat(c.ids, c.placement.Leaving)
+		c.powerCut(all...)
+		c.restartSoon(all...)
 	case 3:
 		c.note("pause %d", id)
 		p.Pause()

@@ -108,10 +108,15 @@ func (g *group) describe() (s string) {
 	return s
 }
 
-// start starts those of the nodes that are down.
+// hosts reports whether the node believes that it should run a replica.
+func (g *group) hosts(id uint32) bool {
+	return slices.Contains(g.told[id].GetNodes(), id) || slices.Contains(g.told[id].GetLeaving(), id)
+}
+
+// start starts those of the nodes that are down, and host the group.
 func (g *group) start(ids ...uint32) {
 	for _, id := range ids {
-		if g.Node(id).Process() == nil {
+		if g.Node(id).Process() == nil && g.hosts(id) {
 			g.note("start %d", id)
 			g.Node(id).Start(func(p *sim.Process) sim.Program { return newProc(g, id, p) })
 		}
