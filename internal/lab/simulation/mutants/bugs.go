@@ -88,4 +88,35 @@ var bugs = []bug{
 	{"claim-during-remote-step", []edit{
 		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},
 	}},
+
+	{"move-ends-early", []edit{
+		{"internal/replica/status.go", "r.newest.GetReached()", "r.newest.GetPlacement().GetVersion()"},
+	}},
+	{"move-turns-back", []edit{
+		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
+	}},
+	{"old-voters-have-no-say", []edit{
+		{"internal/replica/members.go", "return []*raftpb.ConfChangeV2{{}}", "return nil"},
+		{"internal/replica/members.go", "changes = append(changes, joint)", "changes = append(changes, joint, &raftpb.ConfChangeV2{})"},
+		{"internal/replica/members.go", "if joint && !m.Incoming {", "if joint && false {"},
+		{"internal/replica/move.go", "if !isJoint(r.members) {\n\t\tchange.Changes", "{\n\t\tchange.Changes"},
+	}},
+	{"roll-of-the-old-table", []edit{
+		{"internal/replica/rollcall.go", "nodes, placement := nodesOf(r.newest),", "nodes, placement := nodesOf(r.members),"},
+	}},
+	{"parent-keeps-the-slots", []edit{
+		{"internal/view/state/tx.go", "slot < tx.config.SlotEnd", "slot < max(tx.config.SlotEnd, tx.config.Ceded.GetSlotEnd())"},
+	}},
+	{"lease-renewed-in-one-half", []edit{
+		{"internal/view/workflow/lease.go", "SlotEnd: tx.Config().SlotEnd}", "SlotEnd: max(tx.Config().SlotEnd, tx.Config().Ceded.GetSlotEnd())}"},
+	}},
+	{"stale-read-in-the-wrong-half", []edit{
+		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
+	}},
+	{"fork-is-not-resumed", []edit{
+		{"internal/replica/fork.go", "r.beginFork(last)", ""},
+	}},
+	{"fork-copies-a-later-state", []edit{
+		{"internal/replica/flush.go", " || r.forks.due != nil }", " }"},
+	}},
 }
