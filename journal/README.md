@@ -10,6 +10,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [getting over a fault](recovery.md) ·
 [log time](log-time.md) ·
 [old and empty disks](old-disks.md), with the proof ·
+[moves](moves.md) ·
 [splits](splits.md)
 
 **The cluster**

@@ -57,10 +57,8 @@ nobody, and a busy disk would cost needless elections.
 ## Members
 
 A change logs the whole new table. A member id is the table's version and the node, so ids cannot repeat and any
-id can be routed to. A newcomer is a learner that names the voter it replaces. When it has caught up, the old
-voter is removed and then the learner is promoted. The other order passes through four voters of which one is
-dead: if the new disk failed then, the two good nodes could never form a quorum again. Moving a replica can use
-the same steps, with a learner that replaces a voter on another node; see the last section of `old-disks.md`.
+id can be routed to. A newcomer is a learner. When it has caught up, a joint table puts it in the old voter's place.
+We first removed the old voter and then seated the new; [moves.md](moves.md) says why that changed.
 
 ## Digests
 
@@ -83,7 +81,7 @@ It found these. None gave a wrong answer; each left a group or a member stuck fo
    lead, which needs a commit in the new term, which needed the follower that was behind. (2 of the first 16 seeds.)
 2. **A digest mismatch took out a second member during a rebuild.** An early store hashed the replica's own row,
    so digests differed by accident. The new learner had its source's digest, the two outvoted the third node, and
-   that left no quorum. Now nobody stops itself while the group has a learner.
+   that left no quorum. Now nobody stops itself while a member is being replaced or moved.
 3. **A dropped learner followed its leader for ever.** Raft never times a learner out, so it never asked whether it
    was still a member. The replica now notes heartbeats itself.
 4. **Replicas waited for a log that no longer existed**, after its holder's disk was wiped.

@@ -10,7 +10,7 @@ counted, unless that much time has really passed since the lease was granted. So
 
 ## Reading the group's clocks
 
-Twice a second the leader asks every node for the time. Each answer gives a range, since the clock was read between
+Twice a second the leader asks every voter for the time. Each answer gives a range, since the clock was read between
 the question and the answer. Fewer than half of the clocks are wrong, so any majority holds a right one. Then:
 
 - the majority-th latest of the lower ends is not ahead of the true time: a majority has **reached** it;

@@ -75,6 +75,39 @@ it (`TestTwoOldDisksOfFiveDoNotVouchForEachOther`). And the one node not heard f
 a forgotten acknowledgment. The price is that a rebooted node waits for as long as any peer is dead, even while the
 other three serve, unless an operator vouches for it.
 
+## When the nodes change
+
+So far "every other node" was a fixed set. Once groups [move](moves.md), an old disk's table may name only nodes that have left. The assumption
+becomes: **in each table that the group has had, fewer than half of the voters have lost data** (of the old and of the new, in a joint one).
+Deleting a folder that the group has left is no loss. The rule gains four parts.
+
+1. Roll calls and reports carry the newest committed table that their sender has heard of. The **roll** is the nodes of the newest of all, T.
+   A newer table starts a new round. If T lacks C's member, C never resumes. So a wait for a dead node ends when that is replaced.
+2. A report counts only once its node has applied what it knew to be committed at its first answer in the round.
+3. Whoever has heard of a table ignores the members that it has removed, and their logs make no floor. The floor is at least T's own entry.
+4. If a voter of T reports an empty disk, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
+   knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder.
+
+**T is recent enough.** Let T′ and T″ be the next two tables. A member is a learner for at least one table, so all voters of T′ are on the roll.
+Had T″ been committed before τ, an intact voter of T′ would have synced it, and with it a commit index at or above T′. By part 2 it would
+have reported T′. So every leader that C can have answered before τ was a voter of T′ at the latest.
+
+That voter may have deleted its folder since. If its node runs no replica, it does not answer, and C waits. If it does, then by a placement
+that is newer than the one which let it delete, and part 4 applies. At the time of that placement all members were on its nodes, and the group
+was past T. One of those nodes reports a newer table, or is in turn empty with a newer placement, and placements run out.
+
+**The leader L is on the roll, or harmless.** If it is, the proof above stands, as the quorum's intact member is on it too. If not, L was
+removed by T or before. An entry before T's is below the floor. To commit one after it, L must hold T's entry without having applied it. It then
+leads the joint table before T, and needs an intact voter of T. That one ignores L from the moment that it reports, so its report has the entry.
+The same voter has synced any term that L has won.
+
+**A group of one** that is restored is a majority that has lost data, and no proof covers it. But it must not elect itself if the group has grown
+since. Its witness may show that, or its placement, by part 4. After a reboot with a backup of the whole folder it has neither. So a lone voter in
+doubt waits for two seconds, and calls back whoever speaks to it. That leaves time for a later member's heartbeat, or for a newer layout. If it
+is cut off from all of them for that long, it cannot tell, and starts.
+
+`olddisk_move_test.go` has a story for each part.
+
 ## What we got wrong
 
 - **One report from each node seemed enough.** The second case of the proof would not close, and the gap was real. C
@@ -100,6 +133,3 @@ If a replica's witness names an entry that no log has any more, and most nodes k
 for an operator. That is what a group of one does with an old disk. After a reboot it has no way to tell, and starts.
 With a majority of the disks empty or damaged, no leader can add new members. The group then waits with all its
 folders kept, and nothing rebuilds it from the survivor yet.
-
-The proof takes the group's nodes to be fixed, as they are while a member is only replaced on its own node. When
-replicas can move, the roll must also cover the nodes of any change that is in a reported log but not yet applied.

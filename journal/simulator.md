@@ -18,6 +18,10 @@ client is, and which faults this run has at all. Then come 25 strikes, whose eff
   files of a flush or a snapshot. Stalled, slow, full and failing disks. Cut links, one way or both; lost, repeated and late messages; dropped answers.
 - **A minority only:** wiped, rewound and damaged disks, and clocks that are a second or an hour off. One fault rewinds a disk just
   when the other holders of the newest writes are down. The part passes to other nodes once the group is whole.
+- **The cluster itself,** in three runs of four, often just before a strike: some or all replicas of a partition move, even in the middle of another
+  move, or change in number. Nodes join, are emptied and removed, or die and are replaced. Partitions split, mostly right beside a route that is in use,
+  and one fault strikes as a fork is applied. Every process hears of layouts late and by itself, some calls are routed by any earlier one, and a
+  backup brings back the layout of its day. Servers start, stop and delete replicas by a node's rules.
 - **Workers:** killed, frozen and cut off.
 
 Users put, swap, delete, read and watch keys; append to and follow streams; push, pop, extend, release and ack jobs; and start, signal,
@@ -83,11 +87,11 @@ every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent t
 ## What it cannot see
 
 - The gateway, hosting, transport, driver, worker and SDK, which are goroutines. The simulated ones keep the same rules by hand, so it tests the
-  protocol and not that code. Nor is there a directory. `make chaos` covers them.
+  protocol and not that code. The directory is a list of layouts, and its controller a rougher one. `make chaos` covers them.
 - Data races, and Pebble's compactions. Work beside the loop happens in one instant.
 - Torn writes: a power cut keeps none of what was unsynced, and a kill all of it. The log's and the store's own tests tear them.
 - Scale and long times. A run has a few thousand commands in under a minute, so no session expires, and no retention ends. It did not find the
   crash that needs a long backlog ([bugs.md](bugs.md)).
-- Forks, schedules, consumer groups, TTLs and dead letters. Of all delays it times only workflows' timers.
+- Forks of runs, schedules, consumer groups, TTLs and dead letters. Of all delays it times only workflows' timers.
 - Monotonic clocks that drift or stop, wrong clocks on clients or in a group of one, and lost data on a majority.
 - Rare chains of faults. Random seeds missed the deposed leader's hint, which needs three things to line up.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -112,7 +113,9 @@ func (r *Replica) confirmBarriers(states []raft.ReadState) {
 		// Ids are consecutive. One from before the last Lead(false) wraps around.
 		if len(reads) > 0 {
 			if i := binary.BigEndian.Uint64(s.RequestCtx) - reads[0].id; i < uint64(len(reads)) {
-				reads[i].index = s.Index
+				for j := range reads[:i+1] { // it confirms the earlier ones too
+					reads[j].index = cmp.Or(reads[j].index, s.Index)
+				}
 			}
 		}
 	}

@@ -135,6 +135,9 @@ func (r *Replica) applyMembers(members *replicapb.Members) {
 			r.send(nodeOf(m.Id), &replicapb.Message{Report: &replicapb.Report{Members: members}})
 		}
 	}
+	if len(r.leader.reads) > 0 { // If this is now the only voter, no heartbeat will ever confirm them. A later one will.
+		r.Barrier(func(error) {})
+	}
 	// The log does not sync a commit index by itself. Until this is flushed, a
 	// restart could forget the change and wait for members that are gone.
 	r.flusher.dueTick = r.ticks

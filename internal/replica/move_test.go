@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -263,6 +265,21 @@ func TestNewVotersLearnOfTheLastStepWithoutALeader(t *testing.T) {
 	g.kill(leader)
 	g.Net.Drop = nil
 	g.write(5)
+}
+
+func TestReadThatAwaitsAnOldVoterEndsWhenThatIsRemoved(t *testing.T) {
+	g := newGroup(t, 1, 1)
+	g.write(5)
+	g.place(2)
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+		return raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgHeartbeatResp && len(m.Raft.Context) > 0
+	})
+	g.await("the new leader", func() bool { return g.leading(2) != 0 })
+	g.procs[2].Do(g.procs[2].read)
+	if g.Run(time.Millisecond); g.barriers > 0 {
+		t.Fatal("the story needs a read that waits")
+	}
+	g.await("the read", func() bool { return g.barriers == 1 })
 }
 
 func TestHandOverTo(t *testing.T) {
