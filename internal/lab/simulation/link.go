@@ -81,7 +81,11 @@ func (l *link) attemptAt(node, partition uint32, call *api.Call, wait time.Durat
 	call.Tag = l.c.next()
 	l.pending = append(l.pending, &attempt{call.Tag, node, done})
 	l.process.Send(node, request{call, partition})
-	l.process.After(wait+10*time.Millisecond+l.c.upTo(2*time.Second), func() { l.end(call.Tag, nil) })
+	timeout := wait + 10*time.Millisecond + l.c.upTo(2*time.Second)
+	if l.c.layout.Addr(node) == "" && l.c.down[node] {
+		timeout = time.Millisecond // Only a very old layout names it, and nothing listens there.
+	}
+	l.process.After(timeout, func() { l.end(call.Tag, nil) })
 }
 
 func (l *link) receive(answer *api.Answer) {
