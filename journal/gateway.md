@@ -25,8 +25,8 @@ disk read kept its links. A watchdog now closes them ([bugs.md](bugs.md)).
 
 ## The directory is a partition
 
-The layout is one key in one more partition, changed by compare-and-swap and followed by a watch. So the directory
-needed no state machine, snapshot or protocol of its own. Settings that change what an entry means reach the views
+The layout is one key in one more partition, changed by compare-and-swap and watched by that partition's own nodes, which
+[pass it on](layouts.md). So the directory needed no state machine, snapshot or protocol of its own. Settings that change what an entry means reach the views
 through each partition's own log, so that replicas change at the same index.
 
 ## The slot is the last part of a key

@@ -60,3 +60,40 @@ func TestLeaderIsSoughtOnlyForCalls(t *testing.T) {
 		wantNoDials("after the last call was refused")
 	})
 }
+
+func TestARouteFollowsItsPartitionToOtherNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		on := func(nodes ...uint32) *api.Layout {
+			return &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: nodes[:1], Leaving: nodes[1:]}}}
+		}
+		links := map[uint32]chan *transport.Conn{2: make(chan *transport.Conn, 1), 3: make(chan *transport.Conn, 1)}
+		g := New(on(1), func(ctx context.Context, node uint32, _ Target) (*transport.Conn, error) {
+			if links[node] == nil {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			near, far := transport.Pipe()
+			links[node] <- far
+			return near, nil
+		})
+		defer g.Close()
+		awaitCall := func(node uint32) *Calls {
+			leader := &Calls{Conn: <-links[node]}
+			t.Cleanup(func() { leader.Conn.Close() })
+			if _, err := leader.Receive(); err != nil {
+				t.Fatal(err)
+			}
+			return leader
+		}
+
+		g.Forward(make(answerBox, 1), []*api.Call{{Tag: 1, Query: []byte("q")}})
+		synctest.Wait()
+		g.SetLayout(on(4, 2))
+		leaving := awaitCall(2)
+		g.SetLayout(on(3))
+		if _, err := leaving.Receive(); err == nil {
+			t.Fatal("the link to a node that has left goes on")
+		}
+		awaitCall(3)
+	})
+}

@@ -123,6 +123,7 @@ func (l *loop) turn() (again bool) {
 	if newest := l.layout.Load(); newest != l.layoutInUse {
 		l.layoutInUse = newest
 		l.partition.SetLayout(newest)
+		l.dropRemovedPeers()
 	}
 	wait, err := l.partition.Advance()
 	if l.failure = cmp.Or(err, l.ctx.Err()); l.failure != nil {

@@ -36,6 +36,15 @@ func (l *loop) peer(node uint32) *peer {
 	return p
 }
 
+// dropRemovedPeers ends the connections of nodes that have left the cluster, and may not know it.
+func (l *loop) dropRemovedPeers() {
+	for node, p := range l.peers {
+		if p.conn != nil && l.layoutInUse.Removed(node) {
+			go p.conn.Close()
+		}
+	}
+}
+
 // Send writes at once, since the loop may go on to apply entries before it next looks up. Only a
 // snapshot's chunks are left to another goroutine: nothing waits for them, and they are large.
 func (l *loop) Send(to uint32, m *replicapb.Message) {
