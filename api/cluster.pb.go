@@ -87,7 +87,9 @@ type Layout struct {
 	// The highest id that a node has had. None is used twice.
 	LastNode uint32 `protobuf:"varint,6,opt,name=last_node,json=lastNode,proto3" json:"last_node,omitempty"`
 	// How many replicas each partition should have.
-	Replicas      uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The version in which the settings last changed. Only such a change goes into every partition's log.
+	Configured    uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +169,13 @@ func (x *Layout) GetLastNode() uint32 {
 func (x *Layout) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Layout) GetConfigured() uint64 {
+	if x != nil {
+		return x.Configured
 	}
 	return 0
 }
@@ -1450,7 +1459,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\"\x8b\x02\n" +
+	"keelson.v1\"\xab\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1461,7 +1470,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"partitions\x120\n" +
 	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12\x1b\n" +
 	"\tlast_node\x18\x06 \x01(\rR\blastNode\x12\x1a\n" +
-	"\breplicas\x18\a \x01(\rR\breplicas\"x\n" +
+	"\breplicas\x18\a \x01(\rR\breplicas\x12\x1e\n" +
+	"\n" +
+	"configured\x18\b \x01(\x04R\n" +
+	"configured\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

@@ -82,14 +82,16 @@ func Change(ctx context.Context, d *driver.Driver, edit func(*api.Layout) *api.E
 		if err != nil {
 			return nil, err
 		}
-		before := proto.Clone(layout)
+		before := proto.CloneOf(layout)
 		if err := edit(layout); err != nil {
 			return nil, err
 		}
 		if proto.Equal(layout, before) {
 			return layout, nil
 		}
-		layout.Version++
+		if layout.Version++; !proto.Equal(layout.Settings, before.Settings) {
+			layout.Configured = layout.Version
+		}
 		put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &version}
 		_, err = d.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
 		if err == nil {

@@ -178,7 +178,7 @@ func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
 // newConfig is what the layout says about this partition, if the views don't know that yet.
 func (l *leader) newConfig() *viewpb.Config {
 	known := l.views.Config()
-	if l.layout.Version <= known.LayoutVersion && known.Partition == l.id {
+	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
 		return nil
 	}
 	config := &viewpb.Config{LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings}
