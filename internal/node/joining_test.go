@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -107,4 +108,14 @@ func TestABadZoneIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listen(t), Zone: "two words"})
 	mustMention(t, err, `the zone "two words"`)
+}
+
+func TestALayoutSaysWhenItsSettingsLastChanged(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	_, err := admin(cluster.Addrs[0]).Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(5000))})
+	check(t, err)
+	if layout := cluster.Node(cluster.AddNode()).Layout(); layout.Version != 3 || layout.Configured != 2 {
+		t.Fatalf("version %d says that the settings last changed in %d", layout.Version, layout.Configured)
+	}
 }
