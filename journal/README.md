@@ -14,6 +14,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [splits](splits.md)
 
 **The cluster**
+[joining, leaving and restarting](joining.md) ·
 [placement](placement.md)
 
 **The views**
