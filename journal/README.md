@@ -15,6 +15,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 
 **The cluster**
 [joining, leaving and restarting](joining.md) ·
+[how a layout spreads](layouts.md) ·
 [placement](placement.md)
 
 **The views**
