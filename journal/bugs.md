@@ -353,3 +353,24 @@ of the key that it wrote then asked for nothing new, and a follower that was a m
 **Fixed** in the driver: once it has been told of a step with effects, its next stale read in each partition is linearizable, and so gets an index.
 A client that both works on runs and reads from followers thus reads mostly from leaders. Relaying the site's index would spare that, but views
 know no indexes. `TestAStaleReadAfterAStepAsksTheLeaderOnce`.
+
+## Reads hung for ever after a group of one had moved
+
+**Found by** the simulator, in 1 of its first 900 seeds with moves: clients never finished, though every partition had a leader and took writes.
+
+**Cause.** While the table was joint, the new leader asked the old voter to confirm a read. Before the answer came it removed that voter. Raft
+confirms a lone voter's reads at once, but forgets those that were waiting. Reads end in order, so all later ones queued behind that one.
+
+**Fixed.** A confirmed read confirms all earlier ones, and a change of the table that finds reads waiting asks once more.
+`TestReadThatAwaitsAnOldVoterEndsWhenThatIsRemoved`.
+
+## Two ways for a deleted replica to come back
+
+**Found by** writing out the proof in [old-disks.md](old-disks.md) for groups that move, and reading the code against it. No random run met either.
+
+- A node saved its layout only some time after it had acted on it. It could delete a folder, crash, and start an empty replica under the older
+  layout. An old disk that asked it would have learned nothing of the move. It now saves the layout first.
+- A parent whose last flush is the one at its fork founds the child's member again at a restart, unless there is a folder. If the child had
+  moved away meanwhile, a restart of all three parents would have founded it a second time, with nothing to say that it lives elsewhere. Now a node
+  takes no child that its layout places elsewhere, and such a member must hear from the nodes of its placement.
+  `TestChildThatIsFoundedAgainLooksForItsFormerSelf`.

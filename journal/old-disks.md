@@ -85,8 +85,9 @@ Deleting a folder that the group has left is no loss. The rule gains four parts.
    A newer table starts a new round. If T lacks C's member, C never resumes. So a wait for a dead node ends when that is replaced.
 2. A report counts only once its node has applied what it knew to be committed at its first answer in the round.
 3. Whoever has heard of a table ignores the members that it has removed, and their logs make no floor. The floor is at least T's own entry.
-4. If a voter of T reports an empty disk, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
-   knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder.
+4. If a voter of T may have deleted its folder, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
+   knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder. What
+   stands in a deleted folder's place is empty, or else unproven and fresh from a [fork](splits.md).
 
 **T is recent enough.** Let T′ and T″ be the next two tables. A member is a learner for at least one table, so all voters of T′ are on the roll.
 Had T″ been committed before τ, an intact voter of T′ would have synced it, and with it a commit index at or above T′. By part 2 it would
@@ -94,7 +95,7 @@ have reported T′. So every leader that C can have answered before τ was a vot
 
 That voter may have deleted its folder since. If its node runs no replica, it does not answer, and C waits. If it does, then by a placement
 that is newer than the one which let it delete, and part 4 applies. At the time of that placement all members were on its nodes, and the group
-was past T. One of those nodes reports a newer table, or is in turn empty with a newer placement, and placements run out.
+was past T. One of those nodes reports a newer table, or has in turn deleted its folder and has a newer placement, and placements run out.
 
 **The leader L is on the roll, or harmless.** If it is, the proof above stands, as the quorum's intact member is on it too. If not, L was
 removed by T or before. An entry before T's is below the floor. To commit one after it, L must hold T's entry without having applied it. It then
@@ -106,7 +107,7 @@ since. Its witness may show that, or its placement, by part 4. After a reboot wi
 doubt waits for two seconds, and calls back whoever speaks to it. That leaves time for a later member's heartbeat, or for a newer layout. If it
 is cut off from all of them for that long, it cannot tell, and starts.
 
-`olddisk_move_test.go` has a story for each part.
+`olddisk_move_test.go` has a story for each part, and one of them fails when any part is taken out.
 
 ## What we got wrong
 

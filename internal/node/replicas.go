@@ -161,6 +161,9 @@ func (rs *replicas) awaitsFork(ctx context.Context, p *api.Partition) bool {
 // deliver starts a new half from its parent's fork.
 func (rs *replicas) deliver(ctx context.Context, child *replica.Offspring) error {
 	return rs.inTurn(ctx, func() error {
+		if rs.unwanted(rs.member.layout.Load(), child.Group) { // It has been here, and has moved on.
+			return nil
+		}
 		rs.stop(child.Group)
 		defer rs.start(child.Group)
 		return child.Settle(rs.configure(child.Group))

@@ -90,6 +90,28 @@ func TestOldDiskIsNotMisledByAFolderThatWasDeleted(t *testing.T) {
 	g.settle()
 }
 
+// Parents that restart at their fork make the child's first folders again, after it has left and is
+// on its way back. No disk is old, and yet those three know only of each other.
+func TestChildThatIsFoundedAgainLooksForItsFormerSelf(t *testing.T) {
+	f := newFamily(t, 3)
+	f.proposeFork()
+	f.Run(time.Second)
+	first := []*vfs.MemFS{f.Node(1).CopyDisk(), f.Node(2).CopyDisk(), f.Node(3).CopyDisk()}
+	f.becomeChild(1, 2, 3)
+	f.move(4, 5, 6)
+	f.write(5)
+	f.plan(1, 2, 3)
+	f.tell(4, 5, 6)
+	f.Net.Isolate(1, 2, 3)
+	for i, disk := range first {
+		f.restore(uint32(i+1), backup{disk, f.placement})
+	}
+	f.staysAside(1)
+	f.Net.Heal()
+	f.arrive()
+	f.settle()
+}
+
 func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 	for name, story := range map[string]func(g *group, old backup){
 		"its witness knows better": func(g *group, old backup) {

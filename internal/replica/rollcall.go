@@ -155,9 +155,8 @@ func (r *Replica) newestPlacement() *Placement {
 // folders since. Then it takes the nodes of the placement too.
 func (r *Replica) roll() []NodeID {
 	nodes, placement := nodesOf(r.newest), r.newestPlacement()
-	emptied := slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
-		report, ok := r.doubt.reports[nodeOf(m.Id)]
-		return ok && !m.Learner && report.Member == 0
+	emptied := r.isAnew() || slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
+		return !m.Learner && r.doubt.reports[nodeOf(m.Id)].GetAnew()
 	})
 	if placement.GetVersion() > r.newest.GetReached() && (emptied || r.isAlone()) {
 		nodes = slices.Concat(nodes, placement.Nodes, placement.Leaving)
@@ -165,6 +164,10 @@ func (r *Replica) roll() []NodeID {
 	}
 	return slices.Compact(nodes)
 }
+
+// isAnew is true of a folder that may stand in for a deleted one. A parent that restarts at its
+// fork founds the child's member again, even if the child has been here and left.
+func (r *Replica) isAnew() bool { return r.log == nil || r.doubt != nil && r.forks.newborn }
 
 func (r *Replica) isAlone() bool {
 	return !slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
@@ -179,7 +182,7 @@ func (r *Replica) listening() bool {
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	report := &replicapb.Report{
-		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index,
+		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.isAnew(),
 		Members: r.newest, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
 	}
 	if r.log != nil {

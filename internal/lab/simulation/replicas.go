@@ -131,6 +131,9 @@ func (s *server) stop(partition uint32) {
 }
 
 func (s *server) deliver(child *replica.Offspring) error {
+	if s.unwanted(s.link.layout, child.Group) {
+		return nil
+	}
 	s.stop(child.Group)
 	defer s.After(0, s.settle)
 	return child.Settle(s.configure(child.Group))

@@ -421,7 +421,9 @@ type Report struct {
 	Member  uint64 `protobuf:"varint,9,opt,name=member,proto3" json:"member,omitempty"`
 	Applied uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// What the node was last told.
-	Placement     *Placement `protobuf:"bytes,11,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *Placement `protobuf:"bytes,11,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Its folder may stand in for one that was deleted: it is empty, or unproven and fresh from a fork.
+	Anew          bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Report) GetPlacement() *Placement {
 		return x.Placement
 	}
 	return nil
+}
+
+func (x *Report) GetAnew() bool {
+	if x != nil {
+		return x.Anew
+	}
+	return false
 }
 
 type Position struct {
@@ -1386,7 +1395,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\x122\n" +
-	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\"\x80\x03\n" +
+	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\"\x94\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1399,7 +1408,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06member\x18\t \x01(\x04R\x06member\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x128\n" +
-	"\tplacement\x18\v \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\"4\n" +
+	"\tplacement\x18\v \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\x12\x12\n" +
+	"\x04anew\x18\f \x01(\bR\x04anew\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\x01\n" +
