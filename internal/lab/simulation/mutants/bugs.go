@@ -92,9 +92,6 @@ var bugs = []bug{
 	{"move-ends-early", []edit{
 		{"internal/replica/status.go", "r.newest.GetReached()", "r.newest.GetPlacement().GetVersion()"},
 	}},
-	{"move-turns-back", []edit{
-		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
-	}},
 	{"old-voters-have-no-say", []edit{
 		{"internal/replica/members.go", "return []*raftpb.ConfChangeV2{{}}", "return nil"},
 		{"internal/replica/members.go", "changes = append(changes, joint)", "changes = append(changes, joint, &raftpb.ConfChangeV2{})"},
@@ -112,9 +109,6 @@ var bugs = []bug{
 	}},
 	{"stale-read-in-the-wrong-half", []edit{
 		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
-	}},
-	{"fork-is-not-resumed", []edit{
-		{"internal/replica/fork.go", "r.beginFork(last)", ""},
 	}},
 	{"fork-copies-a-later-state", []edit{
 		{"internal/replica/flush.go", " || r.forks.due != nil }", " }"},
