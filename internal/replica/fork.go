@@ -85,6 +85,7 @@ func (r *Replica) beginFork(fork *replicapb.Fork) {
 		Group: fork.Child, member: r.home.member, fork: fork, state: r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)),
 		proven: r.doubt == nil && fork.At.Index > r.forks.newAbove,
 	}
+	r.logger.Info("forking", "child", fork.Child, "index", fork.At.Index, "proven", r.forks.due.proven)
 }
 
 // loadForks reads a state that has just been opened. If it was flushed at a fork, it is either a
@@ -127,6 +128,7 @@ func (r *Replica) commitHeldFork(offer *replicapb.Offer) {
 func (r *Replica) skippedForks(offer *replicapb.Offer) (blanks []*Offspring) {
 	for _, fork := range offer.State.Forks {
 		if at := fork.At.Index; r.applied.index < at && at < offer.State.Applied.Index && findMember(fork.Founders, offer.To) != nil {
+			r.logger.Info("a snapshot passes a fork", "child", fork.Child, "index", at)
 			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork})
 		}
 	}

@@ -16,6 +16,8 @@ import (
 	"regexp"
 	"time"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -25,6 +27,8 @@ import (
 const (
 	// leastChecked is how many operations a verdict needs to count.
 	leastChecked = 20
+	// spares are the nodes that can join, besides those that have been removed.
+	spares = 2
 	// shownBreaches bounds what is printed of one broken promise.
 	shownBreaches = 3
 )
@@ -40,6 +44,8 @@ var shapes = []cluster.Options{
 type Options struct {
 	Seed     uint64
 	Duration time.Duration // for which faults begin
+	// Aimed spends all of that time on faults that are aimed at splits and moves.
+	Aimed bool
 	// Dir is an empty folder for the record, the logs and the nodes' disks. The caller removes it.
 	Dir string
 	Out io.Writer
@@ -50,31 +56,72 @@ type Options struct {
 func Run(ctx context.Context, opts Options) error {
 	shape := shapes[opts.Seed%uint64(len(shapes))]
 	shape.Dir, shape.Faulty, shape.ShortLog = opts.Dir, true, opts.Seed%2 == 1
-	fmt.Fprintf(opts.Out, "seed %d: %d nodes, %d partitions of %d replicas, short log %t, faults for %s\n",
-		opts.Seed, shape.Nodes, shape.Partitions, shape.Replicas, shape.ShortLog, opts.Duration)
+	if opts.Seed%4 >= 2 {
+		shape.Zones = []string{"a", "b", "c"}
+	}
+	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, faults for %s\n",
+		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, opts.Duration)
 	c, err := cluster.Start(ctx, shape)
 	if err != nil {
 		return err
 	}
-	workers := &crew{dir: opts.Dir, addrs: c.Addrs()}
+	workers := &crew{dir: opts.Dir}
 	var ops []history.Op
-	if err = workers.start(opts.Seed); err == nil {
+	if workers.addrs, err = addSpares(c, shape.Zones); err == nil {
+		err = workers.start(opts.Seed)
+	}
+	if err == nil {
 		ops, err = storm(ctx, c, workers, opts)
 	}
 	complete := err == nil
+	tellHits(opts.Out, c, ops)
+	if !complete {
+		saveStatus(c, filepath.Join(opts.Dir, "status.txt"))
+	}
 	steps, crashed := workers.close()
 	ops = append(ops, steps...)
-	err = errors.Join(err, crashed, c.Close(), CheckLogs(c), save(filepath.Join(opts.Dir, "record.jsonl"), ops))
+	err = errors.Join(err, crashed, c.Close(), CheckLogs(c.All()), save(filepath.Join(opts.Dir, "record.jsonl"), ops))
 	if !complete {
 		return err // without the final reads, every write would look lost
 	}
 	return errors.Join(err, Judge(opts.Out, ops))
 }
 
+// addSpares gives the addresses of all nodes that there can be.
+func addSpares(c *cluster.Cluster, zones []string) (addrs []string, err error) {
+	addrs = c.Addrs()
+	for range spares {
+		zone := ""
+		if len(zones) > 0 {
+			zone = zones[len(addrs)%len(zones)]
+		}
+		spare, err := c.AddSpare(zone)
+		if err != nil {
+			return nil, err
+		}
+		addrs = append(addrs, spare.Addr)
+	}
+	return addrs, nil
+}
+
+// saveStatus keeps what each node says of itself, for whoever looks into a failure.
+func saveStatus(c *cluster.Cluster, path string) {
+	text := prototext.Format(c.NewestLayout(context.Background()))
+	for _, n := range c.All() {
+		status, err := n.Status(context.Background())
+		text += fmt.Sprintf("\n%s at %s: layout %d, error %v\n", n.Name, n.Addr, status.GetLayoutVersion(), err)
+		for _, r := range status.GetReplicas() {
+			text += fmt.Sprintln(r)
+		}
+	}
+	_ = os.WriteFile(path, []byte(text), 0o644) // the run has failed already
+}
+
 // storm returns the clients' record, which is complete unless there is an error.
 func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options) (ops []history.Op, err error) {
 	load, err := StartLoad(ctx, c.Addrs(), opts.Seed,
-		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Errands, Rounds, Bookings(gateway.NewClient(workers.gatewayAddr)))
+		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Scans, Stock,
+		Errands, Rounds, Couriers, Bookings(gateway.NewClient(workers.gatewayAddr)))
 	if err != nil {
 		return nil, err
 	}
@@ -85,13 +132,20 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 	began := history.Now()
 	report := func(op history.Op) {
 		load.record(op)
-		fmt.Fprintf(opts.Out, "  %s +%5.1fs for %4.1fs  %s: %s %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
-			time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0], op.Value,
-			map[history.Outcome]string{history.NotApplied: "(it harmed nothing, so it is tried again)"}[op.Outcome])
+		fmt.Fprintf(opts.Out, "  %s +%5.1fs for %4.1fs  %s: %s %s %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
+			time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0], op.Expect, op.Value,
+			map[history.Outcome]string{history.NotApplied: " (it harmed nothing)"}[op.Outcome])
 	}
-	until, random := time.Now().Add(opts.Duration), func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(opts.Seed, ^n)) }
+	nemesis, random := newNemesis(c, load, report), func(n uint64) *rand.Rand { return rand.New(rand.NewPCG(opts.Seed, ^n)) }
+	longest, err := nemesis.splitInCalm(ctx, random(2))
+	if err != nil {
+		return nil, fmt.Errorf("a split without faults: %w", err)
+	}
+	fmt.Fprintf(opts.Out, "  a split without faults kept no request for over %s\n", longest.Round(time.Millisecond))
+	load.gateways.Store(&workers.addrs)
+	until := time.Now().Add(opts.Duration)
 	err = process.Each([]func() error{
-		func() error { return newNemesis(c, load, report).run(ctx, random(0), 1+len(c.Nodes)/2, until) },
+		func() error { return nemesis.deal(ctx, random(0), until, opts.Aimed) },
 		func() error { return workers.harass(ctx, random(1), until, report) },
 	}, call)
 	if err != nil {
@@ -101,22 +155,29 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 }
 
 // Settle waits for a cluster to heal by itself and to serve its clients again, and completes their record.
+// Every change of shape must have finished by then, and have left no folder behind.
 func Settle(ctx context.Context, c *cluster.Cluster, load *Load) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, healTimeout, fmt.Errorf("%s have passed since the last fault", healTimeout))
 	defer cancel()
-	if err := c.AwaitHealthy(ctx); err != nil {
+	if err := awaitAtRest(ctx, c); err != nil {
 		return fmt.Errorf("the cluster did not heal: %w", err)
 	}
-	return load.Finish(ctx)
+	if err := load.Finish(ctx); err != nil {
+		return err
+	}
+	return awaitTidy(ctx, c)
 }
 
 // alarms are what no fault excuses in a node's log.
 var alarms = regexp.MustCompile(`.*(replicas disagree|met a bug|DATA RACE).*`)
 
 // CheckLogs fails if replicas found that their digests differ, or a request met a bug.
-func CheckLogs(c *cluster.Cluster) error {
-	return process.Each(c.All(), func(n *cluster.Node) error {
+func CheckLogs(nodes []*cluster.Node) error {
+	return process.Each(nodes, func(n *cluster.Node) error {
 		log, err := os.ReadFile(n.Log)
+		if errors.Is(err, os.ErrNotExist) && n.Outside() {
+			return nil
+		}
 		if alarm := alarms.Find(log); alarm != nil {
 			return fmt.Errorf("%s logged: %s", n.Name, alarm)
 		}

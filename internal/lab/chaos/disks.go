@@ -74,16 +74,17 @@ var setbacks = []func(*strike) error{
 
 // rewind goes back a second or two, or to the node's last rewind, which may be from before a wipe.
 func (s *strike) rewind() error {
-	backup, kept := s.backups[s.node]
+	id := s.node.ID()
+	backup, kept := s.backups[id]
 	fresh, err := s.node.Backup()
 	if err != nil {
 		return err
 	}
-	switch delete(s.backups, s.node); {
+	switch delete(s.backups, id); {
 	case !kept:
 		backup = fresh
-	case s.corrupted == nil: // or the copy would bring the damage back after a wipe
-		s.backups[s.node] = fresh
+	case s.corrupted == nil && id != 0: // or the copy would bring the damage back after a wipe
+		s.backups[id] = fresh
 	}
 	s.last()
 	return s.loseDisk(func() error { return s.node.Rewind(backup) })
@@ -99,7 +100,10 @@ func (s *strike) damage(harm func() error) error {
 
 // loseDisk lasts until the node has rebuilt its replicas, and often sets it back while it does.
 func (s *strike) loseDisk(harm func() error) error {
-	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, time.Second)
+	canaries := s.canaries
+	if canaries == nil {
+		canaries = s.load.PlantCanaries(s.ctx, s.layout(), time.Second)
+	}
 	if err := errors.Join(s.damage(harm), s.start(s.node)); err != nil {
 		return err
 	}
@@ -113,18 +117,29 @@ func (s *strike) loseDisk(harm func() error) error {
 	return s.awaitRebuilt()
 }
 
-// awaitRebuilt waits until the node votes in all of its groups.
+// awaitRebuilt waits until the node votes in each group that has not left it. Only the directory
+// can say which those are.
 func (s *strike) awaitRebuilt() error {
+	if err := s.configure(&api.Configure{}); err != nil {
+		return err
+	}
 	err := await(s.ctx, func() error {
-		if s.cluster.Crash() != nil {
+		if s.cluster.Crash() != nil || s.node.Outside() {
 			return nil
 		}
 		status, err := s.node.Status(s.ctx)
-		lacking := func(r *api.ReplicaStatus) bool { return r.Problem != "" || r.Role != "follower" && r.Role != "leader" }
-		if err == nil && (len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, lacking)) {
-			err = fmt.Errorf("%s has not recovered: %v", s.node.Name, status)
+		if err != nil {
+			return err
 		}
-		return err
+		for _, p := range s.layout().Partitions {
+			votes := func(r *api.ReplicaStatus) bool {
+				return r.Partition == p.Id && r.Problem == "" && (r.Role == "follower" || r.Role == "leader")
+			}
+			if id := s.node.ID(); id == 0 || slices.Contains(p.Hosts(), id) && !slices.ContainsFunc(status.Replicas, votes) {
+				return fmt.Errorf("%s has not recovered partition %v: %v", s.node.Name, p, status)
+			}
+		}
+		return nil
 	})
 	return errors.Join(err, s.cluster.Crash())
 }
@@ -135,8 +150,8 @@ func (s *strike) trap() error {
 	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
 		return err
 	}
-	others := s.others()
-	behind, witnesses := others[:s.spare()], others[s.spare():]
+	others, spare := s.others(), s.spare()
+	behind, witnesses := others[:spare], others[spare:]
 	harm := s.wipe
 	if s.IntN(3) > 0 {
 		backup, err := s.node.Backup()
@@ -149,7 +164,7 @@ func (s *strike) trap() error {
 	if err != nil {
 		return err
 	}
-	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, 10*time.Second)
+	canaries := s.load.PlantCanaries(s.ctx, s.layout(), 10*time.Second)
 	if err := errors.Join(process.Each(witnesses, (*cluster.Node).Kill), s.damage(harm), s.healQuietly(heal), s.start(s.node)); err != nil {
 		return err
 	}
@@ -175,18 +190,25 @@ func (s *strike) disaster() error {
 		losses = append(losses, []func() error{n.Wipe, func() error { return n.Rewind(backup) }}[s.IntN(2)])
 	}
 	s.last()
-	canaries := s.load.PlantCanaries(s.ctx, s.cluster.Layout, time.Second)
-	if err := process.Each(s.cluster.Nodes, s.powerOff); err != nil {
+	canaries := s.load.PlantCanaries(s.ctx, s.layout(), time.Second)
+	if err := process.Each(s.inside(), s.powerOff); err != nil {
 		return err
 	}
-	if err := errors.Join(process.Each(losses, call), s.start(s.cluster.Nodes...)); err != nil {
+	if err := errors.Join(process.Each(losses, call), s.start(s.inside()...)); err != nil {
 		return err
 	}
 	s.load.ProbeComeback(s.ctx, s.node, canaries, 5*time.Second)
 	return s.cluster.AwaitHealthy(s.ctx)
 }
 
-// spare is the largest minority of a group.
-func (s *strike) spare() int { return len(s.cluster.Layout.Partitions[0].Nodes) / 2 }
+// spare is the largest minority of every group, as it is and as it is to be.
+func (s *strike) spare() int {
+	layout := s.layout()
+	size := int(layout.Replicas)
+	for _, p := range layout.Partitions {
+		size = min(size, len(p.Nodes)-len(p.Arriving))
+	}
+	return max(size/2, 1)
+}
 
 func call(f func() error) error { return f() }

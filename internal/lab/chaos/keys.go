@@ -22,15 +22,17 @@ const (
 	keyTurns = 3000
 	// sealPrefix begins the last value of a key or stream, at which its readers stop.
 	sealPrefix = "end of "
+
+	registerPrefix = "register/"
 )
 
 var (
-	registers = keelson.NewKeys[string]("register/")
+	registers = keelson.NewKeys[string](registerPrefix)
 	counters  = keelson.NewKeys[int64]("counter/")
 	loans     = keelson.NewKeys[string]("loan/")
 )
 
-// Keys reads, writes, swaps and deletes a few keys, and watches them.
+// Keys reads, writes, swaps and deletes a few keys, also over plain HTTP, and watches them.
 func Keys(ctx context.Context, l *Load) (func(context.Context) error, error) {
 	var turns, unsealed atomic.Int64 // unsealed is how many keys there are, once that is known
 	var watchers []func(context.Context) error
@@ -41,9 +43,12 @@ func Keys(ctx context.Context, l *Load) (func(context.Context) error, error) {
 		}
 		watchers = append(watchers, l.read("a watch", func(a *actor) error { return a.watch(watch.Cursor(), &unsealed) }))
 	}
-	l.write(4*len(l.sessions), 20*time.Millisecond, func(a *actor) {
-		a.useKey(fmt.Sprint(turns.Add(1)/keyTurns*liveKeys + a.Int64N(liveKeys)))
-	})
+	next := func(a *actor) string { return fmt.Sprint(turns.Add(1)/keyTurns*liveKeys + a.Int64N(liveKeys)) }
+	l.write(4*len(l.sessions), 20*time.Millisecond, func(a *actor) { a.useKey(next(a)) })
+	for range webSessions {
+		w := l.newWebSession()
+		l.write(1, 20*time.Millisecond, func(a *actor) { w.useKey(next(a)) })
+	}
 	return func(ctx context.Context) error {
 		unsealed.Store((turns.Load()/keyTurns + 1) * liveKeys)
 		a := l.newActor()
@@ -142,7 +147,7 @@ func (a *actor) watch(cursor string, keys *atomic.Int64) error {
 
 // Counters adds to a few keys under idempotency keys, which other sessions repeat at once and later.
 func Counters(_ context.Context, l *Load) (func(context.Context) error, error) {
-	names := []string{"a", "b", "c"}
+	names := []string{"a", "b", "c", "d", "e", "f", "g"}
 	var rounds atomic.Int64
 	l.write(len(l.sessions), 20*time.Millisecond, func(a *actor) {
 		n := rounds.Add(1) / 2

@@ -23,10 +23,10 @@ const pollEvery = 50 * time.Millisecond
 // ended, and makes the final reads by which the record is judged.
 type Workload func(ctx context.Context, l *Load) (finish func(context.Context) error, err error)
 
-// Load is clients at work, and the record of all that they send and get back. They use only the public SDK.
+// Load is clients at work, and the record of all that they send and get back. They use only the public SDK and HTTP.
 type Load struct {
-	addrs    []string
-	sessions []*keelson.Client // two begin at each node
+	gateways atomic.Pointer[[]string] // for plain HTTP
+	sessions []*keelson.Client        // two begin at each node
 	finishes []func(context.Context) error
 
 	seed           uint64
@@ -39,13 +39,17 @@ type Load struct {
 	ctx              context.Context
 	end              context.CancelCauseFunc
 
+	// calls is read-locked for each request.
+	calls sync.RWMutex
+
 	mu  sync.Mutex
 	ops []history.Op
 }
 
 // StartLoad returns once the workloads are running. The caller must Close the Load.
 func StartLoad(ctx context.Context, addrs []string, seed uint64, workloads ...Workload) (*Load, error) {
-	l := &Load{addrs: addrs, seed: seed}
+	l := &Load{seed: seed}
+	l.gateways.Store(&addrs)
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	for _, addr := range slices.Concat(addrs, addrs) {
 		session, err := keelson.Connect(ctx, keelson.Options{Addr: addr + "," + strings.Join(addrs, ",")})
@@ -75,6 +79,12 @@ func (l *Load) AwaitProgress(ctx context.Context, requests int64) error {
 		}
 		return nil
 	})
+}
+
+// awaitAnswers waits for the requests that are under way.
+func (l *Load) awaitAnswers() {
+	l.calls.Lock()
+	defer l.calls.Unlock()
 }
 
 // Finish completes the record. It needs a cluster that is healed.
@@ -186,6 +196,7 @@ func (a *actor) try(op history.Op, send request) history.Op {
 	case 1, 2, 3, 4, 5, 6, 7:
 		patience = a.upTo(time.Second)
 	}
+	op.Hurried = patience <= time.Second
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
 	return a.call(ctx, op, send)
@@ -193,6 +204,8 @@ func (a *actor) try(op history.Op, send request) history.Op {
 
 // call records a request that lasts as long as ctx.
 func (a *actor) call(ctx context.Context, op history.Op, send request) history.Op {
+	a.calls.RLock()
+	defer a.calls.RUnlock()
 	op.Client, op.Call = a.session, history.Now()
 	err := send(ctx, &op)
 	op.Return = history.Now()

@@ -35,12 +35,12 @@ func KeyIn(layout *api.Layout, partition uint32, prefix string) string {
 func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience time.Duration) []string {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	partitions := layout.Partitions[:len(layout.Partitions)-1] // the last is the directory
+	partitions := layout.DataPartitions()
 	planted := make([]string, len(partitions))
 	_ = process.Each(partitions, func(p *api.Partition) error {
 		key := KeyIn(layout, p.Id, "canary/"+l.token()+"/")
 		if plainKeys.Put(l.newActor().client.With(ctx), key, key) == nil {
-			planted[p.Id-1] = key
+			planted[slices.Index(partitions, p)] = key
 		}
 		return nil
 	})

@@ -27,7 +27,7 @@ func routed(what string, n int) (names []string) {
 	return names
 }
 
-func (a *actor) pick(names []string) string { return names[a.IntN(len(names))] }
+func (a *actor) pick(names []string) string { return pick(a.Rand, names) }
 
 // Streams appends to a few streams, which followers and a consumer group read.
 func Streams(_ context.Context, l *Load) (func(context.Context) error, error) {

@@ -63,6 +63,7 @@ func Work(ctx context.Context, addr, gatewayAddr string, file io.Writer) error {
 	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe})
 	errand.Handle(w, r.errand)
 	rounds.Handle(w, r.rounds)
+	courier.Handle(w, runCourier)
 	chore.Handle(w, func(run *keelson.Run, p plan) (string, error) { return p.Token, tallyStep(run, "chore", p.Far, p) })
 	bookings := &tidewell.Service{
 		Gateway: gateway.NewClient(gatewayAddr),

@@ -18,6 +18,7 @@ import (
 var (
 	seconds = flag.Int("seconds", 300, "for how long faults begin")
 	seed    = flag.Uint64("seed", 0, "chooses the cluster's shape and the faults (default any)")
+	aimed   = flag.Bool("aimed", false, "deal only the faults that are aimed at stages of splits and moves")
 	judge   = flag.String("judge", "", "only check the record.jsonl that a failed run has left")
 	work    = flag.String("work", "", "be a worker, and write down steps in this file")
 	addr    = flag.String("addr", "", "with --work: the nodes")
@@ -48,7 +49,8 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := chaos.Run(ctx, chaos.Options{Seed: *seed, Duration: time.Duration(*seconds) * time.Second, Dir: dir, Out: os.Stdout}); err != nil {
+	opts := chaos.Options{Seed: *seed, Duration: time.Duration(*seconds) * time.Second, Aimed: *aimed, Dir: dir, Out: os.Stdout}
+	if err := chaos.Run(ctx, opts); err != nil {
 		return fmt.Errorf("%w\nThe record, logs and disks of seed %d are in %s", err, *seed, dir)
 	}
 	fmt.Println("PASS")

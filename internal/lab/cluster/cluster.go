@@ -146,6 +146,15 @@ func (c *Cluster) AddNode(ctx context.Context, zone string) (*Node, error) {
 	})
 }
 
+// AddSpare sets an address aside for a node that may Join later, so that cuts can include it already.
+func (c *Cluster) AddSpare(zone string) (*Node, error) {
+	n, err := c.newNode(zone)
+	if err == nil {
+		n.spare.Store(true)
+	}
+	return n, err
+}
+
 // Close kills every node. Its error tells of nodes that had crashed.
 func (c *Cluster) Close() error {
 	defer c.http.CloseIdleConnections()
@@ -286,8 +295,8 @@ func (c *Cluster) checkHealth(ctx context.Context, p *api.Partition) error {
 			problems += fmt.Sprintf("; %s: %s", n.Name, r.Problem)
 		}
 	}
-	if len(p.Leaving) > 0 {
-		problems += fmt.Sprintf("; nodes %v are leaving", p.Leaving)
+	if len(p.Leaving)+len(p.Arriving) > 0 {
+		problems += fmt.Sprintf("; nodes %v are leaving, and %v arriving", p.Leaving, p.Arriving)
 	}
 	if roles["leader"] != 1 || roles["follower"] != len(p.Nodes)-1 || problems != "" {
 		return fmt.Errorf("the %d replicas of partition %d are %v%s", len(p.Nodes), p.Id, roles, problems)

@@ -138,7 +138,7 @@ func (n *Node) sendConditions(ctx context.Context) error {
 // PowerOff kills the node, drops all that it has not synced, and reboots its machine. It tells how
 // many changes to the disk were dropped, which for an idle node is none.
 func (n *Node) PowerOff(ctx context.Context) (dropped int, err error) {
-	if !n.Up() {
+	if !n.Up() && !n.Outside() {
 		return 0, fmt.Errorf("cut the power of %s: it is down or paused", n.Name)
 	}
 	if err := n.order(ctx, fault.PowerOffPath, nil, &dropped); err != nil {
@@ -147,29 +147,60 @@ func (n *Node) PowerOff(ctx context.Context) (dropped int, err error) {
 	return dropped, errors.Join(n.Kill(), n.Reboot())
 }
 
-func (n *Node) order(ctx context.Context, path string, order, answer any) error {
-	if n.control == nil {
-		return fmt.Errorf("%s takes no orders: start the cluster with Options.Faulty", n.Name)
+// LayTripwire lasts until ctx ends. What it returns waits until the node's log lines and changes of
+// file names have matched each of the patterns in turn. Whatever caused the last is then held for a moment.
+func (n *Node) LayTripwire(ctx context.Context, patterns []string) (tripped func() bool, err error) {
+	answer, err := n.post(ctx, fault.TripwirePath, patterns)
+	if err != nil {
+		return nil, err
 	}
+	return func() bool {
+		defer answer.Close()
+		var event string
+		return json.NewDecoder(answer).Decode(&event) == nil
+	}, nil
+}
+
+func (n *Node) order(ctx context.Context, path string, order, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
+	body, err := n.post(ctx, path, order)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(answer); !n.Outside() {
+		return err
+	}
+	return nil
+}
+
+// post gives an empty answer for a node that is Outside.
+func (n *Node) post(ctx context.Context, path string, order any) (io.ReadCloser, error) {
+	if n.control == nil {
+		return nil, fmt.Errorf("%s takes no orders: start the cluster with Options.Faulty", n.Name)
+	}
 	body, _ := json.Marshal(order) // it has nothing that JSON cannot hold
 	var response *http.Response
 	// The node may be just starting.
 	err := n.cluster.await(ctx, func() error {
+		if n.Outside() {
+			response = &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+			return nil
+		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.control.Addr+path, bytes.NewReader(body))
 		if err == nil {
-			response, err = n.cluster.http.Do(request)
+			response, err = n.cluster.http.Do(request) //nolint:bodyclose // the caller does
 		}
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("order %s to %s: %w", path, n.Name, err)
+		return nil, fmt.Errorf("order %s to %s: %w", path, n.Name, err)
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
 		reason, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("order %s to %s: %s", path, n.Name, reason)
+		return nil, fmt.Errorf("order %s to %s: %s", path, n.Name, reason)
 	}
-	return json.NewDecoder(response.Body).Decode(answer)
+	return response.Body, nil
 }

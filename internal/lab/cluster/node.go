@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -30,16 +31,39 @@ type Node struct {
 	mu      sync.Mutex
 	imposed []*fault.Conditions // they hold across restarts
 	hits    fault.Hits
+	spare   atomic.Bool // until it first joins
+}
+
+// Outside is true of a spare, and of a node that has ended because it was removed. Starting or
+// harming it does nothing, until it is told to Join.
+func (n *Node) Outside() bool { return n.spare.Load() || n.Ended() }
+
+// Join starts a node that is Outside on an empty disk. It returns before the cluster has admitted it.
+func (n *Node) Join(ctx context.Context) error {
+	if err := n.Wipe(); err != nil {
+		return err
+	}
+	n.spare.Store(false)
+	return n.start(ctx)
 }
 
 // Start brings back a node that is down. It returns once the node answers, which is before it has caught up.
 func (n *Node) Start(ctx context.Context) error {
+	if n.Outside() {
+		return nil
+	}
+	return n.start(ctx)
+}
+
+func (n *Node) start(ctx context.Context) error {
 	if err := n.spawn(); err != nil {
 		return err
 	}
 	return n.cluster.await(ctx, func() error {
-		_, err := n.Status(ctx)
-		return err
+		if _, err := n.Status(ctx); !n.Outside() {
+			return err
+		}
+		return nil
 	})
 }
 

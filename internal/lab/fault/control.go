@@ -2,6 +2,8 @@ package fault
 
 import (
 	"encoding/json"
+	"errors"
+	"io"
 	"net/http"
 )
 
@@ -11,6 +13,9 @@ const (
 	SetPath = "/set"
 	// PowerOffPath answers with the number of changes that it dropped. The node must then be killed.
 	PowerOffPath = "/power-off"
+	// TripwirePath takes regular expressions, which events (see Pass) must match one after the other.
+	// The answer begins at once, and ends with the last of those events. Hanging up takes the wire away.
+	TripwirePath = "/tripwire"
 )
 
 // Handler takes the orders.
@@ -32,5 +37,24 @@ func Handler(in *Injector, disk *Disk) http.Handler {
 		}
 		_ = json.NewEncoder(w).Encode(dropped)
 	})
+	mux.HandleFunc("POST "+TripwirePath, in.serveTripwire)
 	return mux
+}
+
+func (in *Injector) serveTripwire(w http.ResponseWriter, r *http.Request) {
+	var patterns []string
+	body, err := io.ReadAll(r.Body) // to its end, or the server would not notice a hang-up
+	err = errors.Join(err, json.Unmarshal(body, &patterns))
+	wire, invalid := in.lay(patterns)
+	defer in.wire.CompareAndSwap(wire, nil)
+	if err = errors.Join(err, invalid); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = http.NewResponseController(w).Flush()
+	select {
+	case event := <-wire.tripped:
+		_ = json.NewEncoder(w).Encode(event)
+	case <-r.Context().Done():
+	}
 }

@@ -95,6 +95,7 @@ func (d *Disk) changeNames(do func(spare string) (undo func() error, err error))
 
 // add runs do, which makes a new name.
 func (d *Disk) add(name string, do func() error) error {
+	d.in.Pass("create " + name)
 	if err := d.checkRoom(name); err != nil {
 		return err
 	}
@@ -163,6 +164,7 @@ func (d *Disk) MkdirAll(dir string, perm os.FileMode) error {
 }
 
 func (d *Disk) Rename(oldname, newname string) error {
+	d.in.Pass("rename " + oldname + " to " + newname)
 	return d.changeNames(func(spare string) (func() error, error) {
 		replaces := os.Link(newname, spare) == nil
 		return func() error {
@@ -189,6 +191,7 @@ func (d *Disk) RemoveAll(name string) error {
 }
 
 func (d *Disk) discard(name string) error {
+	d.in.Pass("remove " + name)
 	return d.changeNames(func(spare string) (func() error, error) {
 		return func() error { return os.Rename(spare, name) }, os.Rename(name, spare)
 	})

@@ -82,6 +82,7 @@ func (h Hits) Of(c Conditions) (sum int64) {
 type Injector struct {
 	conditions atomic.Pointer[Conditions]
 	hits       [kinds]atomic.Int64
+	wire       atomic.Pointer[tripwire]
 }
 
 // Set replaces the Conditions, and returns the hits since the last call.

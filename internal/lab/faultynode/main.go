@@ -4,8 +4,10 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -30,7 +32,8 @@ func main() {
 	cmd.Flags().StringVar(&control, "control", "127.0.0.1:0", "the address on which to take orders")
 	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
 	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
-	if cmd.Execute() != nil {
+	// A node that was killed as it heard of its removal refuses to start, and that is no crash.
+	if err := cmd.Execute(); err != nil && !errors.Is(err, node.ErrRemoved) {
 		os.Exit(1)
 	}
 }
@@ -58,5 +61,14 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 	}
 	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
 	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener = disk, in.Now, in.Dial, in.Listen(cfg.Listener)
+	cfg.Logger = slog.New(slog.NewTextHandler(tappedLog{in}, nil))
 	return nil
+}
+
+// tappedLog shows each line to the tripwire.
+type tappedLog struct{ in *fault.Injector }
+
+func (l tappedLog) Write(line []byte) (int, error) {
+	defer l.in.Pass(string(line))
+	return os.Stderr.Write(line)
 }

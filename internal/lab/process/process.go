@@ -3,6 +3,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -41,12 +42,14 @@ type Process struct {
 	Name string
 	Env  []string // nil for that of this process
 	Log  string   // the file that all lives append their output to
-	// MayEnd makes it no crash if the program ends by itself with status 0.
+	// MayEnd makes it no crash if the program ends by itself with status 0. Since it may do so at any
+	// moment, orders then do nothing, and are no error.
 	MayEnd bool
 
 	mu     sync.Mutex
 	life   *life // nil while it is down
 	paused bool
+	ended  bool  // its last life did, as MayEnd allows
 	past   Usage // of the lives that were killed
 	crash  error // the first exit that nobody ordered
 }
@@ -54,6 +57,7 @@ type Process struct {
 type life struct {
 	*os.Process
 	exited chan struct{}
+	state  *os.ProcessState // once it has
 }
 
 // Start begins a new life.
@@ -79,6 +83,7 @@ func (p *Process) Start(program string, args ...string) error {
 		err := cmd.Start()
 		if started <- err; err == nil {
 			_ = cmd.Wait()
+			l.state = cmd.ProcessState
 			close(l.exited)
 			p.noteExit(l, cmd.ProcessState)
 		}
@@ -86,7 +91,7 @@ func (p *Process) Start(program string, args ...string) error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	l.Process, p.life, p.paused = cmd.Process, l, false
+	l.Process, p.life, p.paused, p.ended = cmd.Process, l, false, false
 	return nil
 }
 
@@ -97,7 +102,7 @@ func (p *Process) noteExit(l *life, state *os.ProcessState) {
 		return
 	}
 	p.past, p.life = p.past.Plus(Usage{CPU: state.UserTime() + state.SystemTime()}), nil
-	if p.crash == nil && (!p.MayEnd || !state.Success()) {
+	if p.ended = p.MayEnd && state.Success(); p.crash == nil && !p.ended {
 		p.crash = fmt.Errorf("%s ended by itself (%s). The end of %s:\n%s", p.Name, state, p.Log, p.LogTail())
 	}
 }
@@ -112,15 +117,28 @@ func (p *Process) end(signal syscall.Signal) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.life
-	if l == nil {
+	if p.ended {
+		return nil
+	} else if l == nil {
 		return fmt.Errorf("signal %q to %s: it is not running", signal, p.Name)
 	}
 	p.past, p.life = p.past.Plus(ReadUsage(l.Pid)), nil
 	p.past.RSSBytes = 0
-	err := l.Signal(signal)
+	err := p.signal(l, signal)
 	late := time.AfterFunc(endTime, func() { _ = l.Kill() }) // it may have just gone
 	if <-l.exited; !late.Stop() && signal != syscall.SIGKILL {
 		return fmt.Errorf("%s was still running %v after the signal %q", p.Name, endTime, signal)
+	}
+	return err
+}
+
+// signal excuses a life that has only just ended, if it may.
+func (p *Process) signal(l *life, signal syscall.Signal) error {
+	err := l.Signal(signal)
+	if p.MayEnd && errors.Is(err, os.ErrProcessDone) {
+		if <-l.exited; l.state.Success() {
+			return nil
+		}
 	}
 	return err
 }
@@ -134,11 +152,13 @@ func (p *Process) Resume() error { return p.setPaused(false, syscall.SIGCONT) }
 func (p *Process) setPaused(paused bool, signal syscall.Signal) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.life == nil || p.paused == paused {
+	if p.ended {
+		return nil
+	} else if p.life == nil || p.paused == paused {
 		return fmt.Errorf("signal %q to %s: running is %t, and paused is %t", signal, p.Name, p.life != nil, p.paused)
 	}
 	p.paused = paused
-	if err := p.life.Signal(signal); err != nil || !paused {
+	if err := p.signal(p.life, signal); err != nil || !paused {
 		return err
 	}
 	awaitFrozen(p.life.Pid)
@@ -150,6 +170,13 @@ func (p *Process) Up() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.life != nil && !p.paused
+}
+
+// Ended tells whether the process is down because it has ended by itself, as MayEnd allows.
+func (p *Process) Ended() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ended
 }
 
 // Crash describes the first exit that was not ordered, or is nil.

@@ -48,7 +48,7 @@ func newTrialOf(t *testing.T, opts cluster.Options) *trial {
 	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
 	t.Cleanup(cancel)
 	tr := &trial{t, c, ctx}
-	t.Cleanup(func() { tr.check(chaos.CheckLogs(c)) })
+	t.Cleanup(func() { tr.check(chaos.CheckLogs(c.All())) })
 	return tr
 }
 

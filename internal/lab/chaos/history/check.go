@@ -29,6 +29,10 @@ const (
 	RunsEnd
 	Bookings
 	Honest
+	Scans
+	Counts
+	Relayed
+	Seamless
 	promises
 )
 
@@ -51,6 +55,10 @@ func (p Promise) String() string {
 		RunsEnd:      "a run starts once, and ends as it should",
 		Bookings:     "bookings reserve and charge once",
 		Honest:       `"not applied" is true`,
+		Scans:        "a scan has each key once, in order",
+		Counts:       "a queue's counts are right",
+		Relayed:      "what steps send arrives once, in order",
+		Seamless:     "a split without faults causes no error",
 	}[p]
 }
 
@@ -80,6 +88,10 @@ func Check(ops []Op) []Verdict {
 	c.checkSteps()
 	c.checkBookings()
 	c.checkProbes()
+	c.checkScans()
+	c.checkCounts()
+	c.checkMirrors()
+	c.checkCalm()
 	return c.verdicts
 }
 

@@ -47,6 +47,7 @@ func goodStory() *story {
 	s.streams()
 	s.queues()
 	s.workflows()
+	s.census()
 	s.add("isolated", Op{Kind: Isolated, Outcome: Unknown})
 	s.add("comeback", Op{Kind: Comeback, Expect: "canary", Value: "canary"})
 	return s
@@ -108,6 +109,28 @@ func (s *story) workflows() {
 	s.add("", Op{Kind: Booked, Name: "o", Value: "paid", Values: []string{"t"}, Number: 3})
 	s.add("charged", Op{Kind: Charged, Name: "o"})
 	s.add("truck", Op{Kind: Truck, Name: "t", Number: 3})
+}
+
+func (s *story) census() {
+	s.add("calm", Op{Kind: Calm})
+	s.add("", Op{Kind: Enrol, Name: "p", Value: "a"})
+	s.add("", Op{Kind: Enrol, Name: "p", Value: "b", Client: 1})
+	s.add("", Op{Kind: Enrol, Name: "p", Value: "c"})
+	s.add("", Op{Kind: StrikeOff, Name: "p", Value: "c"})
+	s.add("scan", Op{Kind: Scan, Name: "p", Values: []string{"a", "b"}})
+	s.add("stale scan", Op{Kind: StaleScan, Name: "p", Values: []string{"a"}})
+	s.add("", Op{Kind: Shelve, Name: "q"})
+	s.add("hurried", Op{Kind: Shelve, Name: "q", Outcome: Unknown, Code: "unavailable", Hurried: true})
+	s.add("count", Op{Kind: Count, Name: "q", Number: 2, Value: "1 1 0", Expect: "1 1 0"})
+	s.labels["calm"].Return = s.labels["count"].Return
+	for _, stream := range []string{"post", "inbox"} {
+		letters := []string{"first", "second", "end of " + stream}
+		for _, letter := range letters {
+			s.add("", Op{Kind: Effect, Name: stream, Values: []string{letter}})
+		}
+		s.add(stream, Op{Kind: Kept, Name: stream, Values: letters})
+	}
+	s.add("", Op{Kind: Mirror, Name: "inbox", Expect: "post"})
 }
 
 func TestAGoodRecordKeepsEveryPromiseAndTestsEach(t *testing.T) {
@@ -178,6 +201,17 @@ var doctorings = []struct {
 	{"a refused append applies", Honest, func(_ *story, op ops) { op["kept"].Values = []string{"x", "y", "z"} }},
 	{"a refused push applies", Honest, func(_ *story, op ops) { op["push"].Outcome = NotApplied }},
 	{"a request meets a bug", Honest, func(_ *story, op ops) { op["lost put"].Code = "internal" }},
+	{"a scan lacks a key", Scans, func(_ *story, op ops) { op["scan"].Values = []string{"a"} }},
+	{"a scan has a key twice", Scans, func(_ *story, op ops) { op["scan"].Values = []string{"a", "b", "b"} }},
+	{"a scan is out of order", Scans, func(_ *story, op ops) { op["scan"].Values = []string{"b", "a"} }},
+	{"a scan has a deleted key", Scans, func(_ *story, op ops) { op["scan"].Values = []string{"a", "b", "c"} }},
+	{"a stale scan lacks its session's key", Scans, func(_ *story, op ops) { op["stale scan"].Values = nil }},
+	{"a ready job is counted twice", Counts, func(_ *story, op ops) { op["count"].Number = 3 }},
+	{"a ready job is not counted", Counts, func(_ *story, op ops) { op["count"].Number = 0 }},
+	{"a leased job is counted twice", Counts, func(_ *story, op ops) { op["count"].Value = "1 2 0" }},
+	{"a message overtakes", Relayed, func(_ *story, op ops) { op["inbox"].Values = []string{"second", "first", "end of inbox"} }},
+	{"a message is lost", Relayed, func(_ *story, op ops) { op["inbox"].Values = []string{"first", "end of inbox"} }},
+	{"a split fails a request", Seamless, func(_ *story, op ops) { op["hurried"].Hurried = false }},
 }
 
 func TestEachLieBreaksItsPromise(t *testing.T) {

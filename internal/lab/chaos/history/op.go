@@ -25,6 +25,9 @@ type Op struct {
 	Outcome      Outcome
 	Code         string `json:",omitempty"` // of the error
 
+	// Hurried means that the caller chose a deadline of a second or less.
+	Hurried bool `json:",omitempty"`
+
 	// Each Kind says what these mean to it.
 	Value   string        `json:",omitempty"`
 	Values  []string      `json:",omitempty"`
@@ -66,6 +69,20 @@ const (
 	Expiry Kind = "expiry" // a read that found the lent key gone
 )
 
+// Keys that are put once. Name is the prefix of the key Value.
+const (
+	Enrol     Kind = "enrol"
+	StrikeOff Kind = "strike off"
+	Scan      Kind = "scan" // found the keys in Values
+	StaleScan Kind = "stale scan"
+)
+
+// A queue that nobody consumes.
+const (
+	Shelve Kind = "shelve" // a push
+	Count  Kind = "count"  // found Number jobs ready. Its other counts were Value, and should be Expect.
+)
+
 // Streams. Number is an offset.
 const (
 	Append  Kind = "append"  // of Values. Expect, unless empty, is the offset that the writer counted on.
@@ -73,6 +90,7 @@ const (
 	Record  Kind = "record"  // from a follower that read the stream from its start to its end
 	Handled Kind = "handled" // by a member of the consumer group
 	Kept    Kind = "kept"    // the stream's Values in the end
+	Mirror  Kind = "mirror"  // each step that appended to the stream Expect sent the same record to this one
 	Tally   Kind = "tally"   // one transaction saw the end Number, and Expect in the key that counts its records
 )
 
@@ -104,7 +122,8 @@ const (
 
 // Faults, and questions to the nodes that they hit.
 const (
-	Fault    Kind = "fault"    // Name hit the nodes in Values
+	Fault    Kind = "fault"    // Name hit the nodes in Values, at the moment Expect of a split or a move
+	Calm     Kind = "calm"     // a partition was split, and nothing else happened
 	Isolated Kind = "isolated" // a request to a node that could reach no other
 	Comeback Kind = "comeback" // a node with a lost disk read Value from a key that held Expect
 )

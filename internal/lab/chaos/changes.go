@@ -1,0 +1,211 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+)
+
+const (
+	// mostPartitions ends the splits of a long run, since partitions are never merged.
+	mostPartitions = 24
+	// replaceAfter is so short that many outages outlast it.
+	replaceAfter = 3 * time.Second
+	// wishTimeout is how long one node gets to put a wish into the layout.
+	wishTimeout = 2 * time.Second
+)
+
+// changes are an operator's. None waits for its end, so they race the faults and one another.
+var changes = []card{
+	{"split", noNode, (*strike).split},
+	{"split whatever is busy", noNode, (*strike).splitByLoad},
+	{"join", noNode, (*strike).join},
+	{"join", noNode, (*strike).join},
+	{"drain", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_HOST, api.Duty_DUTY_DRAIN) }},
+	{"undrain", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_DRAIN, api.Duty_DUTY_HOST) }},
+	{"drain, and take it back", noNode, (*strike).dither},
+	{"remove", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_HOST, api.Duty_DUTY_REMOVE) }},
+	{"change the number of replicas", noNode, (*strike).resize},
+	{"set the balancer's pace", noNode, (*strike).setPace},
+}
+
+// wish asks one node after another, until the directory has answered. It may have refused.
+func (s *strike) wish(send func(context.Context, apiconnect.ClusterClient) error) error {
+	err := await(s.ctx, func() error {
+		node := pick(s.Rand, s.inside())
+		if !node.Up() {
+			return fmt.Errorf("%s is down", node.Name)
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, wishTimeout)
+		defer cancel()
+		switch err := send(ctx, node.Admin); {
+		case err == nil:
+			_, err = node.Status(ctx) // which brings the layout here
+			return err
+		case slices.Contains(refusals, connect.CodeOf(err)):
+			s.detail += " (refused)"
+			return nil
+		default:
+			return err
+		}
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("the directory does not answer: %w", err), s.cluster.Crash())
+	}
+	return nil
+}
+
+var refusals = []connect.Code{connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAborted}
+
+func (s *strike) configure(settings *api.Configure) error {
+	return s.wish(func(ctx context.Context, admin apiconnect.ClusterClient) error {
+		_, err := admin.Configure(ctx, settings)
+		return err
+	})
+}
+
+func (s *strike) setPace() error {
+	pace := pick(s.Rand, []time.Duration{500 * time.Millisecond, 2 * time.Second, time.Minute})
+	s.detail = pace.String()
+	return s.configure(&api.Configure{BalanceAfterMs: new(pace.Milliseconds()), ReplaceAfterMs: new(replaceAfter.Milliseconds())})
+}
+
+// split divides the partition of some slot, so that wide ones come first, at that slot or at its own middle.
+func (s *strike) split() error {
+	layout, slot := s.layout(), s.Uint32N(api.DirectorySlot)
+	if len(layout.DataPartitions()) >= mostPartitions {
+		return nil
+	}
+	wish := &api.Split{Partition: layout.Owner(slot).Id, At: slot * s.Uint32N(2)}
+	s.detail = fmt.Sprint("partition ", wish.Partition)
+	return s.wish(func(ctx context.Context, admin apiconnect.ClusterClient) error {
+		_, err := admin.Split(ctx, wish)
+		return err
+	})
+}
+
+// splitInCalm splits a partition before any fault, and tells how long the slowest request took meanwhile.
+func (n *nemesis) splitInCalm(ctx context.Context, random *rand.Rand) (longest time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, healTimeout)
+	defer cancel()
+	s, calm := &strike{nemesis: n, Rand: random, ctx: ctx}, history.Op{Kind: history.Calm, Call: history.Now()}
+	if err := errors.Join(s.split(), awaitTidy(ctx, n.cluster), n.load.AwaitProgress(ctx, 500)); err != nil {
+		return 0, err
+	}
+	if len(s.layout().Partitions) == len(n.cluster.Layout.Partitions) {
+		return 0, errors.New("it was refused")
+	}
+	n.load.note(calm)
+	n.load.awaitAnswers()
+	for _, op := range n.load.Ops() {
+		if op.Call > calm.Call && op.Kind != history.Pop && op.Kind != history.Scan && op.Kind != history.StaleScan { // these wait on purpose
+			longest = max(longest, time.Duration(op.Return-op.Call))
+		}
+	}
+	return longest, s.setPace()
+}
+
+// splitByLoad lets the controller find every partition too busy, for a moment, so that several split at once.
+func (s *strike) splitByLoad() error {
+	if len(s.layout().DataPartitions()) > mostPartitions/4 {
+		return nil
+	}
+	if err := s.configure(&api.Configure{SplitAfterMs: new(int64(1)), SplitCommandsPerS: new(int64(1))}); err != nil {
+		return err
+	}
+	sleep(s.ctx, time.Second)
+	return s.configure(&api.Configure{SplitAfterMs: new(int64(0))})
+}
+
+// join brings in a spare, or the address of a node that was removed. Often it is killed on its way in.
+func (s *strike) join() error {
+	outside := slices.DeleteFunc(s.cluster.All(), func(n *cluster.Node) bool { return !n.Outside() })
+	if len(outside) == 0 {
+		return nil
+	}
+	joiner := pick(s.Rand, outside)
+	if !s.claims[joiner].TryLock() {
+		return nil // a fault that was aimed at it has yet to end
+	}
+	defer s.claims[joiner].Unlock()
+	s.detail = joiner.Name
+	if err := joiner.Join(s.ctx); err != nil || s.IntN(2) == 0 {
+		return err
+	}
+	s.detail += ", which loses power"
+	return errors.Join(s.powerOff(joiner), s.start(joiner))
+}
+
+// setDuty gives some node that has one duty another.
+func (s *strike) setDuty(from, to api.Duty) error {
+	nodes := slices.DeleteFunc(slices.Clone(s.layout().Nodes), func(n *api.Node) bool { return n.Duty != from })
+	if len(nodes) == 0 {
+		return nil
+	}
+	return s.setDutyOf(pick(s.Rand, nodes).Id, to)
+}
+
+func (s *strike) setDutyOf(node uint32, duty api.Duty) error {
+	s.detail += fmt.Sprintf(" %v for node %d", duty, node)
+	return s.wish(func(ctx context.Context, admin apiconnect.ClusterClient) error {
+		_, err := admin.SetDuty(ctx, &api.SetDuty{Node: node, Duty: duty, Force: true})
+		return err
+	})
+}
+
+func (s *strike) dither() error {
+	node := pick(s.Rand, s.layout().Nodes).Id
+	if err := s.setDutyOf(node, api.Duty_DUTY_DRAIN); err != nil {
+		return err
+	}
+	sleep(s.ctx, s.upTo(1500*time.Millisecond))
+	return s.setDutyOf(node, api.Duty_DUTY_HOST)
+}
+
+// resize goes from three replicas to five, or back.
+func (s *strike) resize() error { return s.setReplicas(8 - s.layout().Replicas) }
+
+func (s *strike) setReplicas(replicas uint32) error {
+	s.detail += fmt.Sprint(" to ", replicas)
+	return s.wish(func(ctx context.Context, admin apiconnect.ClusterClient) error {
+		_, err := admin.SetReplicas(ctx, &api.SetReplicas{Replicas: replicas})
+		return err
+	})
+}
+
+// die keeps a node down until its replicas are elsewhere, and may have it removed before it comes back. The
+// wait has a bound, since there may be no spare node, and a peer that has rebooted waits for this one.
+func (s *strike) die() error {
+	id := s.node.ID()
+	if err := s.node.Kill(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 4*replaceAfter)
+	defer cancel()
+	held := await(ctx, func() error {
+		if slices.ContainsFunc(s.layout().Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), id) }) {
+			return cluster.ErrMissed
+		}
+		return nil
+	})
+	if held == nil {
+		s.detail = "replaced"
+		if s.IntN(2) == 0 {
+			if err := s.setDutyOf(id, api.Duty_DUTY_REMOVE); err != nil {
+				return err
+			}
+			sleep(s.ctx, s.upTo(time.Second))
+		}
+	}
+	return s.start(s.node)
+}

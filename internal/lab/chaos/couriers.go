@@ -1,0 +1,111 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+)
+
+// lettersPerRun are posted before a courier's rest, and as many after it.
+const lettersPerRun = 3
+
+// delivery is the input of a courier, a workflow that posts letters, and sleeps or waits for long enough to leave its worker.
+type delivery struct {
+	Token, Post string
+	Nap         time.Duration
+	// Waits makes it wait for a signal, which comes only when the faults have ended.
+	Waits bool
+}
+
+var courier = keelson.NewWorkflow[delivery, []effect]("courier")
+
+// inboxOf is the stream, on another route, to which each record of a post is sent.
+func inboxOf(post string) string { return strings.Replace(post, "post", "inbox", 1) }
+
+func runCourier(run *keelson.Run, d delivery) (letters []effect, err error) {
+	for n := range 2 * lettersPerRun {
+		if n == lettersPerRun {
+			if err = keelson.Sleep(run, "nap", d.Nap); err == nil && d.Waits {
+				_, err = nudge.Wait(run, keelson.Forever)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		letter, err := keelson.Commit(run, fmt.Sprint("letter ", n), func(tx *keelson.Tx) (effect, error) {
+			value := fmt.Sprint(d.Token, "/", n)
+			offset, err := tally(tx, d.Post, value)
+			if err == nil {
+				err = streams.Append(tx.Outbox(), inboxOf(d.Post), value).Err()
+			}
+			return effect{d.Post, value, strconv.FormatUint(offset, 10)}, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		letters = append(letters, letter)
+	}
+	return letters, nil
+}
+
+// Couriers keeps messages in flight between many routes. Each inbox must end up as a copy of its
+// post, which shows their order. It needs workers: see Work.
+func Couriers(_ context.Context, l *Load) (func(context.Context) error, error) {
+	posts := routed("post", 16)
+	var mu sync.Mutex
+	var deliveries []delivery
+	l.write(6, 200*time.Millisecond, func(a *actor) {
+		d := delivery{Token: a.token(), Post: a.pick(posts), Nap: a.upTo(8 * time.Second), Waits: a.oneIn(8)}
+		a.insist(func(ctx context.Context) error {
+			return courier.Start(a.client.With(ctx), d.id(), d, keelson.StartOptions{}).Err()
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		deliveries = append(deliveries, d)
+	})
+	return func(ctx context.Context) error {
+		if err := audit(l, deliveries, func(a *actor, d delivery) error { return a.auditDelivery(ctx, d) }); err != nil {
+			return err
+		}
+		var inboxes []string
+		for _, post := range posts {
+			inboxes = append(inboxes, inboxOf(post))
+			l.note(history.Op{Kind: history.Mirror, Name: inboxOf(post), Expect: post})
+		}
+		if err := l.awaitMail(ctx, inboxes); err != nil {
+			return err
+		}
+		return l.seal(ctx, slices.Concat(posts, inboxes))
+	}, nil
+}
+
+func (d delivery) id() string { return d.Post + "/" + d.Token }
+
+func (a *actor) auditDelivery(ctx context.Context, d delivery) error {
+	if d.Waits {
+		if err := nudge.Send(a.client.With(ctx), d.id(), d.Token, keelson.SignalOptions{}).Err(); err != nil {
+			return err
+		}
+	}
+	if _, err := a.awaitEnd(ctx, d.id()); err != nil {
+		return err
+	}
+	letters, err := courier.Await(ctx, a.client, d.id())
+	if err != nil {
+		return fmt.Errorf("run %s: %w", d.id(), err)
+	}
+	around := []string{stepName(d.id(), fmt.Sprint("letter ", lettersPerRun-1)), stepName(d.id(), fmt.Sprint("letter ", lettersPerRun))}
+	a.note(history.Op{Kind: history.Slept, Name: d.id(), Span: d.Nap, Values: around})
+	for _, letter := range letters {
+		a.note(letter.op())
+		a.note(effect{Stream: inboxOf(d.Post), Value: letter.Value}.op())
+	}
+	return nil
+}
