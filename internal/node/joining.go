@@ -21,6 +21,8 @@ import (
 
 const (
 	seekDelay = 200 * time.Millisecond
+	// The delay grows with the wait, or a thousand empty nodes would keep their seeds busy.
+	maxSeekDelay = time.Second
 	// admitTime is how long an applicant is kept waiting for the directory, and a node that has a
 	// place already is delayed by each of the directory's nodes while that is down.
 	admitTime = time.Second
@@ -31,7 +33,7 @@ const (
 // seekCluster asks around until the node is a member.
 func (n *Node) seekCluster() {
 	var complaint string
-	for n.Layout() == nil {
+	for began := time.Now(); n.Layout() == nil; {
 		n.mu.Lock()
 		addrs := append(slices.Clone(n.cfg.Join), n.empty.caller)
 		n.mu.Unlock()
@@ -45,7 +47,7 @@ func (n *Node) seekCluster() {
 			}
 		}
 		select {
-		case <-time.After(seekDelay):
+		case <-time.After(min(max(time.Since(began)/2, seekDelay), maxSeekDelay)):
 		case <-n.ctx.Done():
 			return
 		}

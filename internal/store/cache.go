@@ -151,8 +151,11 @@ func (s *shard) find(hash uint64) *uint64 {
 
 // choose is find, or else the oldest slot of the set.
 func (s *shard) choose(hash uint64) *uint64 {
-	if s.slots == nil {
-		s.slots, s.end = make([]uint64, s.capacity()/bytesPerSlot), 1 // an empty slot is zero
+	// A node that has hardly been used gets by with one chunk's slots. What they hold is then forgotten.
+	if full := s.capacity() / bytesPerSlot; s.slots == nil {
+		s.slots, s.end = make([]uint64, s.chunkBytes/bytesPerSlot), 1 // an empty slot is zero
+	} else if uint64(len(s.slots)) < full && s.end > s.chunkBytes/8 {
+		s.slots = make([]uint64, full)
 	}
 	if slot := s.find(hash); slot != nil {
 		return slot

@@ -29,8 +29,8 @@ const (
 	// A node is idle while it has less than idleLive in use, and allocates less than idleRate a second.
 	idleLive = 32 << 20
 	idleRate = 8 << 20
-	// idlePercent, of the ballast for the most part, is then the runtime's goal: about 8 MiB of garbage.
-	idlePercent = 6
+	// idlePercent, of the ballast for the most part, is then the runtime's goal: about 5 MiB of garbage.
+	idlePercent = 4
 	// idleBurst is how much it may allocate at any rate, as it does when it starts.
 	idleBurst = 3 * idleRate
 	// calmTime is how long a busy node must look idle.
@@ -56,8 +56,8 @@ func Run(ctx context.Context) {
 		debug.SetGCPercent(backstopPercent)
 		ground.take()
 		collectEarly(ctx, ground)
-		debug.SetGCPercent(idlePercent)
 		ground.leave()
+		debug.SetGCPercent(idlePercent)
 	}
 }
 

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"unsafe"
@@ -12,6 +13,8 @@ const (
 	// maxAhead leaves room for the batch of a flush.
 	maxAhead = 64 << 20
 	hugePage = 2 << 20
+	// pieceBytes is a little over the largest size that shares its pages with others.
+	pieceBytes = 40 << 10
 )
 
 // ground is the memory that the heap will grow into, in huge pages. A loop wakes with cold caches,
@@ -46,8 +49,17 @@ func mapGround() uintptr {
 func (g *ground) take() { preferHugePages(g.start, groundBytes, true) }
 
 // leave gives back all that the heap does not use. The kernel would fill huge pages up again.
+//
+// The runtime gives back only what it knows to have been touched, so the prepared part is first
+// taken through it, in pieces that fit between those in use.
 func (g *ground) leave() {
 	preferHugePages(g.start, groundBytes, false)
+	runtime.GC()
+	pieces := make([][]byte, g.prepared/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+	}
+	clear(pieces)
 	debug.FreeOSMemory()
 	g.prepared = 0
 }

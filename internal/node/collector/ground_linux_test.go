@@ -1,0 +1,28 @@
+package collector
+
+import (
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func residentBytes(t *testing.T) int {
+	text, err := os.ReadFile("/proc/self/statm")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pages, _ := strconv.Atoi(strings.Fields(string(text))[1])
+	return pages * os.Getpagesize()
+}
+
+func TestLeavingGivesBackWhatWasOnlyPrepared(t *testing.T) {
+	g := newGround()
+	before := residentBytes(t)
+	for g.take(); g.prepared < 2*maxAhead; g.prepared += hugePage {
+		populate(g.start+uintptr(g.prepared), hugePage)
+	}
+	if g.leave(); residentBytes(t) > before+maxAhead/2 {
+		t.Errorf("the process held %d MiB before, and %d after", before>>20, residentBytes(t)>>20)
+	}
+}
