@@ -26,7 +26,7 @@ const (
 	maxUnusedSegments = 8
 	// fillBytes is the step in which a new segment is zeroed: small, so that
 	// Writes get their turn at the disk.
-	fillBytes = 256 << 10
+	fillBytes = 64 << 10
 
 	toEnd                               = math.MaxInt64
 	writeCategory vfs.DiskWriteCategory = "raft-log"
