@@ -53,6 +53,8 @@ type Audit struct {
 	bookings []evidence
 	streams  []stream
 	free     []int64 // by truck
+	// settledMs is a time such that every run created until then has been seen to end.
+	settledMs int64
 
 	mu       sync.Mutex
 	breaches map[promise]*breaches

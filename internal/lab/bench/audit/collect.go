@@ -26,8 +26,6 @@ const (
 	gentleWidth = 16
 	// retentionSlack is how long before its removal a run is read, at the latest.
 	retentionSlack = 30 * time.Second
-	// createdSlack is how much earlier than its booking's arrival a run's start may be stamped.
-	createdSlack = 5 * time.Second
 )
 
 // Source is where the evidence lies.
@@ -41,8 +39,8 @@ type Source struct {
 }
 
 // OutrunRetention reads runs and records before a short retention removes them, until the run has
-// drained. That load is in the figures, so it is gentle: it reads from any replica, a little at a
-// time, and a run only when it is old enough to have ended.
+// drained. That load is in the figures, so it is gentle: it reads from any replica, and a run
+// only when it is old enough to have ended.
 func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan struct{}) error {
 	keep := a.schedule.Retention.Duration()
 	if keep == 0 {
@@ -62,16 +60,18 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 	}
 	period := keep / 10
 	age := max(keep-2*period-retentionSlack, 0)
-	runs := func() error { return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), time.Now().Add(period/2)) }
+	runs := func() error {
+		return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), api.Consistency_CONSISTENCY_STALE)
+	}
 	streams := func() error { return a.readStreamsGently(ctx, src, time.Now().Add(period)) }
 	err := process.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
 		func(loop func() error) error { return loop() })
-	return errors.Join(err, a.readRuns(ctx, src, 0, time.Time{}), a.readStreams(ctx, src))
+	return errors.Join(err, a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE), a.readStreams(ctx, src))
 }
 
 // AwaitEnds returns when every booking has ended and every leased job is gone, or at the deadline.
 func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) error {
-	if err := a.readRuns(ctx, src, 0, time.Time{}); err != nil {
+	if err := a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -106,49 +106,51 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 	return err
 }
 
-// readRuns lists the runs that were created before a time, or with 0 all, from the oldest that has not
-// been seen to end. Until it is time to hurry, it asks any replica, and for small pages.
-func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, hurry time.Time) error {
-	var after int64
-	oldest := slices.IndexFunc(a.bookings, func(e evidence) bool { return e.status == 0 })
-	if oldest > 0 {
-		after = src.Start.Add(a.schedule.Arrival(oldest) - createdSlack).UnixMilli()
-	}
-	return process.Each(src.Driver.Layout().DataPartitions(), func(p *api.Partition) error {
-		for list := (&api.ListRuns{CreatedAfterMs: after, CreatedBeforeMs: beforeMs}); ; {
-			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListRuns{ListRuns: list}}
-			if list.Limit = api.MaxPage; time.Now().Before(hurry) {
-				list.Limit, query.Consistency = api.DefaultPage, api.Consistency_CONSISTENCY_STALE
-			}
+// readRuns lists the runs that were created before a time, or with 0 all, but for the oldest, which
+// an earlier call has seen to end.
+func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consistency api.Consistency) error {
+	partitions := src.Driver.Layout().DataPartitions()
+	settled := make([]int64, len(partitions))
+	err := process.Count(len(partitions), readWidth, func(i int) error {
+		p, list := partitions[i], &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
+		for {
+			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
 			reply, err := src.Driver.Ask(ctx, query)
 			if err != nil {
 				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
 			}
+			// The newest comes first, and more may yet be created in its millisecond.
 			for _, run := range reply.GetListRuns().GetRuns() {
-				a.noteRun(run)
+				if a.noteRun(run); settled[i] == 0 || !run.Status.Ended() {
+					settled[i] = run.CreatedAtMs - 1
+				}
 			}
 			if list.Page = reply.GetListRuns().GetNextPage(); len(list.Page) == 0 {
 				return nil
 			}
 		}
 	})
+	if err == nil {
+		a.settledMs = max(a.settledMs, slices.Min(settled))
+	}
+	return err
 }
 
 func (a *Audit) readStreams(ctx context.Context, src Source) error {
 	return a.readStreamsGently(ctx, src, time.Time{})
 }
 
-// readStreamsGently reads a few streams at once, from any replica, until it is time to hurry.
+// readStreamsGently reads from any replica, and only a few streams at once until it is time to hurry.
+// With no such time it asks the leaders.
 func (a *Audit) readStreamsGently(ctx context.Context, src Source, hurry time.Time) error {
 	calm, cancel := context.WithDeadline(ctx, hurry)
 	defer cancel()
 	few := semaphore.NewWeighted(gentleWidth)
 	return process.Count(len(a.streams), readWidth, func(shipper int) error {
-		gentle := few.Acquire(calm, 1) == nil
-		if gentle {
+		if few.Acquire(calm, 1) == nil {
 			defer few.Release(1)
 		}
-		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next), Stale: gentle}
+		from := keelson.ReadOptions{Offset: new(a.streams[shipper].Next), Stale: !hurry.IsZero()}
 		for record, err := range tidewell.Events.Read(ctx, src.Client, workload.ShipperName(shipper), from) {
 			switch {
 			case errors.Is(err, keelson.ErrTruncated):
