@@ -109,3 +109,5 @@ Huge pages, which were tried above with warm caches, are worth as much again. Th
 | mark 1 GiB of the heap's addresses at the start | 69.3 | 59.2 | the loop takes the faults: slowest entry 5.9 against 1.6 ms |
 | `MADV_COLLAPSE` after each collection | 64.1, 70.0 | 50.8, 53.6 | a page is out of reach while it is copied, which CPU time hides. 532 calls in one run took over 0.1 ms: the median 1.3 ms, the slowest 17 |
 | mark them, and have the collector's goroutine touch 64 MiB ahead of the heap | 64.5, 84.2 | 55.2, 74.1 | about 110 MiB more memory. Its slowest entry was 1.1 to 2.1 ms in three runs and 5.3 in a fourth. |
+
+A radix sort in the flush and three small changes to writes were [tried later, and dropped](commit-cycle.md#later-still-wake-ups-and-what-the-tail-is-made-of).

@@ -119,3 +119,59 @@ Huge pages and the longer gathering stay. A command waits up to 3 ms for its ent
 costs it little, and every write that is saved would have woken a gateway and up to five leaders. An earlier try at this found
 nothing, when the loops were the bottleneck. The profile gains nothing. The slack can be set without a privilege, through
 `syscall.AllThreadsSyscall`, and it about halved `sysmon`'s time on followers. But that is 2% in all, for a trick that needs a dozen idle threads.
+
+## Later still: wake-ups, and what the tail is made of
+
+The whole of `peak.json` cost 0.155 s. Go's profiler does not see inside the kernel, so we looked with `perf`, on the quiet Xeon and on `peak.json`
+cut to 8 and 7 s, with waits of 2 to 6 s. That is too short for compactions. Each figure is one run, and every audit passed.
+
+**18% of the nodes' CPU was where the kernel releases a lock with interrupts off, mostly after waking another thread.** For 1,700 entries a second
+they made 100,000 writes, 175,000 reads and 92,000 futex calls. Followers' `sysmon` threads woke 2,300 times a second, and were an eighth of a follower.
+
+| kept | why it was waste |
+|---|---|
+| A read that can wait is confirmed by a busy leader's next entry (`partition/thrift.go`) | 100 readers of streams kept rounds of heartbeats going, which cost about as much as the appends. Such a read now waits for an entry even if it has data |
+| A busy leader answers relay batches every 20 ms | each answer woke a gateway and a loop, only to tidy an outbox |
+| The thread that wrote the log takes the next turn | it woke another, and went to sleep |
+| A busy node naps in the kernel (`collector/vigil.go`), on one more processor | `sysmon` sleeps when all processors are idle, and a system call wakes it to poll every 20 µs. It now backs off to 10 ms. So it also takes that long to free a processor that is held by a system call, as it already did in leaders |
+| A new segment of the log is zeroed 64 KiB at a time, not 256 | while one node did that, for 25 ms, every node's log writes took 2 ms |
+
+The first three took CPU from 0.149 to 0.141, and the naps to 0.134. All five, in turn with their parent `77066f5`:
+
+| | node CPU-s for 1,000 steps | time to reserve p50 | p99 | log writes over 1.5 ms, in 7 s |
+|---|---|---|---|---|
+| before | 0.147, 0.145, 0.150 | 9.9, 9.9, 10.2 | 16.4, 17.0, 24.8 | not counted, 505, 842 |
+| after | 0.127, 0.134, 0.132 | 8.2, 9.2, 9.2 | 13.4, 14.9, 14.9 | 91, 210, 93 |
+
+The first run after also had the gentler writing that is in the next table.
+
+| tried and dropped | result |
+|---|---|
+| entries 2, 2.4 or 2.5 ms apart | 0.146, 0.141 and 0.135 against 0.134, 0.134 and 0.127 at 3 ms. The p99 was 14.3, 14.3 and 13.2, against 13.4 to 17.0: perhaps a millisecond, for 5 to 9% |
+| 5 processors for a node | 0.136 and a p99 of 16.0, against 0.134 and 17.0 |
+| clients gather for 300 µs, at 2.4 ms | 0.146 against 0.141, for 0.8 ms at the median and 0.3 at the p99 |
+| rests while zeroing a segment, and starting the write of each 128 KiB of a table at once | 106 slow log writes against 125 |
+| a radix sort in the flush | 0.84 s against 1.24, of 26 in `BenchmarkPeak`: too little for 50 lines |
+| touching a row's slot early, hashing the digest from the caller's bytes, and a plain loop for the slot's checksum | 66.6 against 66.0 µs a booking, in four pairs that each shared a core |
+| three threads for a worker, or the nodes' collector in it | the same p99. The collector was tried only on a crowded EPYC |
+
+Not built: a poller of our own in place of Go's, which might save a tenth but needs a second path for TLS; gateways that hold commands until the leader's
+next entry, for about 3%; and reusing the memory of replaced rows, for about 3%, which would end the rule that a value stays valid. Fewer rows were not tried: all
+writes to the store are 9% of the CPU. We see no way to 0.08 at this rate while every booking is applied three times and every call takes two hops.
+
+**The tail.** A passing patch had every process note its collections, flushes and slow writes, and we matched those with the slowest 1.5% of the bookings.
+Busy keys are not among the causes: the ten busiest trucks have 6% of all bookings, and 5 to 8% of the slowest. With two threads to a worker:
+
+| a booking met | share of all | share of the slowest |
+|---|---|---|
+| a worker's collection | 1 to 2% | 18 to 38% |
+| a leader's log write of over 1.5 ms, before the smaller steps | 3 to 6% | 16 to 59% |
+| the same, after | 1 to 2% | 2 to 17% |
+| a leader's collection | 1% | 3 to 9% |
+
+A worker's collection takes 10 to 13 ms, and two thirds of its marking is done in assists, by the runs themselves. A far goal did not change that, probably because
+each new goroutine starts without credit. Without the bookings that met one, the p99 would be 0.6 to 1.2 ms lower. More memory for workers would make them rarer.
+
+**One stray second was caught**, in the run with 24.8 ms. Log writes of many nodes hung for up to 37 ms and ended together, while the generator ran late and applies were slow.
+So that one was the whole machine's. Its host seems to lend memory lazily: the first touch of fresh huge pages mostly took 6 ms, and up to 150 for a flush's batch, against 0.2 ms
+a page in a separate test. We have not shown that this is the cause, nor seen one of the stalls of over 100 ms.

@@ -7,6 +7,8 @@
 //
 // That is paid for in memory, which a node with little to do should not hold. So while its heap is
 // small and hardly grows, it keeps little garbage and no huge pages. See journal/idle-groups.md.
+//
+// Since it knows when a node is busy, it also keeps the runtime's monitor thread calm: see keepVigil.
 package collector
 
 import (
