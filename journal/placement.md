@@ -93,6 +93,8 @@ would send some 400 kB of layout to every node. The layout would have to travel 
   died. The layout now says which it is.
 - The rate of commands began at 0 on a new replica and stayed high on a half of a split, so the replicas of one group reported 39 and 223.
   It now starts afresh in both cases, and averages only the past that it has.
+- `cluster remove` reported the end 10 s late if it happened to follow the node that was removed, since nobody sends that one the new layout.
+  A node that asks for statuses now fetches any newer layout that they show.
 
 ## Left out
 

@@ -119,7 +119,8 @@ func (s clusterService) ask(ctx context.Context, cluster string, node *api.Node)
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	ask := s.clusterClient(node.Addr).LocalStatus
-	if m := s.member.Load(); m != nil && m.id == node.Id {
+	m := s.member.Load()
+	if m != nil && m.id == node.Id {
 		ask = s.LocalStatus
 	}
 	status, err := ask(ctx, &api.Empty{})
@@ -128,6 +129,8 @@ func (s clusterService) ask(ctx context.Context, cluster string, node *api.Node)
 		return &api.NodeStatus{Node: node, Error: err.Error()}
 	case status.ClusterId != cluster || status.Node.GetId() != node.Id:
 		return &api.NodeStatus{Node: node, Error: "the node at this address is empty, or is another"}
+	case m != nil && status.LayoutVersion > m.layout.Load().Version:
+		m.gossip.Heard(node.Addr, status.LayoutVersion) // nobody tells a node that has been removed
 	}
 	status.Node = node
 	return status
