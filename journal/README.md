@@ -9,6 +9,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [snapshots](snapshots.md) ·
 [getting over a fault](recovery.md) ·
 [log time](log-time.md) ·
+[idle groups](idle-groups.md) ·
 [old and empty disks](old-disks.md), with the proof ·
 [moves](moves.md) ·
 [splits](splits.md)

@@ -70,4 +70,4 @@ on the socket, and gives up after three whole ones if it dialed, 0.6 to 0.8 s, a
 a time in which the caller chose not to receive. Any byte starts the count again, so a large message may trickle.
 
 With 2,000 idle connections and pings 250 ms apart, each end held 4.7 KB, its reader's stack included, and used 0.17 ms of CPU a second.
-That is a sixth of a core for each thousand, and is the price of noticing a paused peer this soon.
+That is a sixth of a core for each thousand, and is the price of noticing a paused peer this soon. A side with little to say [now pings less often](idle-groups.md).
