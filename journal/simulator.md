@@ -83,6 +83,15 @@ every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent t
 | the outbox is never emptied | 3 | a new leader sent messages |
 | a job's lease, or a timer, is a tenth short | 1, 1 | two holders; an early timer |
 | a pause frees the run; a run is claimed while its step is out | 4, 12 | a recorded step ran again |
+| a move is said to be over at its start | 11 | progress: folders were deleted, and a group had no leader |
+| the old voters have no say in a joint table | 36 | two leaders in one term |
+| the roll is that of the disk's own table | 3 | progress: a replica never served again |
+| a parent keeps the upper slots; a fork copies a later state | 4, 4 | the workflow view's own assertion |
+| a lease is renewed in one half only | 71 | a recorded step ran again |
+| a stale read is answered by the wrong half | 61 | a read went back |
+
+Two more were not caught in a minute and a half, and were left to tests of their own: a leader with an old layout that turns a move back, and a fork
+that is not finished after a crash. We believe that both mostly heal by themselves.
 
 ## What it cannot see
 
