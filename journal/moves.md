@@ -70,7 +70,7 @@ a group of one, and a dead one would keep it from ever reading the time. Now onl
 - The [simulator](simulator.md) played 1,500 seeds with moves, removals and splits, of which five failed. One was a real [bug](bugs.md).
   In the others the audit was too slow: calls that were routed by a very old layout waited out a time-out at nodes that had been removed,
   where a real connection is refused. (Three of the four were looked into.) The simulated call is now refused too. After that, 500 seeds passed
-  with tiny limits: 1,859 moves, 665 splits, 402 removals and 82 dead nodes replaced, under 11,288 faults.
+  with tiny limits and 800 with the real ones: together 4,514 moves, 1,686 splits, 1,012 removals and 214 dead nodes replaced, under 29,327 faults.
 
 ## Limits
 
