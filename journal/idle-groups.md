@@ -51,7 +51,7 @@ about 30% of what is left, partly since the controller asks each node more often
 ## Memory
 
 The collector kept 128 MiB of garbage and up to 64 of huge pages ahead of the heap. Now it does so only for a node that allocates over 8 MiB a second, or has 32 in use.
-Otherwise the runtime collects at about 5 MiB, and each cycle is the collector's cue to look, so it needs no timer. The first version looked once
+Otherwise the runtime collects at about 5 MiB, and each cycle is the collector's cue to look, so it needs no quick timer. The first version looked once
 a second, and a test showed a burst getting past the runtime's goal before that.
 
 The median node was then at 32 MiB, of which 21 are the program's own pages. But the first three nodes, which are the seeds and the directory, were over 100. Three things hid there:
@@ -59,7 +59,7 @@ The median node was then at 32 MiB, of which 21 are the program's own pages. But
 - Every status was gzipped, by a client made for that one call. Without that, the controller's node fell from about 315 MiB to 45 in small.
 - In full, their heaps were 20 MiB and their RSS 110 to 127. They had been busy at the start, and the runtime does not give back pages that it never knew were touched.
   We first blamed a stale count of live bytes, and fixing that left them as they were.
-- The row cache took 18 MiB as soon as each shard held a row. It now starts with a sixty-fourth of its slots.
+- The row cache took 18 MiB as soon as each shard held a row. It now starts with a sixty-fourth of its slots, and part of a chunk.
 
 ## Few nodes, many partitions
 

@@ -201,8 +201,14 @@ func (s *shard) write(slot *uint64, hash uint64, r record) {
 
 func (s *shard) at(position uint64) []byte {
 	chunk := &s.chunks[position/s.chunkBytes%uint64(len(s.chunks))]
-	if *chunk == nil {
-		*chunk = make([]byte, s.chunkBytes)
+	size := s.chunkBytes
+	if s.end <= s.chunkBytes/8 { // as with the slots
+		size = min(size, s.chunkBytes/8+minChunkBytes)
+	}
+	if uint64(len(*chunk)) < size {
+		grown := make([]byte, size)
+		copy(grown, *chunk)
+		*chunk = grown
 	}
 	return (*chunk)[position%s.chunkBytes:]
 }

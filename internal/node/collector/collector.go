@@ -35,6 +35,9 @@ const (
 	idlePercent = 4
 	// idleBurst is how much it may allocate at any rate, as it does when it starts.
 	idleBurst = 3 * idleRate
+	// Once in trimEvery, an idle node gives back what it does not use, if that is over idleSlack.
+	trimEvery = 10 * time.Second
+	idleSlack = 6 << 20
 	// calmTime is how long a busy node must look idle.
 	calmTime = 5 * time.Second
 )
@@ -65,15 +68,18 @@ func Run(ctx context.Context) {
 
 // heap is one look at it, without the ballast.
 type heap struct {
-	at                       time.Time
-	live, garbage, allocated int64
+	at                             time.Time
+	live, garbage, free, allocated int64
 }
 
 func look() heap {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
 	metrics.Read(samples)
 	live, objects := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-	return heap{time.Now(), live - minGarbage, objects - live, int64(samples[2].Value.Uint64())}
+	return heap{time.Now(), live - minGarbage, objects - live, int64(samples[2].Value.Uint64()), int64(samples[3].Value.Uint64())}
 }
 
 func (h heap) isIdleSince(before heap) bool { return h.live < idleLive && !h.isBusySince(before) }
@@ -82,13 +88,19 @@ func (h heap) isBusySince(before heap) bool {
 	return float64(h.allocated-before.allocated) >= idleRate*h.at.Sub(before.at).Seconds()
 }
 
-// awaitWork returns when the node is no longer idle. It needs no timer: it looks after each of the runtime's cycles.
+// awaitWork returns when the node is no longer idle. It looks after each of the runtime's cycles.
 func awaitWork(ctx context.Context) {
+	trim := time.NewTicker(trimEvery)
+	defer trim.Stop()
 	for before := look(); ; {
 		collected := make(chan struct{})
 		runtime.AddCleanup(new(*int), func(c chan struct{}) { close(c) }, collected)
 		select {
 		case <-collected:
+		case <-trim.C:
+			if h := look(); h.garbage+h.free > idleSlack {
+				debug.FreeOSMemory()
+			}
 		case <-ctx.Done():
 			return
 		}
