@@ -2,9 +2,11 @@ package collector
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
+	"unsafe"
 )
 
 func residentBytes(t *testing.T) int {
@@ -18,6 +20,12 @@ func residentBytes(t *testing.T) int {
 
 func TestLeavingGivesBackWhatWasOnlyPrepared(t *testing.T) {
 	g := newGround()
+	// A node has nothing free below its ground, but earlier tests leave their ballast's place there.
+	var below [][]byte
+	for len(below) == 0 || uintptr(unsafe.Pointer(&below[len(below)-1][0])) < g.start {
+		below = append(below, make([]byte, pieceBytes))
+	}
+	defer runtime.KeepAlive(below)
 	before := residentBytes(t)
 	for g.take(); g.prepared < 2*maxAhead; g.prepared += hugePage {
 		populate(g.start+uintptr(g.prepared), hugePage)
