@@ -17,7 +17,9 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 **The cluster**
 [joining, leaving and restarting](joining.md) ·
 [how a layout spreads](layouts.md) ·
-[placement](placement.md)
+[placement](placement.md) ·
+[many partitions](many-partitions.md) ·
+[10,000 nodes](ten-thousand-nodes.md), on paper
 
 **The views**
 [their storage](view-storage.md) ·

@@ -18,7 +18,7 @@ Both halves are needed, and removing either fails a test.
 
 ## When a lease ends
 
-Only when the agenda finds it over, or the worker gives it up. A command never compares it with a clock. A renewal
+Only when the agenda finds it over, or the worker gives it up, or calls it [spare](many-partitions.md) while it holds no run. A command never compares it with a clock. A renewal
 that arrives late, but before the agenda has called, succeeds, which is safe because nobody else can have had the runs.
 
 - It is counted on the steady clock, which never runs faster than real time, so a jump of log time cannot end it while

@@ -18,7 +18,7 @@ unanswered. It marks those answers as `resent`, so that the client knows of the 
 link, which followers grant first.
 
 The price is a connection for each pair of a gateway and a partition that it has traffic for, each with its own
-pings. Idle ones end after a minute. That will want looking at with hundreds of partitions.
+pings. With hundreds of partitions that was too much, and now [a link without calls rests](many-partitions.md).
 
 **What it missed.** Pings come from the connection and not from the replica's loop, so a leader whose loop hung in a
 disk read kept its links. A watchdog now closes them ([bugs.md](bugs.md)).
