@@ -25,6 +25,9 @@ type moment struct {
 	after   time.Duration
 }
 
+// oversleep is longer than a leader keeps its log for a follower that is silent.
+const oversleep = 14 * time.Second
+
 const (
 	forking  = `msg=forking`
 	joint    = `members changed.* were="?\[\d`
@@ -59,6 +62,7 @@ var campaigns = []card{
 	{"ambushes", allNodes, (*strike).ambushes},
 	{"ambushes", allNodes, (*strike).ambushes},
 	{"ambushes", allNodes, (*strike).ambushes},
+	{"sleep through a split", allNodes, (*strike).sleepThroughSplit},
 	{"down to one replica, and back", allNodes, (*strike).toOneAndBack},
 }
 
@@ -243,6 +247,45 @@ func (s *strike) keepOrDrop(backups map[uint32]string) (err error) {
 		}
 	}
 	return err
+}
+
+// sleepThroughSplit freezes a node too late for the controller to notice, until a short log has been cut
+// behind the fork. It then has to found the child without its state, often when another disk has just been lost.
+func (s *strike) sleepThroughSplit() error {
+	patience := func(d time.Duration) error { return s.configure(&api.Configure{ReplaceAfterMs: new(d.Milliseconds())}) }
+	if err := errors.Join(s.cleanse(), patience(0), awaitAtRest(s.ctx, s.cluster)); err != nil {
+		return err
+	}
+	defer s.allowTime()()
+	if _, err := s.lieInWait(splitMoments[0], s.split); err != nil {
+		return err
+	}
+	partitions := s.layout().Partitions
+	if i := slices.IndexFunc(partitions, (*api.Partition).GetSplitting); i >= 0 {
+		hosts := s.cluster.Hosts(partitions[i].Id)
+		s.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+		sleep(s.ctx, 1500*time.Millisecond)
+		if err := s.oversleep(hosts[0], hosts[1]); err != nil {
+			return err
+		}
+	}
+	return patience(replaceAfter)
+}
+
+func (s *strike) oversleep(sleeper, other *cluster.Node) error {
+	if err := sleeper.Pause(); err != nil {
+		return err
+	}
+	sleep(s.ctx, oversleep)
+	wake := sleeper.Resume
+	if s.IntN(3) > 0 { // or the fork may be waiting in its sockets
+		wake = func() error { return errors.Join(sleeper.Kill(), s.start(sleeper)) }
+	}
+	if s.node = other; s.IntN(3) == 0 {
+		return wake()
+	}
+	s.detail += ", and " + other.Name + " is wiped"
+	return s.loseDisk(func() error { return errors.Join(s.wipe(), wake()) })
 }
 
 // toOneAndBack loses no disk and has no wrong clock, which a group of one cannot survive. But it

@@ -119,9 +119,14 @@ func saveStatus(c *cluster.Cluster, path string) {
 
 // storm returns the clients' record, which is complete unless there is an error.
 func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options) (ops []history.Op, err error) {
-	load, err := StartLoad(ctx, c.Addrs(), opts.Seed,
-		Ballast, Keys, Counters, Expiries, Streams, Transactions, Queues, Scans, Stock,
-		Errands, Rounds, Couriers, Bookings(gateway.NewClient(workers.gatewayAddr)))
+	workloads := []Workload{
+		Keys, Counters, Expiries, Streams, Transactions, Queues, Scans, Stock,
+		Errands, Rounds, Couriers, Bookings(gateway.NewClient(workers.gatewayAddr)),
+	}
+	if !opts.Aimed { // moves are then quick, so that there are more of them
+		workloads = append(workloads, Ballast)
+	}
+	load, err := StartLoad(ctx, c.Addrs(), opts.Seed, workloads...)
 	if err != nil {
 		return nil, err
 	}
