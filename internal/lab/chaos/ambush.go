@@ -298,7 +298,7 @@ func (s *strike) toOneAndBack() error {
 	step := func(replicas uint32) error {
 		err := s.ambush(pick(s.Rand, moveMoments), func() error { return s.setReplicas(replicas) }, pick(s.Rand, sudden))
 		defer s.allowTime()()
-		return errors.Join(err, awaitAtRest(s.ctx, s.cluster))
+		return errors.Join(err, awaitTidy(s.ctx, s.cluster)) // at a run's end, every node may host every group
 	}
 	if err := step(1); err != nil {
 		return err
