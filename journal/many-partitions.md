@@ -37,7 +37,8 @@ Nobody keeps a list. A quiet partition has its last three visitors, and a busy o
 
 **No ready run is left.** Only a fault takes a partition below three workers. Whoever then joins one that is short-handed offers itself to all, and only those
 that are short-handed accept. A dead worker served about 3 P / W partitions and W workers visit each second, so on paper that comes a third of a second after
-its leases expire, at any size. Meanwhile the other two claim its runs. A lone worker ends up with everything in the same way.
+its leases expire, at any size. Meanwhile the other two claim its runs. A lone worker ends up with everything in the same way. On the VM, with 100 partitions and one of 4 workers
+killed at 200 bookings a second, the slowest reservation took 2.9 s, and the audit passed.
 
 **Fencing is as it was.** A spare lease is the one kind that the partition ends before its worker knows. So the log judges it, and only if the lease holds no
 run: a claim may have crossed the renewal. The simulator's workers call leases spare at random, but 500 seeds did *not* catch the removal of that check, since the
@@ -52,7 +53,8 @@ the second, which its workers share. On the VM, with 100 partitions on 15 nodes,
 
 ## Results
 
-[benchmarks.md](../docs/benchmarks.md#many-partitions) has the plots. With the load, the nodes and the workers all in proportion, a step now costs about the same from 5 partitions to 333.
+[benchmarks.md](../docs/benchmarks.md#many-partitions) has the plots. With the load, the nodes and the workers all in proportion, a step now costs about the same from 5 partitions to 333,
+and the p99 stays level until the machine is full. An overload of 20 partitions and 8 workers also ran the payment gateway out of files, so that now bounds its connections.
 
 ## What is left
 

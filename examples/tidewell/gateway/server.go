@@ -27,6 +27,8 @@ const (
 	keyHeader = "Idempotency-Key"
 	// maxWordBytes bounds a key, and a reference.
 	maxWordBytes = 256
+	// maxServed bounds the connections of all clients, below a common limit on open files. Further ones get a 503.
+	maxServed = 16_000
 )
 
 // Behavior is how well the gateway works. The last three are shares from 0 to 1.
@@ -66,7 +68,9 @@ func Open(ledger string, seed uint64, behavior func() Behavior) (*Server, error)
 		return nil, err
 	}
 	s := &Server{seed: seed, behavior: behavior, ledger: file, payments: map[digest]payment{}}
-	s.http = fasthttp.Server{Handler: s.handle, NoDefaultServerHeader: true, NoDefaultDate: true, ReadBufferSize: 1024, WriteBufferSize: 1024}
+	s.http = fasthttp.Server{
+		Handler: s.handle, Concurrency: maxServed, NoDefaultServerHeader: true, NoDefaultDate: true, ReadBufferSize: 1024, WriteBufferSize: 1024,
+	}
 	if err := readLedger(file, func(e Entry) { s.note(digestOf(e.Key), e.Outcome) }); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
