@@ -73,6 +73,19 @@ After some use, one node was still at 65 MiB. So an idle node also trims its hea
 A group that is awake costs what it always did. All 999 nodes also start on the 8 EPYC cores, and idle at 2.0 of them. But in the one such run, workers lost their leases
 once every partition was in use, and the audit failed with 99 findings against bookings, unfinished ones in all that it showed, and four readers behind the streams' ends. We put that down to overload, and did not look further.
 
+## Under load
+
+Three nodes and one partition on the EPYC machine, with the bookings of `sprint.json`, three runs each in turn. Before is `5a02a10`, and after is `aa3c15a`, which has other work
+in it too. Every audit passed. Times are in ms, and none of the differences in them is beyond this machine's noise.
+
+| | before | after |
+|---|---|---|
+| 20 bookings a second: p50 | 3.9, 3.9, 3.3 | 3.7, 3.5, 4.3 |
+| 3,200 a second: p99 | 16.1, 17.5, 18.9 | 15.0, 31.1, 18.0 |
+| the nodes' CPU for 1,000 steps, in s | 0.148, 0.155, 0.152 | 0.141, 0.148, 0.143 |
+| the gap after a kill | 16, 65, 22 | 71, 18, 78 |
+| the gap after a pause | 640, 667, 789 | 712, 674, 783 |
+
 ## Few nodes, many partitions
 
 Three nodes with 333 partitions on the EPYC machine took 0.48 cores together, and 1.57 without the rest, in one run each. Each node held about 450 MiB: with that much in use,
