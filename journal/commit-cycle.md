@@ -145,6 +145,9 @@ The first three took CPU from 0.149 to 0.141, and the naps to 0.134. All five, i
 
 The first run after also had the gentler writing that is in the next table.
 
+We feared that a slow `sysmon` would hurt a node with more replicas than processors. With 12 partitions on 3 nodes and 1,000 bookings a second, on 8 EPYC cores, the p99 fell
+from 81, 68 and 68 ms to 65, 49 and 53. But CPU **rose**, from 0.86, 0.85 and 0.85 to 0.93, 0.93 and 0.95, probably because a quicker cycle makes more entries.
+
 | tried and dropped | result |
 |---|---|
 | entries 2, 2.4 or 2.5 ms apart | 0.146, 0.141 and 0.135 against 0.134, 0.134 and 0.127 at 3 ms. The p99 was 14.3, 14.3 and 13.2, against 13.4 to 17.0: perhaps a millisecond, for 5 to 9% |
@@ -170,7 +173,7 @@ Busy keys are not among the causes: the ten busiest trucks have 6% of all bookin
 | a leader's collection | 1% | 3 to 9% |
 
 A worker's collection takes 10 to 13 ms, and two thirds of its marking is done in assists, by the runs themselves. A far goal did not change that, probably because
-each new goroutine starts without credit. Without the bookings that met one, the p99 would be 0.6 to 1.2 ms lower. More memory for workers would make them rarer.
+each new goroutine starts without credit. Without the bookings that met one, the p99 of the last two runs would be 0.7 and 1.2 ms lower. More memory for workers would make them rarer.
 
 **One stray second was caught**, in the run with 24.8 ms. Log writes of many nodes hung for up to 37 ms and ended together, while the generator ran late and applies were slow.
 So that one was the whole machine's. Its host seems to lend memory lazily: the first touch of fresh huge pages mostly took 6 ms, and up to 150 for a flush's batch, against 0.2 ms
