@@ -85,6 +85,7 @@ func (l *loop) run() (err error) {
 
 // keepTurning takes the turns that nobody else does, until the replica stops.
 func (l *loop) keepTurning() error {
+	context.AfterFunc(l.ctx, l.nudge) // or a resting replica would notice only at its alarm
 	for {
 		select {
 		case <-l.nudged:
