@@ -59,19 +59,19 @@ func Read(ctx context.Context, d *driver.Driver) (*api.Layout, error) {
 	return layout, err
 }
 
-// read gives the layout and its key's version. Until the first change there is no key, and the
-// layout is the one that every node got at the founding.
+// read gives the layout and its key's version. The driver's own layout stands in if it is newer: there is
+// no key until the first change, and a directory of one replica may have been restored from a backup.
 func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 	reply, err := d.Ask(ctx, &api.Query{Namespace: api.DirectoryNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: layoutKey}}})
 	if err != nil {
 		return nil, 0, err
 	}
 	key, layout := reply.GetKey(), new(api.Layout)
-	encoded := key.GetValue()
-	if key.GetVersion() == 0 {
-		encoded = api.Encode(d.Layout())
+	err = layout.UnmarshalVT(key.GetValue())
+	if known := d.Layout(); known.Version > layout.Version {
+		layout = proto.CloneOf(known)
 	}
-	return layout, key.GetVersion(), layout.UnmarshalVT(encoded)
+	return layout, key.GetVersion(), err
 }
 
 // Change applies edit to the newest layout, as often as it takes to win against other changes. An

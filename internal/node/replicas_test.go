@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
@@ -199,5 +200,38 @@ func TestFoundersAreSpreadOverTheirZones(t *testing.T) {
 		if len(zones) != 3 {
 			t.Errorf("partition %d is in the zones %v", p.Id, zones)
 		}
+	}
+}
+
+// The directory's one replica is restored from before a move. Counting on from its old layout, it would in
+// time overtake the others', and have the partition's only copy deleted.
+func TestARestoredDirectoryGoesOnFromTheNewestLayout(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 2, Replicas: 1, Configure: func(_ int, cfg *node.Config) {
+		cfg.WitnessDir = "" // as after a reboot
+	}})
+	const keeper, via, from = 0, 1, 2 // node 1 has the directory, and node 2 has partition 2
+	configure := func(ms int64) {
+		_, err := admin(cluster.Addrs[via]).Configure(t.Context(), &api.Configure{RunRetentionMs: &ms})
+		check(t, err)
+	}
+	configure(time.Hour.Milliseconds())
+	cluster.Stop(keeper)
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(t, os.CopyFS(backup, os.DirFS(cluster.Dir(keeper))))
+	cluster.Restart(keeper)
+	setDuty(t, cluster, via, from, api.Duty_DUTY_DRAIN)
+	cluster.Await("the old copy to go", func() bool { return glob(cluster.Dir(via), "partition-*") == nil })
+	before := cluster.Node(via).Layout()
+
+	cluster.Stop(keeper)
+	check(t, os.RemoveAll(cluster.Dir(keeper)), os.Rename(backup, cluster.Dir(keeper)))
+	cluster.Restart(keeper)
+	for i := range int64(before.Version) {
+		configure(2*time.Hour.Milliseconds() + i)
+	}
+	after := cluster.Node(via).Layout()
+	if was, is := before.Partition(2).Nodes, after.Partition(2).Nodes; !slices.Equal(was, is) || after.Version < 2*before.Version {
+		t.Fatalf("version %d had the partition on %v, and version %d has it on %v", before.Version, was, after.Version, is)
 	}
 }
