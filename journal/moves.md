@@ -74,6 +74,8 @@ a group of one, and a dead one would keep it from ever reading the time. Now onl
 
 ## Limits
 
-- A joint table cannot be turned back. If most of the new voters are lost in it, the group waits, as it would a moment later.
+- A joint table cannot be turned back. If most of the new voters are lost in it, the group waits, as it would a moment later. If most of the old
+  ones are, it waits as it would have a moment earlier: a dead or wiped member counts against the group until the table is no longer joint.
+  Nothing less stops it (`TestEachNodeFailsInAJointTable`).
 - Nothing moves without a leader. After a power cut that also kills a node for good, the others wait for that node, or for an operator to vouch.
 - A group of one that moves depends on both nodes while the table is joint.

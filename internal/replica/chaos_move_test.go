@@ -13,7 +13,7 @@ import (
 // TestChaosWhileMoving is TestChaos with a placement that keeps changing, and nodes that hear of it late.
 func TestChaosWhileMoving(t *testing.T) {
 	arrivals := 0
-	for seed := *firstSeed; seed < *firstSeed+*seeds/6; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { arrivals += runMovingChaos(t, seed) })
 	}
 	if t.Logf("%d moves arrived", arrivals); arrivals == 0 {
