@@ -374,3 +374,29 @@ confirms a lone voter's reads at once, but forgets those that were waiting. Read
   moved away meanwhile, a restart of all three parents would have founded it a second time, with nothing to say that it lives elsewhere. Now a node
   takes no child that its layout places elsewhere, and such a member must hear from the nodes of its placement.
   `TestChildThatIsFoundedAgainLooksForItsFormerSelf`.
+
+## A restored directory turned the layout back
+
+**Found by** reading, in a search for ways to delete a last copy. With one replica, the directory may come back from a backup while other nodes have
+newer layouts. It counted on from its old version, so its changes were ignored until they overtook the others'. Then every node took a layout from
+before the last moves, and the directory itself confirmed that a partition's only folder was a stray.
+
+**Fixed.** A change starts from the node's own layout if that is newer than the stored one. Every layout that a node has was once committed, so this is
+always safe. `TestARestoredDirectoryGoesOnFromTheNewestLayout`.
+
+## A blank member could be founded twice
+
+**Found by** reading [splits.md](splits.md) and [old-disks.md](old-disks.md) against the code. Both arguments thought of a child's member that is made from a
+checkpoint, and forgot the blank one. Each story needs a parent that is restored or breaks off, and no random run met either.
+
+- A parent founded a blank and crashed before it had installed its snapshot. The blank voted and acknowledged. The node's disk was then restored, and
+  the parent, whose witness had seen nothing new, got the fork from another log and founded the same member as *proven*. A read missed five acknowledged
+  writes. Now a parent clears its witness before it founds a blank, and the next mark names the snapshot. `TestAParentThatFoundedABlankFoundsNoMemberThatIsTrusted`.
+- A blank that stood in a deleted folder's place did not say so in its reports, and an old disk took part in a group that had long moved away.
+  `TestOldDiskIsNotMisledByABlankThatIsFoundedAgain`.
+
+## Closing a resting replica took up to a second
+
+**Found by** reading. The loop woke only for an event or its alarm, and the end of its context was neither. That was hidden while it ticked every 20 ms,
+and still is by a peer's connection that breaks. But a node closes its replicas one after the other, so an idle node of one could take a second for each
+partition to stop. **Fixed** with a nudge. `TestClosingDoesNotWaitForARestToEnd`.

@@ -46,7 +46,8 @@ log applies it first.
 **It founds the same member twice**, because its disk was restored from before the fork. The second has forgotten the first one's votes. Treating
 every new member as [in doubt](old-disks.md) would be safe, but a child could then not start while one node is down. So it is born proven if the
 fork's index is above everything that this member can have applied in an earlier life. That is the end of its log when it was opened, if the witness
-vouched for that, and otherwise the best log that the roll call found, which holds every committed entry.
+vouched for that, and otherwise the best log that the roll call found, which holds every committed entry. A blank is founded without the fork
+being applied, so the parent first clears its witness.
 
 The price: a node that is killed between logging the fork and finishing it must hear from all of the child's nodes once.
 

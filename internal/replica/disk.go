@@ -290,7 +290,11 @@ func (r *Replica) loadState() error {
 // state is ahead of the log after a snapshot, or after a crash while installing
 // one, so both take this one path.
 func (r *Replica) run() {
-	r.testify(r.mark())
+	held := r.mark()
+	if held.Index < r.applied.index {
+		held.Index, held.LogTerm = r.applied.index, r.applied.term
+	}
+	r.testify(held)
 	r.writer.kept = r.last().index
 	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
 	if term, err := r.log.Term(r.applied.index); err != nil || term != r.applied.term {

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,6 +208,57 @@ func TestAParentFromBeforeTheForkFoundsNoMemberThatIsTrusted(t *testing.T) {
 	f.becomeChild()
 	f.history, f.acked = childHistory, len(childHistory)
 	f.start(old, behind)
+	f.noProgress()
+	f.start(leader)
+	f.write(1)
+	f.settle()
+}
+
+// The blank member has voted and acknowledged by the time that its parent, whose snapshot broke off, gets the
+// fork from another log after all. A backup from before both is all that the parent's witness asks for.
+func TestAParentThatFoundedABlankFoundsNoMemberThatIsTrusted(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	away, keeper := f.others(leader)[0], f.others(leader)[1]
+	tune := f.tune
+	f.tune = func(cfg *replica.Config) {
+		if tune(cfg); cfg.Node == keeper {
+			cfg.KeepLogBytes = 0
+		}
+	}
+	f.kill(keeper)
+	f.start(keeper)
+	f.settle()
+	f.kill(away)
+	f.proposeFork()
+	f.Run(15 * time.Second)
+	f.write(1000)
+	backup := f.Node(away).CopyDisk()
+	f.start(away)
+	p := f.procs[away]
+	p.CrashAt(false, func(op errorfs.Op) bool { return op.Kind == errorfs.OpRename && strings.Contains(op.Path, "incoming") })
+	f.await("the snapshot to break off", p.Dead)
+
+	parentHistory, parentLeaders := f.history, f.leaders
+	f.history = slices.Clone(f.history)
+	f.becomeChild(f.ids...)
+	f.settle()
+	f.kill(keeper)
+	f.write(5)
+
+	childHistory := f.history
+	f.kill(f.ids...)
+	f.Node(away).SwapDisk(backup)
+	f.asChild, f.history, f.leaders = false, parentHistory, parentLeaders
+	f.start(keeper, away)
+	f.Run(5 * time.Second)
+	f.start(leader)
+	f.settle()
+	f.Run(time.Second)
+
+	f.becomeChild()
+	f.history, f.acked = childHistory, len(childHistory)
+	f.start(away, keeper)
 	f.noProgress()
 	f.start(leader)
 	f.write(1)

@@ -3,6 +3,7 @@ package replica
 import (
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/witness"
 )
 
 // startInstall waits for a whole snapshot. Then Raft is stopped, the disk is left to go quiet, and
@@ -30,6 +31,9 @@ func (r *Replica) startInstall() {
 	in.busy = true
 	joining, dir, stateDir := h != r.home, f.path(incomingName), f.path(h.name(), stateName(at.index))
 	blanks := r.skippedForks(in.offer)
+	if len(blanks) > 0 { // A disk from before now would found them again, and must not pass for proven.
+		r.cfg.Witness.Store(witness.Mark{})
+	}
 	r.background(func() (err error) {
 		for _, blank := range blanks {
 			if err = blank.deliver(r.cfg); err != nil {

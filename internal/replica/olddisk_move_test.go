@@ -112,6 +112,38 @@ func TestChildThatIsFoundedAgainLooksForItsFormerSelf(t *testing.T) {
 	f.settle()
 }
 
+// Node 2 has deleted its folder by right, is given the child again, and its parent founds a blank member there once
+// more. Node 3 slept through the move, and with node 1's old disk it would make a majority.
+func TestOldDiskIsNotMisledByABlankThatIsFoundedAgain(t *testing.T) {
+	f := newFamily(t, 3)
+	f.kill(2)
+	f.proposeFork()
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.start(2)
+	f.settle()
+	blank := f.Node(2).CopyDisk()
+	f.becomeChild(1, 2, 3)
+	f.settle()
+	old, asleep := f.backUp(1), f.told[3]
+	f.kill(3)
+	f.place(4, 5, 6)
+	f.placement.Leaving = []uint32{1, 2} // or its disk would go too
+	f.arrive()
+	f.write(5)
+	f.Net.Isolate(1, 2, 3)
+	f.told[3] = asleep
+	f.plan(2, 5, 6)
+	f.tell(4, 5, 6)
+	f.start(3)
+	f.restore(2, backup{blank, f.placement})
+	f.restore(1, old)
+	f.staysAside(1)
+	f.Net.Heal()
+	f.arrive()
+	f.settle()
+}
+
 func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 	for name, story := range map[string]func(g *group, old backup){
 		"its witness knows better": func(g *group, old backup) {

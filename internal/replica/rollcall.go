@@ -165,9 +165,11 @@ func (r *Replica) roll() []NodeID {
 	return slices.Compact(nodes)
 }
 
-// isAnew is true of a folder that may stand in for a deleted one. A parent that restarts at its
-// fork founds the child's member again, even if the child has been here and left.
-func (r *Replica) isAnew() bool { return r.log == nil || r.doubt != nil && r.forks.newborn }
+// isAnew is true of a folder that may stand in for a deleted one. A parent can found the child's
+// member again, whole or blank, even if the child has been here and left.
+func (r *Replica) isAnew() bool {
+	return r.log == nil || r.doubt != nil && (r.forks.newborn || r.forks.born.index > 0)
+}
 
 func (r *Replica) isAlone() bool {
 	return !slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
