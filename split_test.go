@@ -3,7 +3,6 @@ package keelson_test
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
-	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -39,19 +36,6 @@ func (s *splitting) check(err error) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-}
-
-// split halves a partition, and returns when that is over.
-func (s *splitting) split(partition uint32) {
-	s.t.Helper()
-	admin := apiconnect.NewClusterClient(http.DefaultClient, "http://"+s.Addrs[0])
-	p := s.Node(0).Layout().Partition(partition)
-	_, err := admin.Split(s.t.Context(), &api.Split{Partition: partition, At: (p.Slot + p.SlotEnd) / 2})
-	s.check(err)
-	s.Await("the split", func() bool {
-		now := s.Node(0).Layout().Partition(partition)
-		return now.SlotEnd < p.SlotEnd && now.OtherHalf == 0
-	})
 }
 
 const spreadNames = 16 // enough for some to lie in every part
@@ -93,8 +77,8 @@ func TestWritersReadersAndWatchersSeeNothingOfASplit(t *testing.T) {
 		}
 		return nil
 	})
-	s.split(1)
-	s.split(2)
+	s.Split(1)
+	s.Split(2)
 	enough.Store(true)
 	s.check(all.Wait())
 }
@@ -137,7 +121,7 @@ func TestCallsInProgressOutlastASplitAndALease(t *testing.T) {
 
 	callers := execute("call-", true)
 	s.Await("every call to begin", func() bool { return calls.Load() >= spreadNames })
-	s.split(1)
+	s.Split(1)
 	s.check(execute("sleep-", false).Wait()) // new runs are claimed in both halves meanwhile
 	close(release)
 	s.check(callers.Wait())

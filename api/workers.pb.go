@@ -123,8 +123,10 @@ func (x *Renew) GetSpare() bool {
 type RenewResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Where the partition's slots ended. If that is lower than when the lease was opened, the
-	// partition has been split, and the same request must go to this slot as well.
+	// Where the partition's slots began. Renewals go there, whichever slot the lease was opened at.
+	Slot uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	// Where they ended. If that is lower than when the lease was opened, the partition has been
+	// split, and the same request must go to this slot as well.
 	SlotEnd uint32 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	// The lease was opened, and the partition had fewer than CrewSize others of the crew.
 	ShortHanded   bool `protobuf:"varint,3,opt,name=short_handed,json=shortHanded,proto3" json:"short_handed,omitempty"`
@@ -165,6 +167,13 @@ func (*RenewResult) Descriptor() ([]byte, []int) {
 func (x *RenewResult) GetLease() uint64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *RenewResult) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
 	}
 	return 0
 }
@@ -1383,9 +1392,10 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x05 \x03(\tR\tworkflows\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x14\n" +
-	"\x05spare\x18\a \x01(\bR\x05spare\"a\n" +
+	"\x05spare\x18\a \x01(\bR\x05spare\"u\n" +
 	"\vRenewResult\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
 	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xa3\x01\n" +
 	"\x05Claim\x12\x14\n" +

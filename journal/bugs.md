@@ -400,3 +400,25 @@ checkpoint, and forgot the blank one. Each story needs a parent that is restored
 **Found by** reading. The loop woke only for an event or its alarm, and the end of its context was neither. That was hidden while it ticked every 20 ms,
 and still is by a peer's connection that breaks. But a node closes its replicas one after the other, so an idle node of one could take a second for each
 partition to stop. **Fixed** with a nudge. `TestClosingDoesNotWaitForARestToEnd`.
+
+## Four holes around a split
+
+**Found by** reading the split against callers whose layout is older or newer than the partition's. Each failed in a test before it was fixed.
+The simulator and `make chaos` had met none of them.
+
+**A worker trusted a lease that had lapsed.** It had heard of a split and then changed to a gateway that had not. So the lease that it meant for the
+new half was opened in the old partition, before the fork, and claimed runs of all its slots. Afterwards the worker renewed it only in the upper
+half. The lower let it lapse and gave its runs to others, while the worker went on starting their steps: 11 of 32 runs were in two hands at once. A
+renewal's answer now says where the partition's slots begin, as well as where they end. `TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves`.
+
+**A stale read hung.** A query names the partition that its index counts in. The driver updated that name only in reads that stayed stale, and not in
+one that it made linearizable after a step. So a read that met a split, or a follower of a stream, named the old half to the new one and got MOVED
+until its deadline. The name is now updated first. `TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf`.
+
+**Runs were held by a worker that had never heard of them.** If a claim's answer was lost and its retry came after the fork, the runs of the other half
+were left out of the answer. They stayed held until the lease ended with its last run, which may be an outside call of hours, or one that waits
+for them. Such a retry now gets LEASE_LOST, and the worker gives the lease up in both halves. That cuts its outside calls short, and they are
+repeated. `TestAClaimWhoseAnswerIsLostInASplitEndsItsLease`.
+
+**A pop failed with MOVED.** One that does not wait asks every partition for its count, and took a split of one of them for a failure. It now asks
+both halves. `TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked`.

@@ -73,7 +73,7 @@ A row's key ends in its slot, or says that it belongs to the whole partition. Ro
 itself needs none: receivers drop the second copy as they would any other, and the child's own messages queue behind them.
 
 **Workers.** A worker that went on renewing only with the parent would believe in a lease that the child had let lapse, and could start a step
-that another worker has recorded. So a renewal's answer says where the partition's slots end, and the worker repeats it from there until its
+that another worker has recorded. So a renewal's answer says which slots the partition has, and the worker repeats it from their end until its
 lease's slots are covered. Only then does it count. Such a lease claims no more, and is given up with its last run. Each half gets a new one at
 once, so no outside call is cut short, and neither half's leases depend on the other for long.
 
@@ -84,5 +84,6 @@ a follower of the parent that has not reached the fork. That follower now answer
 ## Limits
 
 - A pop that does not wait, from a client that has yet to hear of the split, looks only in the lower half.
+- A claim whose answer is lost, and whose retry comes after the fork, may [cost its worker the lease](bugs.md#four-holes-around-a-split).
 - The first pop after a split walks over however many of the other half's jobs stand in front of its own.
 - Partitions are never merged.

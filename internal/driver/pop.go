@@ -102,6 +102,9 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	defer cancel()
 	seen, _ := each(looking, d, all, func(ctx context.Context, s span) (sighting, error) {
 		info, err := d.countJobs(ctx, namespace, pop.Queue, s, 0)
+		if moved(err) {
+			return sighting{span: s}, err // to be asked again in parts
+		}
 		return sighting{s, info, err}, nil
 	})
 	var failure error

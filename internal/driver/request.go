@@ -158,18 +158,19 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
-	hearsay := d.hearsay.Load()
-	if q.Consistency == api.Consistency_CONSISTENCY_STALE && lane.confirmed.Load() < hearsay {
-		q.Consistency = api.Consistency_CONSISTENCY_LINEARIZABLE
-		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
-	}
-	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
+	// A read that raises confirmed has raised the index before, so they are read in the other order.
+	hearsay, confirmed := d.hearsay.Load(), lane.confirmed.Load()
 	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		if q.Partition != 0 && q.Partition != lane.partition {
 			q.MinIndex = 0 // A new half begins with all that the old one ever had of its slots.
 		}
 		q.Partition, q.MinIndex = lane.partition, max(q.MinIndex, lane.index.Load())
 	}
+	if q.Consistency == api.Consistency_CONSISTENCY_STALE && confirmed < hearsay {
+		q.Consistency = api.Consistency_CONSISTENCY_LINEARIZABLE
+		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
+	}
+	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
 	c.wire.Query = c.encode(q)
 	reply, err := d.settle(ctx, lane, c)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {

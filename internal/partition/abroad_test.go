@@ -123,3 +123,21 @@ func TestAStepIsNotHeldBackPastNewsOrForLongOrTwice(t *testing.T) {
 	p.home.submit(back)
 	p.wantOpen("a step of a run that was terminated", ended)
 }
+
+func TestMessagesAreSentAgainOnlyForALayoutThatSplitsTheirReceiver(t *testing.T) {
+	p := newTrip(t)
+	p.home.send(p.add("", 0, 9))
+	p.home.commit()
+	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings()}
+	batchesAfter := func(partitions ...*api.Partition) int {
+		layout = &api.Layout{Version: layout.Version + 1, Settings: layout.Settings, Partitions: partitions}
+		p.home.p.SetLayout(layout)
+		p.home.commit()
+		return len(p.home.relayed)
+	}
+	const middle, last = api.Slots / 2, api.Slots - 1
+	home := &api.Partition{Id: 1, SlotEnd: middle}
+	want(t, "batches after no change", batchesAfter(home, &api.Partition{Id: 2, Slot: middle, SlotEnd: api.Slots}), 1)
+	want(t, "batches after a split",
+		batchesAfter(home, &api.Partition{Id: 2, Slot: middle, SlotEnd: last}, &api.Partition{Id: 3, Parent: 2, Slot: last, SlotEnd: api.Slots}), 2)
+}

@@ -46,6 +46,11 @@ func newCourier(p *Partition) *courier {
 	return &courier{Partition: p, unread: true}
 }
 
+// isOutdated tells whether the layout has split a partition that there is a channel to.
+func (c *courier) isOutdated() bool {
+	return slices.ContainsFunc(c.channels, func(ch *channel) bool { return c.layout.Owner(ch.to.Slot).SlotEnd != ch.to.SlotEnd })
+}
+
 func (c *courier) takeDelivered() []uint64 {
 	n := min(len(c.delivered), outboxScan)
 	taken := slices.Clone(c.delivered[:n])
@@ -95,7 +100,7 @@ func (c *courier) deal() {
 
 func (c *courier) channelTo(to *api.Partition) *channel {
 	for _, ch := range c.channels {
-		if ch.to == to {
+		if ch.to.Id == to.Id {
 			return ch
 		}
 	}

@@ -63,7 +63,7 @@ func (p *Partition) SetLayout(layout *api.Layout) {
 	if place := layout.Partition(p.id); place != nil {
 		p.Place(placement(place))
 	}
-	if p.leader != nil {
+	if p.leader != nil && p.leader.courier.isOutdated() {
 		p.leader.courier = newCourier(p)
 	}
 }

@@ -285,10 +285,7 @@ func (m *Machine) Complete(cmd *api.Command, reply []byte) []byte {
 		return reply
 	}
 	m.tx.Enter(cmd.Namespace)
-	if err := guarded(m.tx, func() *api.Error {
-		workflow.Complete(m.tx, decoded.Results[0].GetClaim())
-		return nil
-	}); err != nil {
+	if err := guarded(m.tx, func() *api.Error { return workflow.Complete(m.tx, decoded.Results[0].GetClaim()) }); err != nil {
 		err.OutcomeUnknown = true
 		return err.Encoded()
 	}

@@ -166,17 +166,10 @@ func TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth(t *testing.T) {
 		return &api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, Limit: 400, Sources: []*api.Claim_Source{{Workflow: "w"}}}}}
 	}
 	old := whole.do(open).GetRenew().Lease
-	early := whole.command(claim(old))
-	whole.send(early)
+	whole.do(claim(old))
 
 	claimed := map[string]int{}
-	halves := whole.split()
-	for _, run := range whole.send(early).Results[0].GetClaim().Runs {
-		if !whole.owns(run.Hold.RunId) {
-			t.Fatalf("a retried claim described %s from rows that are no longer its own", run.Hold.RunId)
-		}
-	}
-	for _, h := range halves {
+	for _, h := range whole.split() {
 		if end := h.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Lease: old, GiveUp: true}}}).GetRenew().SlotEnd; end != h.slots.End {
 			t.Fatalf("the half that ends at %d says %d", h.slots.End, end)
 		}
@@ -230,5 +223,24 @@ func TestASweepLeavesEachRowOfASlotInOneHalf(t *testing.T) {
 		if got, want := rowsOf(h, all), rowsOf(before, h.slots); !slices.Equal(got, want) {
 			t.Fatalf("the half from %d has %d rows, and should have %d", h.slots.From, len(got), len(want))
 		}
+	}
+}
+
+// The other half keeps such runs for as long as the lease lives, and the worker would never hear of them.
+func TestAClaimWhoseAnswerIsLostInASplitEndsItsLease(t *testing.T) {
+	whole := wholePartition(t)
+	const runs = 16
+	for i := range runs {
+		whole.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: nameOf(i), Workflow: "w"}}})
+	}
+	lease := whole.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 3_600_000}}}).GetRenew().Lease
+	claim := whole.command(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, Limit: runs, Sources: []*api.Claim_Source{{Workflow: "w"}}}}})
+	whole.send(claim)
+	whole.split()
+	for _, when := range []string{"before", "after"} {
+		if reply := whole.send(claim); reply.Error.GetCode() != api.Code_CODE_LEASE_LOST {
+			t.Fatalf("%s the sweep, the retry got %.200v", when, reply)
+		}
+		whole.finishSweep()
 	}
 }

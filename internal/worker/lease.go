@@ -25,7 +25,8 @@ import (
 //     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
 	*worker
-	// The partition had the slots from slot to below slotEnd when the lease was opened.
+	// The partition had the slots from slot to below slotEnd when the lease was opened. That is its own
+	// word, since the worker's layout may be ahead of it.
 	slot, slotEnd uint32
 	// split is closed once it is known to have fewer.
 	split     chan struct{}
@@ -53,7 +54,7 @@ var (
 	errSpare = errors.New("the partition has enough other workers")
 )
 
-// openLease takes out a lease on the partition that begins at a slot, and tells whether that was short-handed.
+// openLease takes out a lease on the partition that owns a slot, and tells whether that was short-handed.
 func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew) (l *lease, shortHanded bool, err error) {
 	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{})}
 	l.credit.init(w.MaxRuns)
@@ -62,7 +63,7 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 	if err != nil {
 		return nil, false, err
 	}
-	l.id, l.slotEnd = result.GetLease(), result.GetSlotEnd()
+	l.id, l.slot, l.slotEnd = result.GetLease(), result.GetSlot(), result.GetSlotEnd()
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
 }

@@ -248,7 +248,7 @@ func (n *nemesis) handOver(id uint32) {
 	n.onReplicas(id, func(p *partition.Partition) { p.HandOver() })
 }
 
-// changeLayout changes only the version, which is enough to replace a leader's courier.
+// changeLayout changes only the version, which must disturb nothing.
 func (n *nemesis) changeLayout(uint32) {
 	n.publish(func(*api.Layout) {}, "nothing changes")
 }

@@ -115,7 +115,7 @@ func (t *task) renew(l *lease) {
 		return
 	}
 	if l.good = sent + leaseTime; l.id == 0 {
-		l.id, l.slotEnd = result.Lease, result.SlotEnd
+		l.id, l.slot, l.slotEnd = result.Lease, result.Slot, result.SlotEnd
 	}
 }
 

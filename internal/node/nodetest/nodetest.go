@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -88,6 +90,21 @@ func (c *Cluster) Await(what string, holds func() bool) {
 			c.t.Fatalf("waited in vain for %s", what)
 		}
 	}
+}
+
+// Split halves a partition, and returns when that is over.
+func (c *Cluster) Split(partition uint32) {
+	c.t.Helper()
+	admin := apiconnect.NewClusterClient(http.DefaultClient, "http://"+c.Addrs[0])
+	defer http.DefaultClient.CloseIdleConnections()
+	p := c.nodes[0].Layout().Partition(partition)
+	if _, err := admin.Split(c.t.Context(), &api.Split{Partition: partition, At: (p.Slot + p.SlotEnd) / 2}); err != nil {
+		c.t.Fatal(err)
+	}
+	c.Await("the split", func() bool {
+		now := c.nodes[0].Layout().Partition(partition)
+		return now.SlotEnd < p.SlotEnd && now.OtherHalf == 0
+	})
 }
 
 // Dir is node i's data folder.

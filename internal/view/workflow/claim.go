@@ -175,11 +175,15 @@ func (r *run) forgetAnswers() {
 }
 
 // Complete fills in a claim's activations from the present state. It leaves out a run that has
-// moved on from its hold, or to the other half of a split, as one may have before a retry gets the stored reply.
-func Complete(tx *state.Tx, result *api.ClaimResult) {
+// moved on from its hold, as one may have before a retry gets the stored reply. One that has gone to
+// the other half of a split is still held there, and only the end of the lease can free it.
+func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
+	if slices.ContainsFunc(result.Runs, func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }) {
+		return api.Errorf(api.Code_CODE_LEASE_LOST, "the claim took runs that have since gone in a split: give the lease up, and open a new one")
+	}
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
 		r, err := loadClaimed(tx, a.Hold)
-		if err != nil || !tx.Owns(r.slot) {
+		if err != nil {
 			return true
 		}
 		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()
@@ -190,4 +194,5 @@ func Complete(tx *state.Tx, result *api.ClaimResult) {
 		}
 		return false
 	})
+	return nil
 }

@@ -49,7 +49,7 @@ func errNotHeld(hold *api.Hold) *api.Error {
 func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	number, lease := req.Lease, new(pb.Lease)
 	lives := number != 0 && tx.Load(leaseKey(tx, number), lease)
-	result := &api.RenewResult{SlotEnd: tx.Config().SlotEnd}
+	result := &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
 	switch {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
 		if lives {

@@ -1,0 +1,73 @@
+package driver_test
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// A follower of a stream asks the same query again and again, so that has named the old half.
+func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
+	t.Parallel()
+	var moved int
+	p := &tap{onAnswer: func(r *request, a *api.Answer) bool {
+		var reply api.Reply
+		switch _ = reply.UnmarshalVT(a.Reply); {
+		case len(r.command.Effects) > 0:
+			event := &api.Event{Effects: []*api.EffectRecord{{Kind: "put", Name: "a"}}}
+			a.Reply = api.Encode(&api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{Event: event}}})
+		case reply.Error.GetCode() == api.Code_CODE_MOVED && r.query.Partition == 1:
+			if moved++; moved > 3 {
+				a.Reply = api.Errorf(api.Code_CODE_INVALID, "the old half is named again and again").Encoded()
+			}
+		}
+		return true
+	}}
+	cluster := nodetest.Start(t, nodetest.Options{})
+	c := connect(t, p, cluster.Addrs...)
+	get := new(api.Get)
+	for i := 0; get.Key == "" || api.NameSlot(api.DefaultNamespace, get.Key) < api.Slots/2; i++ {
+		get.Key = strconv.Itoa(i)
+	}
+	q := &api.Query{Consistency: api.Consistency_CONSISTENCY_STALE, Kind: &api.Query_Get{Get: get}}
+	must(c.Ask(c.ctx, q))(t)
+	cluster.Split(1)
+	must(c.Do(c.ctx, increment(get.Key)))(t)
+	if value := must(c.Ask(c.ctx, q))(t).GetKey().GetValue(); string(value) != "1" {
+		t.Fatalf("the key is %q", value)
+	}
+}
+
+func TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 2})
+	p := &tap{}
+	c := connect(t, p, cluster.Addrs...)
+	const route = "r"
+	c.do(push(&api.Push{Queue: "q", Route: route}))
+
+	old := c.Layout().Owner(api.RouteSlot(api.DefaultNamespace, route))
+	after := proto.CloneOf(c.Layout())
+	after.Version += 1000
+	lower := after.Partition(old.Id)
+	lower.SlotEnd = (old.Slot + old.SlotEnd) / 2
+	upper := &api.Partition{Id: 3, Slot: lower.SlotEnd, SlotEnd: old.SlotEnd}
+	after.Partitions = slices.Insert(after.Partitions, slices.Index(after.Partitions, lower)+1, upper)
+	p.locked(func() {
+		p.onCall = func(r *request) *api.Error {
+			if r.query.Slot != old.Slot || r.query.SlotEnd != old.SlotEnd {
+				return nil
+			}
+			r.tell(&api.Answer{Layout: after})
+			return api.Errorf(api.Code_CODE_MOVED, "split")
+		}
+	})
+	if jobs := must(c.Pop(c.ctx, "", &api.Pop{Queue: "q"}, 0))(t); len(jobs) != 1 {
+		t.Fatalf("the pop gave %v", jobs)
+	}
+}
