@@ -253,6 +253,39 @@ func TestReadsThatWaitedOutAnOutageAreJudged(t *testing.T) {
 	}
 }
 
+// As above, with lost swaps behind the dead end.
+func TestSwapsThatWaitedOutAnOutageAreJudged(t *testing.T) {
+	record := []Op{
+		{Kind: Put, Call: 1, Return: 200},
+		{Kind: Put, Call: 100, Return: 110, Value: "a"},
+		{Kind: Get, Call: 300, Return: 301},
+		{Kind: Change, Return: 400, Value: "a", Number: 1},
+		{Kind: Change, Return: 401, Number: 2},
+		{Kind: Put, Call: 500, Return: 501, Value: "b"},
+		{Kind: Change, Return: 502, Value: "b", Number: 3},
+		{Kind: Get, Call: 610, Return: 611, Value: "b"},
+		{Kind: Put, Call: 800, Return: 801, Value: "c"},
+		{Kind: Change, Return: 802, Value: "c", Number: 4},
+	}
+	for i := range record {
+		record[i].Outcome = Done
+	}
+	lost := func(call, end Time, expect string) Op {
+		return Op{Kind: Swap, Call: call, Return: end, Expect: expect, Value: "x", Outcome: NotApplied, Code: "conflict"}
+	}
+	for i := range Time(40) {
+		record = append(record, lost(2+i, 200, "b"))
+	}
+	if breaches := Check(record)[Linearizable].Broken; len(breaches) > 0 {
+		t.Errorf("a good record: %q", breaches)
+	}
+	for _, wrong := range []Op{lost(600, 700, "b"), lost(250, 350, "")} {
+		if len(Check(append(record, wrong))[Linearizable].Broken) == 0 {
+			t.Errorf("a swap lost against the right value: %v", wrong)
+		}
+	}
+}
+
 func TestARecordSurvivesAWriterThatWasKilledMidLine(t *testing.T) {
 	var file bytes.Buffer
 	want := goodStory().record()

@@ -160,7 +160,7 @@ func (c *checker) checkLinearizable(k *key) {
 	}
 	c.verdicts[Linearizable].Checked += len(ops)
 	var calls []porcupine.Operation
-	for _, op := range withoutEnclosingReads(ops) {
+	for _, op := range withoutEnclosingReads(k.withoutPlainConflicts(ops)) {
 		if op.Kind == Get {
 			k.reads[op.Value]++
 		}
@@ -170,6 +170,19 @@ func (c *checker) checkLinearizable(k *key) {
 	if result := porcupine.CheckOperationsTimeout(model, calls, searchTimeout); result != porcupine.Ok {
 		c.fail(Linearizable, "no order of a key's operations explains their answers", k.ops[0].Name, result)
 	}
+}
+
+// withoutPlainConflicts drops each lost swap that has a place in any order of the rest: beside an
+// operation within its time that found or left another value, or at its own end, if a later value than
+// it expected had been seen by then. So the verdict is the same, and the search need not try their subsets.
+func (k *key) withoutPlainConflicts(ops []Op) []Op {
+	return slices.DeleteFunc(slices.Clone(ops), func(lost Op) bool {
+		expected := k.versions[lost.Expect]
+		return lost.Outcome == NotApplied && slices.ContainsFunc(ops, func(op Op) bool {
+			return op.Outcome == Done && op.Return <= lost.Return && op.Value != lost.Expect &&
+				(op.Call >= lost.Call || expected != 0 && k.versions[op.Value] > expected)
+		})
+	})
 }
 
 // withoutEnclosingReads drops each read whose time encloses that of another with the same answer. It
