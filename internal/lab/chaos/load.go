@@ -246,11 +246,14 @@ func sleep(ctx context.Context, d time.Duration) {
 
 // await polls until check passes or ctx ends.
 func await(ctx context.Context, check func() error) error {
-	for {
-		if err := check(); err == nil || ctx.Err() != nil {
-			return err
+	for before := error(nil); ; sleep(ctx, pollEvery) {
+		err := check()
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return errors.Join(before, err) // the last may tell only that ctx has ended
 		}
-		sleep(ctx, pollEvery)
+		before = err
 	}
 }
 
