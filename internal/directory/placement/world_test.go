@@ -273,7 +273,8 @@ func (w *world) check(next *api.Layout) {
 			}
 			unwell := slices.DeleteFunc(slices.Clone(old.Nodes), func(id uint32) bool { return w.saysItVotes(id, p.Id) })
 			mends := slices.ContainsFunc(unwell, func(id uint32) bool { return !slices.Contains(p.Nodes, id) })
-			require(mends || len(unwell) == 0 && p.OtherHalf == 0, "%v moves while it is split, or while %v are not well", p, unwell)
+			require(mends || len(unwell) == 0, "%v moves while %v are not well", p, unwell)
+			require(p.OtherHalf == 0 || w.statuses[p.Leaving[len(p.Leaving)-1]].Error != "", "%v moves while it is split", p)
 		}
 	}
 	require(slot == api.DirectorySlot+1, "the slots end at %d", slot)
