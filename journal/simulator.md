@@ -91,7 +91,7 @@ every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent t
 | a stale read is answered by the wrong half | 61 | a read went back |
 
 Two more were not caught in a minute and a half, and were left to tests of their own: a leader with an old layout that turns a move back, and a fork
-that is not finished after a crash. We believe that both mostly heal by themselves.
+that is not finished after a crash. We believe that both mostly heal by themselves. `make mutants` still plants them, and demands that those tests fail.
 
 ## What it cannot see
 

@@ -113,4 +113,16 @@ var bugs = []bug{
 	{"fork-copies-a-later-state", []edit{
 		{"internal/replica/flush.go", " || r.forks.due != nil }", " }"},
 	}},
+	{"move-turns-back", []edit{
+		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
+	}},
+	{"fork-is-not-resumed", []edit{
+		{"internal/replica/fork.go", "r.beginFork(last)", ""},
+	}},
+}
+
+// stories names the test of package replica that must catch a bug which no seed is known to.
+var stories = map[string]string{
+	"move-turns-back":     "TestLeaderWithAnOldPlacementDoesNotTurnBack",
+	"fork-is-not-resumed": "TestACrashAtAnyStepOfAForkLeavesItToBeFinished",
 }

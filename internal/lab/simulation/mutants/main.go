@@ -23,6 +23,7 @@ import (
 
 const (
 	simulator = "./internal/lab/simulation"
+	replica   = "./internal/replica"
 	// A bug has survived if this many seeds pass.
 	seeds = 500
 	// coresPerBug is how many seeds of one bug are played at once.
@@ -53,7 +54,7 @@ func huntAll(dir string, names []string) error {
 	if len(chosen) < len(names) {
 		return fmt.Errorf("not all of %q are in bugs.go", names)
 	}
-	sound, err := build(dir, bug{name: "none"})
+	sound, err := build(dir, simulator, bug{name: "none"})
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,10 @@ func huntAll(dir string, names []string) error {
 var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
 
 func hunt(dir string, b bug, sound string) (verdict string, err error) {
-	mutant, err := build(dir, b)
+	if story := stories[b.name]; story != "" {
+		return tell(dir, b, story)
+	}
+	mutant, err := build(dir, simulator, b)
 	if err != nil {
 		return "", err
 	}
@@ -100,8 +104,19 @@ func hunt(dir string, b bug, sound string) (verdict string, err error) {
 	return fmt.Sprintf("seed %3s  %s", found[1], found[2]), nil
 }
 
-// build makes the simulator's test program with a bug in it.
-func build(dir string, b bug) (program string, err error) {
+func tell(dir string, b bug, story string) (verdict string, err error) {
+	mutant, err := build(dir, replica, b)
+	if err != nil {
+		return "", err
+	}
+	if exec.Command(mutant, "-test.run=^"+story+"$").Run() == nil {
+		return "", fmt.Errorf("it survived %s", story)
+	}
+	return story, nil
+}
+
+// build makes a package's test program with a bug in it.
+func build(dir, pkg string, b bug) (program string, err error) {
 	base, replace := filepath.Join(dir, b.name), map[string]string{}
 	for i, e := range b.edits {
 		path, ok := replace[e.file]
@@ -124,7 +139,7 @@ func build(dir string, b bug) (program string, err error) {
 	if err = errors.Join(err, os.WriteFile(base+".json", overlay, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", base+".json", "-o", base, simulator).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", base+".json", "-o", base, pkg).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, out)
 	}
 	return base, nil

@@ -48,7 +48,7 @@ func playTight(dir string, flags []string) error {
 		}
 		tight.edits = append(tight.edits, edit{limit.file, string(declaration), limit.name + " = " + limit.value})
 	}
-	program, err := build(dir, tight)
+	program, err := build(dir, simulator, tight)
 	if err != nil {
 		return err
 	}
