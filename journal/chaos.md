@@ -57,7 +57,7 @@ A step that is sent again meets its own record in the history, which is presumab
 
 - A lease is counted from before its pop was sent, and durations get 2 ms of slack. A smaller overlap passes.
 - A seed fixes the cluster's shape and the order of faults, and not the interleaving. To replay a run, use the simulator.
-- Forks, schedules, scans, redrives and retention are not among the workloads.
+- Forks, schedules, redrives and retention are not among the workloads.
 
 ## 2027-01-04: the check repeated after the work on speed
 
@@ -105,3 +105,70 @@ happened, 67,520 and 25 times. No run had a call and its run's end refused toget
 
 **Not checked:** forks, schedules, scans, redrives, retention, full histories, writes over HTTP, and the ends of the retry windows.
 Of promise 6 real processes show only the answers, and votes are left to the simulator.
+
+## 2027-01-04: while the cluster changes shape
+
+By someone who wrote neither splits, moves nor joins. One more lane plays the operator: splits by hand and by load, joins, drains that may be
+taken back, removals, three or five replicas, and the balancer's pace. A node is replaced after 3 s, so ordinary outages cause moves too. A
+removed address joins again as a new node. Every run begins with a split that no fault disturbs.
+
+**Chance does not find a fork.** It lasts for milliseconds, and the controller puts a split off while any replica is unwell, which under faults is
+most of the time. So an *ambush* waits for a whole cluster, lays a tripwire in each node, and starts the change. A wire is a sequence of patterns
+for the node's log lines and changes of file names, so Keelson itself has no hooks. The goroutine that trips it stands still for 250 ms, and
+one or two faults strike. There are 8 such moments in a split and 9 in a move. `chaosrun --aimed` deals only these.
+
+**Counting showed a gap.** In the first runs that we looked at, no replica passed a fork by snapshot. That takes a node which goes silent within a
+second or two of the commit point, and stays so for over 10 s. It is now a fault of its own, most often with another disk wiped as that node wakes.
+
+**Lost disks.** A disk counts as lost until its node votes in every group that the directory still has it in. Backups outlive splits and moves, and
+some are from a time when the groups had one replica. While they have, no disk is lost and no clock is wrong.
+
+| carried over a split | what shows it |
+|---|---|
+| keys, streams, watches, jobs, request records | the checks that there were |
+| read positions | the check of stale reads, now also for callers that send the HTTP header to another node each time |
+| messages in flight, and their order | a step appends to a stream and sends the same record to another route; the two streams must end up equal |
+| timers and waiting runs | runs sleep for up to 8 s, and some wait through all faults for a signal |
+| long leases, delays, a queue's counts | a queue that nobody consumes has 32 jobs leased and 32 delayed throughout; each count must fit the pushes |
+| scans | keys that are put once; a scan has each that was there throughout, once and in order, and none that was not |
+
+In the end the layout must ask for nothing, each replica must have the layout's slots and placement, and each node exactly its folders.
+
+### What it found
+
+50 runs of 45 to 120 s on two machines of 8 cores, with 39.9 million judged operations; 26 of them with `--aimed`. The code changed under
+them: 15 ran on 409ff17, the last 6 on 17126ed, and the others earlier. **No answer broke a promise.**
+
+| really happened | times |
+|---|---|
+| splits; of replicas, forks in doubt, and forks passed by snapshot | 288; 153, 10 |
+| moves begun for a drain, for balance, for the number of replicas, for a dead node | 506, 383, 787, 87 |
+| joins, removals | 129, 52 |
+| faults at the 8 moments of a split, and at the 9 of a move (14 to 29 at each) | 173, 191 |
+| other faults and ambushes that began during a split, and during a move | 91, 146 |
+
+Four of the 50 failed:
+
+- **Seeds 322, 323 and 520 did not finish their runs in 90 s.** We had let up to six clusters share 8 cores. Two contended keys were offered
+  about 80 steps a second and served about 10. The workers' records show steady progress, and 115 a second once the machine was freer.
+  These three records were not judged.
+- **Seed 637: the search for one key ran out of its minute**, among some 25 lost swaps that had waited out an outage. It now leaves out those that
+  fit any order. The same record then passed in 6 s, and 20,000 random records, 11,589 of them illegal, got the same verdicts as before.
+
+Of 19 runs before those, four failed. In seed 107 the directory shrank from five replicas to one, and never answered its controller again.
+That fits the read which waited for a removed voter, which a278a8e had just fixed; we did not replay it, and 23 later rounds down to one replica
+ended. The other three were the lab's: twice it did not know that HTTP's `moved` means `unavailable`, and once the stages of an ambush shared
+one 90 s, where each now has its own.
+
+Planted bugs, in one run of 20 s each:
+
+| planted | |
+|---|---|
+| a queue is counted before the sweep has passed it | caught: 4 wrong counts |
+| a scan includes the other half's keys | caught: 7 scans |
+| a new half forgets which messages it has had | caught: a run never ended |
+| a folder is never deleted | missed at first, since in the end every node hosted every group; caught now that we also look at one replica |
+| a stale read is answered by the wrong half | **missed** |
+
+**Not checked:** the pause of a split. The slowest request beside the calm one took from 0.1 to 4.5 s, and over a second in 15 runs, but on
+machines that were overloaded. Nor that replicas end up spread by load and zone, splits by size, pops that do not wait, or a node that never returns.
