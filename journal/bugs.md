@@ -422,3 +422,10 @@ repeated. `TestAClaimWhoseAnswerIsLostInASplitEndsItsLease`.
 
 **A pop failed with MOVED.** One that does not wait asks every partition for its count, and took a split of one of them for a failure. It now asks
 both halves. `TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked`.
+
+## The old half of a split could leave the node that the new half needed
+
+**Found by** reading. With a node lost in the middle of a split, the old half replaced it even while the new one had no leader. That node's folder
+would then be deleted, and with it what might be the last log that held the fork.
+
+**Fixed** by repairing neither half until both have a leader. `TestNoHalfOfASplitLeavesASilentNodeWhileTheOtherHasNoLeader`.

@@ -50,7 +50,8 @@ func (r *round) finishMoves() {
 // repair begins the moves that the layout calls for: first those that bring back redundancy.
 func (r *round) repair() {
 	for _, g := range r.groups {
-		if from := g.broken(); from != nil {
+		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
+		if from := g.broken(); from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
 			r.replace(g, from)
 		}
 	}

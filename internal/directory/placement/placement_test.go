@@ -147,6 +147,26 @@ func TestASilentNodeIsReplacedOnlyAfterItsTime(t *testing.T) {
 	}
 }
 
+// The silent node may hold the only log from which the new half can still be founded.
+func TestNoHalfOfASplitLeavesASilentNodeWhileTheOtherHasNoLeader(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, inZones(5, 0)...)
+	w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1}))
+	silent := w.groups[1].voters[0]
+	for w.groups[2] == nil {
+		w.down[silent] = w.layout.Partition(2) != nil
+		w.round()
+	}
+	voters := w.groups[2].voters
+	w.groups[2].voters = []uint32{silent}
+	if w.run(patient); !w.node(silent).Lost || !slices.Contains(w.layout.Partition(1).Nodes, silent) {
+		t.Fatalf("%q", w.notes)
+	}
+	w.groups[2].voters = voters
+	w.settle(patient)
+	w.requireDone()
+}
+
 func TestAControllerThatHearsHalfOfTheNodesBlamesNone(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, 3, inZones(12, 0)...)
