@@ -401,7 +401,7 @@ checkpoint, and forgot the blank one. Each story needs a parent that is restored
 and still is by a peer's connection that breaks. But a node closes its replicas one after the other, so an idle node of one could take a second for each
 partition to stop. **Fixed** with a nudge. `TestClosingDoesNotWaitForARestToEnd`.
 
-## Four holes around a split
+## Five holes around a split
 
 **Found by** reading the split against callers whose layout is older or newer than the partition's. Each failed in a test before it was fixed.
 The simulator and `make chaos` had met none of them.
@@ -419,6 +419,11 @@ until its deadline. The name is now updated first. `TestAStaleReadThatGoesToTheL
 were left out of the answer. They stayed held until the lease ended with its last run, which may be an outside call of hours, or one that waits
 for them. Such a retry now gets LEASE_LOST, and the worker gives the lease up in both halves. That cuts its outside calls short, and they are
 repeated. `TestAClaimWhoseAnswerIsLostInASplitEndsItsLease`.
+
+**New runs waited for a lease that its worker had dropped.** A worker with many partitions calls a quiet lease spare. Just after a split the old
+half kept it, and the new half, which everybody had just joined, ended it. The worker took that for the end of both, but its claims still waited in the
+old half, and took runs that nobody read until the lease lapsed. With 12 partitions and 3 workers, the slowest run after each of four splits took
+2.2 to 2.7 s. Only the first half is now told that a lease is spare, and the same trial gives 3 ms. `TestALeaseIsNeverCalledSpareInTheNewHalf`.
 
 **A pop failed with MOVED.** One that does not wait asks every partition for its count, and took a split of one of them for a failure. It now asks
 both halves. `TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked`.

@@ -84,6 +84,6 @@ a follower of the parent that has not reached the fork. That follower now answer
 ## Limits
 
 - A pop that does not wait, from a client that has yet to hear of the split, looks only in the lower half.
-- A claim whose answer is lost, and whose retry comes after the fork, may [cost its worker the lease](bugs.md#four-holes-around-a-split).
+- A claim whose answer is lost, and whose retry comes after the fork, may [cost its worker the lease](bugs.md#five-holes-around-a-split).
 - The first pop after a split walks over however many of the other half's jobs stand in front of its own.
 - Partitions are never merged.

@@ -125,6 +125,7 @@ func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult
 			return result.GetRenew(), err
 		}
 		l.noteSplit.Do(func() { close(l.split) })
+		renew.Spare = false // It lives on in the first half, and so does any claim that waits there.
 	}
 }
 

@@ -18,21 +18,22 @@ import (
 	"keelson.dev/keelson/internal/worker"
 )
 
-// connectAhead has heard that the cluster's one partition is split, as from a node that has since failed.
-func connectAhead(t *testing.T, cluster *nodetest.Cluster) *driver.Driver {
-	ahead := proto.CloneOf(cluster.Layout)
-	ahead.Version += 1000
-	ahead.Partitions[0].SlotEnd = api.Slots / 2
-	ahead.Partitions = slices.Insert(ahead.Partitions, 1, &api.Partition{Id: 2, Parent: 1, Slot: api.Slots / 2, SlotEnd: api.Slots})
+// connect greets a driver with a layout, and shows its commands to see.
+func connect(t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, see func(*api.Command)) *driver.Driver {
 	dial := func(ctx context.Context, addr string) (*transport.Conn, error) {
 		node, err := transport.Dial(ctx, addr, api.CallsPath, nil)
 		if err != nil {
 			return nil, err
 		}
 		near, far := transport.Pipe()
-		err = far.Send(&api.Answer{Layout: ahead})
-		go pump(far, node)
-		go pump(node, far)
+		err = far.Send(&api.Answer{Layout: layout})
+		go pump(node, far, func([]byte) {})
+		go pump(far, node, func(message []byte) {
+			call, cmd := new(api.Call), new(api.Command)
+			if call.UnmarshalVT(message) == nil && cmd.UnmarshalVT(call.Command) == nil && len(cmd.Effects) > 0 {
+				see(cmd)
+			}
+		})
 		return near, err
 	}
 	d, err := driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs, Dial: dial})
@@ -46,38 +47,47 @@ type encoded []byte
 func (e encoded) SizeVT() int                                  { return len(e) }
 func (e encoded) MarshalToSizedBufferVT(b []byte) (int, error) { return copy(b, e), nil }
 
-func pump(from, to *transport.Conn) {
+func pump(from, to *transport.Conn, see func([]byte)) {
 	defer to.Close()
 	for messages, err := from.Receive(); err == nil; messages, err = from.Receive() {
 		for _, message := range messages {
+			see(message)
 			_ = to.Send(encoded(message)) // the other pump finds it closed
 		}
 	}
 }
 
-// The worker means such a lease for the new half. But it takes runs of both, and must be renewed in both.
-func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{})
-	d := connectAhead(t, cluster)
-	ctx, stop := context.WithCancel(t.Context())
-	var working sync.WaitGroup
-	defer working.Wait()
-	defer stop()
-
-	var begun atomic.Int64
-	hold := func(*worker.Branch, []byte) *api.Finish {
-		begun.Add(1)
-		<-ctx.Done()
-		return &api.Finish{Outcome: &api.Finish_Result{}}
-	}
+// work has a worker with two workflows, until the test ends. It counts the runs of "hold", which never end.
+func work(t *testing.T, d *driver.Driver) (begun *atomic.Int64) {
+	begun = new(atomic.Int64)
 	end := func(*worker.Branch, []byte) *api.Finish { return &api.Finish{Outcome: &api.Finish_Result{}} }
+	hold := func(b *worker.Branch, input []byte) *api.Finish {
+		begun.Add(1)
+		<-t.Context().Done()
+		return end(b, input)
+	}
+	var working sync.WaitGroup
+	t.Cleanup(working.Wait)
 	working.Go(func() {
-		_ = worker.Run(ctx, worker.Config{
+		_ = worker.Run(t.Context(), worker.Config{
 			Driver: d, Namespace: api.DefaultNamespace, MaxRuns: 256, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 			Handlers: map[string]worker.Handler{"hold": hold, "end": end}, Sources: []*api.Claim_Source{{Workflow: "hold"}, {Workflow: "end"}},
 		})
 	})
+	return begun
+}
+
+// The worker has heard of the split from a node that has since failed, and means the lease for the new
+// half. But it takes runs of both, and must be renewed in both.
+func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := nodetest.Start(t, nodetest.Options{}), t.Context()
+	ahead := proto.CloneOf(cluster.Layout)
+	ahead.Version += 1000
+	ahead.Partitions[0].SlotEnd = api.Slots / 2
+	ahead.Partitions = slices.Insert(ahead.Partitions, 1, &api.Partition{Id: 2, Parent: 1, Slot: api.Slots / 2, SlotEnd: api.Slots})
+	d := connect(t, cluster, ahead, func(*api.Command) {})
+	begun := work(t, d)
 	start := func(start *api.Start) {
 		_, err := d.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Start{Start: start}}}})
 		check(t, err)
@@ -94,4 +104,26 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	_, err := d.AwaitRun(ctx, api.DefaultNamespace, "later")
 	check(t, err)
 	want(t, "runs that were begun", begun.Load(), runs)
+}
+
+// If the new half ended it, the old one would go on giving runs to its waiting claims, which nobody reads.
+func TestALeaseIsNeverCalledSpareInTheNewHalf(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 9}) // more than a worker serves unasked
+	first := cluster.Layout.Partitions[0]
+	var inherited atomic.Uint64
+	var inNewHalf atomic.Pointer[api.Renew]
+	work(t, connect(t, cluster, cluster.Layout, func(cmd *api.Command) {
+		switch renew := cmd.Effects[0].GetRenew(); {
+		case renew.GetLease() == 0:
+		case cmd.Slot == first.Slot && renew.Spare:
+			inherited.CompareAndSwap(0, renew.Lease)
+		case cmd.Slot == (first.Slot+first.SlotEnd)/2 && renew.Lease == inherited.Load():
+			inNewHalf.CompareAndSwap(nil, renew)
+		}
+	}))
+	cluster.Await("a spare lease", func() bool { return inherited.Load() != 0 })
+	cluster.Split(first.Id)
+	cluster.Await("its renewal in the new half", func() bool { return inNewHalf.Load() != nil })
+	want(t, "spare", inNewHalf.Load().Spare, false)
 }

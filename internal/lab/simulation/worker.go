@@ -88,7 +88,7 @@ func (t *task) claim(l *lease) {
 
 // tellAll sends a Renew to each partition that has some of the lease's slots. It gives nil if one refuses.
 func (t *task) tellAll(l *lease, renew *api.Renew) *api.RenewResult {
-	for slot := l.slot; ; l.split = true {
+	for slot := l.slot; ; l.split, renew.Spare = true, false {
 		cmd := command(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}})
 		cmd.Slot = slot
 		reply := t.do(cmd, leaseLost)
