@@ -26,7 +26,7 @@ func (g *globals) clusterCommand() *cobra.Command {
 // leastShare lets a node wait 2 s for a silent one, and still answer.
 const leastShare = 3 * time.Second
 
-// administer makes a call of the Cluster service on one node after the other, until one answers.
+// administer makes a call of the Cluster service on one node after the other, until one can answer.
 // Each gets an equal share of the time-out, so that a frozen one cannot use it up.
 func administer[Request, Response any](
 	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
@@ -36,13 +36,17 @@ func administer[Request, Response any](
 		return response, err
 	}
 	silence := api.Errorf(api.Code_CODE_UNAVAILABLE, "--addr names no node")
+	var unable *api.Error
 	for _, addr := range addrs {
 		ctx, cancel := context.WithTimeout(s.ctx, max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare)))
 		response, err = call(apiconnect.NewClusterClient(http.DefaultClient, "http://"+addr), ctx, request)
 		if cancel(); err == nil {
 			return response, nil
 		}
-		if refusal := driver.WireRefusal(err); refusal != nil {
+		if refusal := driver.WireRefusal(err); refusal.GetCode() == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown {
+			unable = refusal // it is empty or cut off, and the next may not be
+			continue
+		} else if refusal != nil {
 			refusal.OutcomeUnknown = refusal.OutcomeUnknown || silence.OutcomeUnknown
 			return response, refusal
 		}
@@ -50,6 +54,10 @@ func administer[Request, Response any](
 			silence.OutcomeUnknown = true
 		}
 		silence.Message = fmt.Sprintf("no answer from %s: %v", addr, errors.Unwrap(err))
+	}
+	if unable != nil {
+		unable.OutcomeUnknown = silence.OutcomeUnknown
+		return response, unable
 	}
 	return response, unreached(silence)
 }
@@ -75,8 +83,10 @@ func (g *globals) clusterInit() *cobra.Command {
 }
 
 func summary(layout *api.Layout) string {
-	return fmt.Sprintf("cluster %s: %d nodes, %d partitions", layout.ClusterId, len(layout.Nodes), len(layout.DataPartitions()))
+	return fmt.Sprintf("cluster %s: %s, %s", layout.ClusterId, counted(len(layout.Nodes), "node"), counted(len(layout.DataPartitions()), "partition"))
 }
+
+func counted(n int, noun string) string { return fmt.Sprint(n, " ", noun, choose(n == 1, "", "s")) }
 
 // setting is a flag of the verb configure: a duration, or else a number.
 type setting struct {

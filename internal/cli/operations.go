@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // followEvery is how often a verb looks at the operation that it has begun.
@@ -116,8 +117,11 @@ func (g *globals) clusterReplicas() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if count < layout.Replicas && !force {
-				return fmt.Errorf("going from %d replicas to %d deletes copies of all data: confirm with --force", layout.Replicas, count)
+			if now := layout.Replicas; count < now && !force {
+				if refusal := placement.SetReplicas(layout, count); refusal != nil {
+					return refusal // which no --force would change
+				}
+				return fmt.Errorf("going from %d replicas to %d deletes copies of all data: confirm with --force", now, count)
 			}
 			if layout, err = administer(s, apiconnect.ClusterClient.SetReplicas, &api.SetReplicas{Replicas: count}); err != nil {
 				return err
@@ -196,8 +200,14 @@ func (f *follower) look(version uint64) ([]*api.Operation, *api.Layout, error) {
 	}
 }
 
-func goesOn(why string) error {
-	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "%s, but the operation goes on: see `keelson cluster status`", why)
-	err.OutcomeUnknown = true
-	return err
+// goesOn is why an operation was not followed to its end.
+type goesOn string
+
+func (why goesOn) Error() string {
+	return string(why) + ", but the operation goes on: see `keelson cluster status`"
+}
+
+// Unwrap keeps a script from taking the operation for one that was not applied.
+func (goesOn) Unwrap() error {
+	return &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true}
 }

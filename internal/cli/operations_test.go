@@ -1,15 +1,22 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -22,6 +29,63 @@ func TestReshaping(t *testing.T) {
 		env.Setenv("LAST_ADDR", addrs[3])
 		return nil
 	}})
+}
+
+// runCluster runs a verb of the noun cluster in this process.
+func runCluster(ctx context.Context, args ...string) error {
+	root := newRoot()
+	root.SetArgs(append([]string{"cluster"}, args...))
+	root.SetOut(io.Discard)
+	return root.ExecuteContext(ctx)
+}
+
+func TestAChangeWithoutTheDirectorySaysWhatItNeeds(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	cluster.Stop(0)
+	cluster.Stop(1)
+	err := runCluster(t.Context(), "split", "1", "--addr", cluster.Addrs[2], "--timeout", "10s")
+	if refusal := driver.Refusal(err); !strings.Contains(refusal.GetMessage(), "a majority of the directory's replicas") || refusal.OutcomeUnknown {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnEmptyNodeInAddrIsPassedOver(t *testing.T) {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	empty, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listener})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer empty.Close()
+	if err := runCluster(t.Context(), "status", "--addr", empty.Addr()+","+nodetest.Start(t, nodetest.Options{}).Addrs[0]); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnInterruptedOperationIsNotCalledUnknownButExitsSo(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	_, _, err := (&follower{session: &session{ctx: ctx}}).look(1)
+	if !strings.HasSuffix(err.Error(), "goes on: see `keelson cluster status`") || !driver.Refusal(err).GetOutcomeUnknown() {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestALongWaitSaysWhatItIsFor(t *testing.T) {
+	var out strings.Builder
+	var now time.Time
+	tell := (&session{globals: new(globals), out: &out}).waitTeller(func() time.Time { return now })
+	for _, amiss := range []string{"brief", "down", "down", "down", "behind", "brief"} {
+		now = now.Add(tellEvery / 2)
+		tell(errors.New(amiss))
+	}
+	if out.String() != "not yet: down\nnot yet: behind\n" {
+		t.Fatalf("it said %q", out.String())
+	}
 }
 
 func TestTheStatusOfAThousandNodesShowsWhatNeedsAttention(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
@@ -38,15 +39,27 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	err := newRoot().ExecuteContext(ctx)
+	root := newRoot()
+	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "keelson:", err)
+	if asJSON, _ := root.PersistentFlags().GetBool("json"); !asJSON || printJSON(os.Stderr, asMessage(err)) != nil {
+		fmt.Fprintln(os.Stderr, "keelson:", err)
+	}
 	if driver.Refusal(err).GetOutcomeUnknown() {
 		return exitUnknown
 	}
 	return exitFailed
+}
+
+// asMessage is the refusal in err, with err's whole text. An error of the command's own has no code.
+func asMessage(err error) *api.Error {
+	message := proto.CloneOf(cmp.Or(driver.Refusal(err), new(api.Error)))
+	if text := err.Error(); text != message.Error() {
+		message.Message = text
+	}
+	return message
 }
 
 func newRoot() *cobra.Command {
@@ -66,7 +79,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.addr, "addr", cmp.Or(os.Getenv("KEELSON_ADDR"), api.DefaultAddr), "nodes to connect to, with commas between them ($KEELSON_ADDR)")
 	flags.StringVarP(&g.namespace, "namespace", "n", cmp.Or(os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace), "the namespace of all names ($KEELSON_NAMESPACE)")
-	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line")
+	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line; an error goes to standard error")
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
 	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(

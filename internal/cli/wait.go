@@ -11,6 +11,9 @@ import (
 	"keelson.dev/keelson/internal/directory"
 )
 
+// tellEvery keeps a short wait silent, and a long one readable.
+const tellEvery = 2 * time.Second
+
 func (g *globals) clusterWait() *cobra.Command {
 	var atMost time.Duration
 	cmd := g.bareVerb("wait", cobra.NoArgs, "Wait until every replica has caught up, so that any one node may stop",
@@ -21,7 +24,7 @@ func (g *globals) clusterWait() *cobra.Command {
 			s.ctx = ctx
 			err := directory.AwaitCaughtUp(ctx, func(context.Context) (*api.ClusterStatus, error) {
 				return administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
-			})
+			}, s.waitTeller(time.Now))
 			if err != nil {
 				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %v", err)
 			}
@@ -29,4 +32,15 @@ func (g *globals) clusterWait() *cobra.Command {
 		})
 	cmd.Flags().DurationVar(&atMost, "at-most", 10*time.Minute, "fail if it takes longer")
 	return cmd
+}
+
+// waitTeller prints what a wait is for, when that has changed.
+func (s *session) waitTeller(now func() time.Time) func(amiss error) {
+	shown, shownAt := "", now()
+	return func(amiss error) {
+		if amiss.Error() != shown && now().Sub(shownAt) >= tellEvery {
+			shown, shownAt = amiss.Error(), now()
+			_ = s.print(&api.Operation{Kind: "wait", Waiting: shown}, "not yet: %s", shown) // the last line reports a broken output
+		}
+	}
 }

@@ -14,8 +14,9 @@ const lookGap = 100 * time.Millisecond
 
 // AwaitCaughtUp returns once any one node could stop and no partition would have to wait for
 // another: all have a leader, and all their replicas vote and have applied what was committed at the
-// look before. Otherwise its error says what was still amiss when ctx ended.
-func AwaitCaughtUp(ctx context.Context, look func(context.Context) (*api.ClusterStatus, error)) error {
+// look before. Otherwise its error says what was still amiss when ctx ended. tell, if not nil, hears
+// what is amiss after each look.
+func AwaitCaughtUp(ctx context.Context, look func(context.Context) (*api.ClusterStatus, error), tell func(amiss error)) error {
 	var before *api.ClusterStatus
 	for amiss := ctx.Err(); ; {
 		now, err := look(ctx)
@@ -26,6 +27,9 @@ func AwaitCaughtUp(ctx context.Context, look func(context.Context) (*api.Cluster
 		}
 		if before = now; amiss == nil || ctx.Err() == nil {
 			amiss = err
+		}
+		if tell != nil {
+			tell(amiss)
 		}
 		select {
 		case <-time.After(lookGap):

@@ -100,13 +100,16 @@ func tellAll[Answer any](
 		all.Go(func() (err error) {
 			client := nodepbconnect.NewFoundingClient(n.client, "http://"+node.Addr)
 			if answers[i], err = tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
-				return fmt.Errorf("%s: %w", node.Addr, cmp.Or(errors.Unwrap(err), err)) // without the gRPC code
+				return fmt.Errorf("%s: %w", node.Addr, withoutCode(err))
 			}
 			return nil
 		})
 	}
 	return answers, all.Wait()
 }
+
+// withoutCode drops the gRPC code from the error of a call to another node.
+func withoutCode(err error) error { return cmp.Or(errors.Unwrap(err), err) }
 
 // founding is the node as the Founding service.
 type founding struct{ *Node }

@@ -32,7 +32,8 @@ const (
 
 // seekCluster asks around until the node is a member.
 func (n *Node) seekCluster() {
-	var complaint string
+	n.logger.Info("the node belongs to no cluster, and waits to join one or for `keelson cluster init`", "join", n.cfg.Join)
+	complaints := map[string]string{}
 	for began := time.Now(); n.Layout() == nil; {
 		n.mu.Lock()
 		addrs := append(slices.Clone(n.cfg.Join), n.empty.caller)
@@ -41,9 +42,9 @@ func (n *Node) seekCluster() {
 			if addr == "" || addr == n.Addr() || !n.free() {
 				continue
 			}
-			if err := n.join(addr); err != nil && err.Error() != complaint {
-				complaint = err.Error()
-				n.logger.Error("cannot join the cluster, and will keep trying", "error", err)
+			if err := n.join(addr); err != nil && err.Error() != complaints[addr] && n.ctx.Err() == nil {
+				complaints[addr] = err.Error()
+				n.logger.Warn("cannot join the cluster, and will keep trying", "through", addr, "error", err)
 			}
 		}
 		select {
@@ -71,13 +72,16 @@ func (n *Node) freeLocked() bool {
 	return n.Layout() == nil && n.ctx.Err() == nil && time.Now().After(n.empty.reservedUntil)
 }
 
-// join makes one attempt. That the node at addr is down, or in no cluster yet, is no error.
+// join makes one attempt.
 func (n *Node) join(addr string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, askTime)
 	defer cancel()
-	layout, _ := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
+	layout, err := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
+	if err != nil && driver.WireRefusal(err) == nil {
+		return fmt.Errorf("no node answers there: %w", withoutCode(err))
+	}
 	if len(layout.GetNodes()) == 0 {
-		return nil
+		return errors.New("that node belongs to no cluster yet: found one with `keelson cluster init`")
 	}
 	if slices.Contains(n.cfg.Join, addr) {
 		// The directory knows better whether the address is still part of the cluster. But it may
@@ -85,7 +89,7 @@ func (n *Node) join(addr string) error {
 		switch newest, err := n.apply(layout); {
 		case err == nil:
 			layout = newest
-		case layout.NodeAt(n.Addr()) == nil:
+		case layout.NodeAt(n.Addr()) == nil || driver.Refusal(err).GetCode() == api.Code_CODE_CONFLICT:
 			return err
 		}
 	}
@@ -110,7 +114,7 @@ func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 		newest, err := nodepbconnect.NewAdmissionClient(n.client, "http://"+layout.Addr(id)).Admit(ctx, application)
 		cancel()
 		switch refusal := driver.WireRefusal(err); {
-		case refusal.GetCode() == api.Code_CODE_INVALID:
+		case refusal.GetCode() == api.Code_CODE_INVALID || refusal.GetCode() == api.Code_CODE_CONFLICT:
 			return nil, refusal
 		case err != nil:
 		case newest.NodeAt(n.Addr()) == nil:
@@ -157,6 +161,9 @@ func (a admission) Admit(ctx context.Context, application *nodepb.Application) (
 	if refusal := directory.CheckNode(application.Addr, application.Zone); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := a.callBack(ctx, application.Addr); refusal != nil {
+		return nil, refusal
+	}
 	waiting := &applicant{Application: application, layout: make(chan *api.Layout, 1)}
 	select {
 	case m.applicants <- waiting:
@@ -175,6 +182,22 @@ func (a admission) Admit(ctx context.Context, application *nodepb.Application) (
 	case <-ctx.Done():
 	}
 	return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the directory does not answer")
+}
+
+// callBack makes sure that an applicant's address leads to an empty node. A wrong one would add a
+// node that never answers, or give a second process the id of a running one.
+func (a admission) callBack(ctx context.Context, addr string) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, admitTime)
+	defer cancel()
+	switch status, err := a.clusterClient(addr).LocalStatus(ctx, &api.Empty{}); {
+	case err != nil:
+		return api.Errorf(api.Code_CODE_INVALID, "%s cannot reach this node at %s: check --listen, --advertise and the firewall: %v",
+			a.Addr(), addr, withoutCode(err))
+	case status.ClusterId != "":
+		return api.Errorf(api.Code_CODE_CONFLICT, "node %d of cluster %s is running at %s: give this node an --advertise of its own",
+			status.Node.GetId(), status.ClusterId, addr)
+	}
+	return nil
 }
 
 // admitAll puts all who are waiting into one change of the layout.
@@ -226,6 +249,23 @@ func (m *member) register(ctx context.Context) {
 	for pause := new(driver.Backoff); ; {
 		if _, err := m.change(ctx, edit); err == nil || pause.Wait(ctx) != nil {
 			return
+		}
+	}
+}
+
+// checkSeeds tells the operator who has reused the folder of another cluster. The node goes on, since
+// it may as well be the seed's address that was reused.
+func (m *member) checkSeeds(ctx context.Context) {
+	own, cfg := m.layout.Load(), m.node.cfg
+	for _, addr := range cfg.Join {
+		if own.NodeAt(addr) != nil {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, askTime)
+		theirs, err := m.node.clusterClient(addr).GetLayout(asking, &api.Empty{})
+		if cancel(); err == nil && theirs.ClusterId != own.ClusterId {
+			m.node.logger.Warn("--join names another cluster than the one that the folder belongs to: to join that, use an empty folder",
+				"dir", cfg.Dir, "cluster", own.ClusterId, "join", addr, "other", theirs.ClusterId)
 		}
 	}
 }

@@ -104,6 +104,37 @@ func TestALoneNodeGrowsFromANewAddress(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotJoinSaysWhy(t *testing.T) {
+	t.Parallel()
+	const nobody = "127.0.0.1:1"
+	cluster := nodetest.Start(t, nodetest.Options{})
+	running := cluster.Addrs[cluster.AddNode()]
+	cluster.Await("the second node to join", func() bool { return cluster.Node(1).Layout() != nil })
+	empty, _ := start(t, node.Config{})
+	for words, cfg := range map[string]node.Config{
+		"no node answers there":               {Join: []string{nobody}},
+		"that node belongs to no cluster yet": {Join: []string{empty.Addr()}},
+		"cannot reach this node at " + nobody: {Join: cluster.Addrs[:1], Advertise: nobody},
+		"is running at " + running:            {Join: cluster.Addrs[:1], Advertise: running},
+	} {
+		n, lines := start(t, cfg)
+		lines.await(words)
+		if layout := cluster.Node(0).Layout(); n.Layout() != nil || len(layout.Nodes) != 2 {
+			t.Errorf("it said %q, and joined all the same: %v", words, layout.Nodes)
+		}
+	}
+	_, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listen(t), Join: []string{"db1"}})
+	mustMention(t, err, `--join: the address "db1" must be a HOST:PORT`)
+}
+
+func TestTheFolderOfAnotherClusterIsPointedOut(t *testing.T) {
+	t.Parallel()
+	old, wanted := nodetest.Start(t, nodetest.Options{}), nodetest.Start(t, nodetest.Options{})
+	old.Stop(0)
+	_, lines := start(t, node.Config{Dir: old.Dir(0), Join: wanted.Addrs})
+	lines.await("--join names another cluster")
+}
+
 func TestABadZoneIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listen(t), Zone: "two words"})

@@ -63,7 +63,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 	_, _, _ = m.replicas.settle(n.ctx) // keep does so again, and minds the outcome
 	n.member.Store(m)
 	m.running.Go(func() { m.keepDisk(n.ctx, layout) })
-	for _, duty := range []func(context.Context){m.replicas.keep, m.gossip.Run, m.followDirectory, m.admitAll, m.register} {
+	for _, duty := range []func(context.Context){m.replicas.keep, m.gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds} {
 		m.running.Go(func() { duty(n.ctx) })
 	}
 	n.logger.Info("the node is part of a cluster", "cluster", layout.ClusterId, "node", m.id, "replicas", len(m.replicas.all()))

@@ -19,6 +19,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
@@ -108,6 +109,9 @@ func Start(cfg Config) (*Node, error) {
 func (n *Node) open() (err error) {
 	if refusal := directory.CheckNode(n.Addr(), n.cfg.Zone); refusal != nil {
 		return errors.New(refusal.Message)
+	}
+	if refusal := driver.Refusal(driver.CheckAddrs(n.cfg.Join)); refusal != nil {
+		return fmt.Errorf("--join: %s", refusal.Message)
 	}
 	if n.lock, err = lockFolder(n.cfg.FS, n.cfg.Dir); err != nil {
 		return err

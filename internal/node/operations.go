@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/hosting"
 )
 
@@ -27,9 +28,20 @@ func (s clusterService) change(ctx context.Context, edit func(*api.Layout) *api.
 	if m == nil {
 		return nil, errEmpty
 	}
-	ctx, cancel := context.WithTimeout(ctx, changeTime)
+	patience := changeTime
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)*4/5) // so that the caller still hears why
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return m.change(ctx, edit)
+	layout, err := m.change(ctx, edit)
+	if refusal := driver.Refusal(err); refusal.GetCode() == api.Code_CODE_UNAVAILABLE {
+		explained := api.Errorf(refusal.Code, "this needs a majority of the directory's replicas, on nodes %v, "+
+			"and node %d cannot reach one: see `keelson cluster status`", m.layout.Load().Partition(directory.ID).Nodes, m.id)
+		explained.OutcomeUnknown = refusal.OutcomeUnknown
+		return nil, explained
+	}
+	return layout, err
 }
 
 func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*api.Settings, error) {

@@ -13,6 +13,8 @@ import (
 const (
 	ownTurn   = "its turn"
 	spareNode = "a spare node: add one with `keelson node --join`"
+	// fewNodes is a cluster so small that a silent node or two may leave a replica nowhere to go.
+	fewNodes = 16
 )
 
 // Concerned are the nodes whose statuses tell how the operations are getting on.
@@ -26,6 +28,11 @@ func Concerned(layout *api.Layout) []uint32 {
 			}
 		}
 	}
+	if len(concerned) > 0 && len(layout.Nodes) <= fewNodes {
+		for _, n := range layout.Nodes {
+			concerned[n.Id] = true
+		}
+	}
 	return slices.Sorted(maps.Keys(concerned))
 }
 
@@ -36,20 +43,16 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 	list := func(kind string, subject uint32, progress, waiting string) {
 		operations = append(operations, &api.Operation{Kind: kind, Subject: subject, Progress: progress, Waiting: waiting})
 	}
-	usable := 0
-	for _, n := range s.nodes {
-		usable += choose(n.wanted() && !n.silent(), 1, 0)
-	}
-	held, short := s.holdings(), usable < int(layout.Replicas)
+	held, shortage := s.holdings(), s.shortage()
 	for _, n := range layout.Nodes {
 		if groups := held[n.Id]; len(groups) > 0 || n.Duty == api.Duty_DUTY_REMOVE {
 			kind := map[api.Duty]string{api.Duty_DUTY_HOST: "replace", api.Duty_DUTY_DRAIN: "drain", api.Duty_DUTY_REMOVE: "remove"}[n.Duty]
-			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waitingOf(groups, short))
+			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waitingOf(groups, shortage))
 		}
 	}
 	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return len(g.Nodes) == int(layout.Replicas) && !g.Resizing })
 	if len(resized) > 0 {
-		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), waitingOf(resized, short))
+		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), waitingOf(resized, shortage))
 	}
 	for _, g := range s.groups {
 		if g.moving() {
@@ -62,14 +65,29 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 			list("split", g.Id, fmt.Sprint("1 of 3: to be split at slot ", g.SplitAt), cmp.Or(g.obstacle(), ownTurn))
 		case g.OtherHalf > g.Id:
 			upper := s.group(g.OtherHalf)
-			list("split", g.Id, fmt.Sprintf("3 of 3: slots %d-%d go to %v", upper.Slot, upper.SlotEnd-1, upper), cmp.Or(g.unsplit(), upper.unsplit(), ownTurn))
+			list("split", g.Id, fmt.Sprintf("3 of 3: slots %d-%d go to %v", upper.Slot, upper.SlotEnd-1, upper), cmp.Or(g.unsplit(), upper.unsplit(), "the directory to record it"))
 		}
 	}
 	return operations
 }
 
+// shortage is what to wait for if too few nodes can take a replica.
+func (s *survey) shortage() string {
+	usable, remedy := 0, spareNode
+	for _, n := range s.layout.Nodes {
+		switch n := s.nodes[n.Id]; {
+		case !n.wanted():
+		case n.silent():
+			remedy = fmt.Sprintf("node %d (silent), or %s", n.Id, spareNode)
+		default:
+			usable++
+		}
+	}
+	return choose(usable < int(s.layout.Replicas), remedy, "")
+}
+
 // waitingOf is what stands between groups and the moves that they need.
-func waitingOf(groups []*group, short bool) string {
+func waitingOf(groups []*group, shortage string) string {
 	if i := slices.IndexFunc(groups, (*group).moving); i >= 0 {
 		g := groups[i]
 		return fmt.Sprintf("the move of %v %s, and so for %s", g, g.course(), g.arrival())
@@ -78,8 +96,8 @@ func waitingOf(groups []*group, short bool) string {
 		switch obstacle := g.obstacle(); {
 		case g.leader == nil:
 			return fmt.Sprint("a leader of ", g)
-		case short:
-			return spareNode
+		case shortage != "":
+			return shortage
 		case obstacle != "" && g.broken() == nil:
 			return obstacle
 		}

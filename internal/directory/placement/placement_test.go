@@ -313,6 +313,26 @@ func TestWhatCannotBeDoneIsRefusedWithTheWayOut(t *testing.T) {
 	refused(split(1, 2), "being split already")
 	w.settle(patient)
 	refused(split(1, 0), "only slot 0")
+	w.must(w.setDuty(4, api.Duty_DUTY_REMOVE))
+	w.settle(patient)
+	w.must(w.setDuty(4, api.Duty_DUTY_REMOVE))
+	refused(w.setDuty(4, api.Duty_DUTY_HOST), "node 4 has been removed")
+}
+
+func TestMoreReplicasSayThatTheyWaitForASilentSpare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, "")
+	w.join("", "")
+	w.down[3] = true
+	w.must(placement.SetReplicas(w.layout, 3))
+	w.run(2)
+	asked := placement.Statuses{}
+	for _, id := range placement.Concerned(w.layout) {
+		asked[id] = w.statuses[id]
+	}
+	if ops := placement.Operations(w.layout, asked); len(ops) != 1 || !strings.HasPrefix(ops[0].Waiting, "node 3 (silent), or a spare node") {
+		t.Fatalf("the operations are %v", ops)
+	}
 }
 
 func TestOperationsSayWhatTheyWaitFor(t *testing.T) {

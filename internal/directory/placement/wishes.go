@@ -12,7 +12,12 @@ import (
 // SetDuty drains a node, removes it, or takes either back.
 func SetDuty(layout *api.Layout, wish *api.SetDuty) *api.Error {
 	i := slices.IndexFunc(layout.Nodes, func(n *api.Node) bool { return n.Id == wish.Node })
+	removed := wish.Node > 0 && layout.Removed(wish.Node)
 	switch _, known := api.Duty_name[int32(wish.Duty)]; {
+	case removed && wish.Duty == api.Duty_DUTY_REMOVE:
+		return nil // so that a removal can be repeated
+	case removed:
+		return api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has been removed: to bring its machine back, empty its folder and start it with --join", wish.Node)
 	case i < 0:
 		return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no node %d: see `keelson cluster status`", wish.Node)
 	case !known:

@@ -312,7 +312,7 @@ func (c *Cluster) AwaitCaughtUp(ctx context.Context) error {
 			return nil, errors.New("no node is up")
 		}
 		return up[rand.N(len(up))].Admin.Status(ctx, &api.Empty{})
-	})
+	}, nil)
 }
 
 // await polls until check passes, ctx ends or a node has crashed.
