@@ -81,6 +81,12 @@ once, so no outside call is cut short, and neither half's leases depend on the o
 its parent ever had of its slots, so a reader starts from 0 there. What must not happen is that a gateway with an older layout takes that read to
 a follower of the parent that has not reached the fork. That follower now answers MOVED.
 
+## What it costs
+
+At 81,000 steps a second on one machine, the slowest booking around each of three splits took 310, 291 and 382 ms, and one second in each had a p99 of 150 to 200 ms
+([benchmarks](../docs/benchmarks.md#a-split-at-peak)). We have not measured how that divides between the flush, the opening of the new store and its election, nor split a partition
+of more than a few hundred megabytes. A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
+
 ## Limits
 
 - A pop that does not wait, from a client that has yet to hear of the split, looks only in the lower half.
