@@ -1271,7 +1271,9 @@ type Split struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The first slot of the new partition. 0 means the one that halves the load, or else the range.
-	At            uint32 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	At uint32 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// If not 0, the partition is split only while this is its slot_end. So a request that is repeated, or arrives late, splits it once.
+	IfSlotEnd     uint32 `protobuf:"varint,3,opt,name=if_slot_end,json=ifSlotEnd,proto3" json:"if_slot_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1316,6 +1318,13 @@ func (x *Split) GetPartition() uint32 {
 func (x *Split) GetAt() uint32 {
 	if x != nil {
 		return x.At
+	}
+	return 0
+}
+
+func (x *Split) GetIfSlotEnd() uint32 {
+	if x != nil {
+		return x.IfSlotEnd
 	}
 	return 0
 }
@@ -1586,10 +1595,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04duty\x18\x02 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\")\n" +
 	"\vSetReplicas\x12\x1a\n" +
-	"\breplicas\x18\x01 \x01(\rR\breplicas\"5\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\"U\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\rR\x02at\"A\n" +
+	"\x02at\x18\x02 \x01(\rR\x02at\x12\x1e\n" +
+	"\vif_slot_end\x18\x03 \x01(\rR\tifSlotEnd\"A\n" +
 	"\bHandOver\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
 	"\ato_node\x18\x02 \x01(\rR\x06toNode\"%\n" +

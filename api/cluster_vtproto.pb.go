@@ -1075,6 +1075,11 @@ func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfSlotEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfSlotEnd))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.At != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.At))
 		i--
@@ -1645,6 +1650,9 @@ func (m *Split) SizeVT() (n int) {
 	}
 	if m.At != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.At))
+	}
+	if m.IfSlotEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfSlotEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4538,6 +4546,25 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.At |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfSlotEnd", wireType)
+			}
+			m.IfSlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfSlotEnd |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7667,6 +7694,25 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.At |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfSlotEnd", wireType)
+			}
+			m.IfSlotEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfSlotEnd |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +29,8 @@ func (g *globals) clusterCommand() *cobra.Command {
 const leastShare = 3 * time.Second
 
 // administer makes a call of the Cluster service on one node after the other, until one can answer.
-// Each gets an equal share of the time-out, so that a frozen one cannot use it up.
+// Each gets an equal share of the time-out, so that a frozen one cannot use it up. The one that
+// answers is asked first from then on.
 func administer[Request, Response any](
 	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
@@ -37,10 +40,11 @@ func administer[Request, Response any](
 	}
 	silence := api.Errorf(api.Code_CODE_UNAVAILABLE, "--addr names no node")
 	var unable *api.Error
-	for _, addr := range addrs {
+	for i, addr := range addrs {
 		ctx, cancel := context.WithTimeout(s.ctx, max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare)))
 		response, err = call(apiconnect.NewClusterClient(http.DefaultClient, "http://"+addr), ctx, request)
 		if cancel(); err == nil {
+			s.addr = strings.Join(slices.Concat(addrs[i:], addrs[:i]), ",")
 			return response, nil
 		}
 		if refusal := driver.WireRefusal(err); refusal.GetCode() == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown {

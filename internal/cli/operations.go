@@ -93,8 +93,12 @@ func (g *globals) clusterSplit() *cobra.Command {
 			if wish.Partition, err = number("partition", name); err != nil {
 				return err
 			}
-			layout, err := administer(s, apiconnect.ClusterClient.Split, &wish)
+			layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
 			if err != nil {
+				return err
+			}
+			wish.IfSlotEnd = layout.Partition(wish.Partition).GetSlotEnd()
+			if layout, err = administer(s, apiconnect.ClusterClient.Split, &wish); err != nil {
 				return err
 			}
 			done := fmt.Sprintf("partition %d is split at slot %d", wish.Partition, layout.Partition(wish.Partition).SplitAt)

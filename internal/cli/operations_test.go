@@ -13,6 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/driver"
@@ -50,7 +51,7 @@ func TestAChangeWithoutTheDirectorySaysWhatItNeeds(t *testing.T) {
 	}
 }
 
-func TestAnEmptyNodeInAddrIsPassedOver(t *testing.T) {
+func TestANodeThatCannotAnswerIsPassedOverFromThenOn(t *testing.T) {
 	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
@@ -61,8 +62,10 @@ func TestAnEmptyNodeInAddrIsPassedOver(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer empty.Close()
-	if err := runCluster(t.Context(), "status", "--addr", empty.Addr()+","+nodetest.Start(t, nodetest.Options{}).Addrs[0]); err != nil {
-		t.Fatal(err)
+	member := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	s := &session{globals: &globals{addr: empty.Addr() + "," + member, timeout: time.Minute}, ctx: t.Context()}
+	if _, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{}); err != nil || s.addr != member+","+empty.Addr() {
+		t.Fatalf("got %v, and the order is now %s", err, s.addr)
 	}
 }
 

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -133,6 +136,25 @@ func TestTheFolderOfAnotherClusterIsPointedOut(t *testing.T) {
 	old.Stop(0)
 	_, lines := start(t, node.Config{Dir: old.Dir(0), Join: wanted.Addrs})
 	lines.await("--join names another cluster")
+}
+
+func TestTheStatusNamesANodeThatSeemsFrozen(t *testing.T) {
+	t.Parallel()
+	var frozen atomic.Bool
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 2, Replicas: 1, Configure: func(_ int, cfg *node.Config) {
+		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if frozen.Load() {
+				<-t.Context().Done()
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+	}})
+	frozen.Store(true)
+	status, err := admin(cluster.Addrs[0]).Status(t.Context(), &api.Empty{})
+	check(t, err)
+	if problem := status.Nodes[1].Error; !strings.Contains(problem, "frozen") {
+		t.Fatalf("its problem is %q", problem)
+	}
 }
 
 func TestABadZoneIsRefused(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
@@ -137,8 +138,10 @@ func (s clusterService) ask(ctx context.Context, cluster string, node *api.Node)
 	}
 	status, err := ask(ctx, &api.Empty{})
 	switch {
+	case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
+		return &api.NodeStatus{Node: node, Error: "no answer in time: it is frozen, overloaded or cut off"}
 	case err != nil:
-		return &api.NodeStatus{Node: node, Error: err.Error()}
+		return &api.NodeStatus{Node: node, Error: withoutCode(err).Error()}
 	case status.ClusterId != cluster || status.Node.GetId() != node.Id:
 		return &api.NodeStatus{Node: node, Error: "the node at this address is empty, or is another"}
 	case m != nil && status.LayoutVersion > m.layout.Load().Version:

@@ -60,6 +60,8 @@ func Split(layout *api.Layout, statuses Statuses, wish *api.Split) *api.Error {
 		return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no partition %d: see `keelson cluster status`", wish.Partition)
 	case g.Slot == api.DirectorySlot:
 		return api.Errorf(api.Code_CODE_INVALID, "partition %d is the directory, which holds one key and is never split", g.Id)
+	case wish.IfSlotEnd != 0 && wish.IfSlotEnd != g.SlotEnd:
+		return api.Errorf(api.Code_CODE_CONFLICT, "partition %d has just been split, at slot %d: see `keelson cluster status`", g.Id, g.SlotEnd)
 	case g.SlotEnd-g.Slot < 2:
 		return api.Errorf(api.Code_CODE_INVALID, "partition %d has only slot %d, and a slot cannot be divided: "+
 			"spread its names over more routes", g.Id, g.Slot)
