@@ -26,7 +26,6 @@ var grpcCodes = map[api.Code]connect.Code{
 	api.Code_CODE_TOO_OLD:              connect.CodeDeadlineExceeded,
 	api.Code_CODE_OVERLOADED:           connect.CodeResourceExhausted,
 	api.Code_CODE_UNAVAILABLE:          connect.CodeUnavailable,
-	api.Code_CODE_MOVED:                connect.CodeUnavailable,
 	api.Code_CODE_INTERNAL:             connect.CodeInternal,
 }
 
@@ -35,6 +34,10 @@ func wireError(err error) error {
 	refusal := driver.Refusal(err)
 	if refusal == nil {
 		return err
+	}
+	if refusal.Code == api.Code_CODE_MOVED { // where slots live is no concern of the caller's
+		refusal = proto.CloneOf(refusal)
+		refusal.Code = api.Code_CODE_UNAVAILABLE
 	}
 	code, outcome := grpcCodes[refusal.Code], "not-applied"
 	if refusal.OutcomeUnknown {
