@@ -63,6 +63,7 @@ var campaigns = []card{
 	{"ambushes", allNodes, (*strike).ambushes},
 	{"ambushes", allNodes, (*strike).ambushes},
 	{"sleep through a split", allNodes, (*strike).sleepThroughSplit},
+	{"read from a node that missed a split", allNodes, (*strike).missSplit},
 	{"down to one replica, and back", allNodes, (*strike).toOneAndBack},
 }
 

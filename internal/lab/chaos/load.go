@@ -23,7 +23,7 @@ const pollEvery = 50 * time.Millisecond
 // ended, and makes the final reads by which the record is judged.
 type Workload func(ctx context.Context, l *Load) (finish func(context.Context) error, err error)
 
-// Load is clients at work, and the record of all that they send and get back. They use only the public SDK and HTTP.
+// Load is clients at work, and the record of all that they send and get back. All but the wanderer use only the public SDK and HTTP.
 type Load struct {
 	gateways atomic.Pointer[[]string] // for plain HTTP
 	sessions []*keelson.Client        // two begin at each node
@@ -143,6 +143,13 @@ func (l *Load) newActor() *actor {
 	id := l.actors.Add(1)
 	session := int(id) % len(l.sessions)
 	return &actor{l, rand.New(rand.NewPCG(l.seed, id)), int(id), session, l.sessions[session]}
+}
+
+// newLoner is an actor with a session to itself, which it must provide.
+func (l *Load) newLoner() *actor {
+	a := l.newActor()
+	a.session = len(l.sessions) + a.id
+	return a
 }
 
 // write has some actors take turns again and again, with a rest of up to the given time after each.

@@ -22,9 +22,13 @@ import (
 // KeyIn finds a name with the given prefix that lives in a partition.
 func KeyIn(layout *api.Layout, partition uint32, prefix string) string {
 	p := layout.Partitions[slices.IndexFunc(layout.Partitions, func(p *api.Partition) bool { return p.Id == partition })]
+	return keyBetween(p.Slot, p.SlotEnd, prefix)
+}
+
+func keyBetween(first, end uint32, prefix string) string {
 	for i := 0; ; i++ {
 		key := fmt.Sprint(prefix, i)
-		if slot := api.NameSlot(api.DefaultNamespace, key); p.Slot <= slot && slot < p.SlotEnd {
+		if slot := api.NameSlot(api.DefaultNamespace, key); first <= slot && slot < end {
 			return key
 		}
 	}

@@ -26,11 +26,7 @@ type webSession struct {
 	header string
 }
 
-func (l *Load) newWebSession() *webSession {
-	a := l.newActor()
-	a.session = len(l.sessions) + a.id
-	return &webSession{a, "new"}
-}
+func (l *Load) newWebSession() *webSession { return &webSession{l.newLoner(), "new"} }
 
 func (w *webSession) useKey(key string) {
 	switch w.IntN(4) {
@@ -67,7 +63,7 @@ func (w *webSession) send(ctx context.Context, op *history.Op) (err error) {
 		return nil
 	}
 	code := header.Get(rpc.CodeHeader)
-	if code == "" || code == "moved" { // the first got no answer, and docs/errors.md says that the second means the same
+	if code == "" { // no answer came
 		code = "unavailable"
 	}
 	return &keelson.Error{Code: code, OutcomeUnknown: header.Get(rpc.OutcomeHeader) != "not-applied"}
