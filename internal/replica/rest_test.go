@@ -102,7 +102,12 @@ func TestARestingLeaderThatHearsNobodyStepsDown(t *testing.T) {
 }
 
 func TestARestingLeaderIsNotDisturbed(t *testing.T) {
-	g := restingGroup(t, 1, 3)
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { pesterALeader(t, restingGroup(t, seed, 3)) })
+	}
+}
+
+func pesterALeader(t *testing.T, g *group) {
 	for range 200 {
 		p := g.procs[g.ids[g.Rand.IntN(3)]]
 		p.Pause()

@@ -45,6 +45,8 @@ type Member struct {
 	Node    NodeID
 	Learner bool
 	Match   uint64 // on the leader: the last index that the member has synced
+	// In a joint table: it is only among the new voters, or only among the old.
+	Incoming, Outgoing bool
 }
 
 // Applied returns the index of the last applied entry. Within Machine.Apply, that is the entry itself.
@@ -81,7 +83,7 @@ func (r *Replica) Status() Status {
 		match[p.id] = p.match
 	}
 	for _, m := range r.members.GetList() {
-		s.Members = append(s.Members, Member{m.Id, nodeOf(m.Id), m.Learner, match[m.Id]})
+		s.Members = append(s.Members, Member{m.Id, nodeOf(m.Id), m.Learner, match[m.Id], m.Incoming, m.Outgoing})
 	}
 	return s
 }

@@ -189,6 +189,7 @@ func (n *nemesis) mend() {
 		for _, id := range n.serverIDs() {
 			if n.down[id] && slices.ContainsFunc(n.layout.DataPartitions(), func(p *api.Partition) bool { return n.needs(p, id) }) {
 				n.note("node %d is needed, and is repaired", id)
+				n.counts["dead nodes needed"]++
 				delete(n.down, id)
 				n.start(id)
 			}
@@ -200,15 +201,43 @@ func (n *nemesis) mend() {
 	})
 }
 
-// needs reports whether the partition has long had no leader, and has an unproven replica.
+// needs reports whether the partition has no leader long after the last fault, has an unproven
+// replica, and cannot do without it: in some replica's table, too few voters are alive and proven.
 func (n *nemesis) needs(p *api.Partition, dead uint32) bool {
 	if n.Now() < n.undoneBy+10*time.Second || n.leader(p.Id) != nil || !slices.Contains(p.Hosts(), dead) {
 		return false
 	}
-	return slices.ContainsFunc(p.Hosts(), func(id uint32) bool {
-		h := n.replica(id, p.Id)
-		return h != nil && h.partition.Status().Role == replica.RoleUnproven
-	})
+	var all []replica.Status
+	for _, id := range p.Hosts() {
+		if h := n.replica(id, p.Id); h != nil {
+			all = append(all, h.partition.Status())
+		}
+	}
+	votes := func(m replica.Member) bool {
+		return slices.ContainsFunc(all, func(s replica.Status) bool {
+			return s.Member == m.ID && (s.Role == replica.RoleFollower || s.Role == replica.RoleCandidate)
+		})
+	}
+	return slices.ContainsFunc(all, func(s replica.Status) bool { return s.Role == replica.RoleUnproven }) &&
+		slices.ContainsFunc(all, func(s replica.Status) bool { return len(s.Members) > 0 && !hasQuorum(s.Members, votes) })
+}
+
+// hasQuorum wants a majority of the old voters and of the new, which are the same outside a joint table.
+func hasQuorum(table []replica.Member, votes func(replica.Member) bool) bool {
+	var oldLead, newLead int
+	for _, m := range table {
+		vote := -1
+		if votes(m) {
+			vote = 1
+		}
+		if !m.Learner && !m.Incoming {
+			oldLead += vote
+		}
+		if !m.Learner && !m.Outgoing {
+			newLead += vote
+		}
+	}
+	return oldLead > 0 && newLead > 0
 }
 
 // withholdLayouts leaves a node to act on an old one.
