@@ -308,7 +308,7 @@ func (x *Retain) GetMaxBytes() uint64 {
 	return 0
 }
 
-// Read returns records in order. It can wait for the first.
+// Read returns records in order. It can wait for the first. A page may end before its limit, and before the stream does.
 type Read struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`

@@ -41,9 +41,10 @@ const (
 	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
 	readBytesPerRound = 16 << 20
 
-	// browseSlice is for how long queries for many rows may hold up the loop, unless its other work
-	// has just taken more than otherWorkPerSlice times as long.
+	// browseSlice is for how long queries for many rows may hold up the loop. It grows, up to maxBrowseSlice,
+	// when the loop's other work has just taken more than otherWorkPerSlice times as long.
 	browseSlice       = 250 * time.Microsecond
+	maxBrowseSlice    = 5 * time.Millisecond
 	otherWorkPerSlice = 3
 	// busyLeader is how long after an entry a leader rests between the slices of a page.
 	busyLeader = 4 * gatherTime

@@ -143,7 +143,7 @@ func (p *Partition) browse(wait time.Duration) time.Duration {
 		return min(wait, max(rs.restUntil-now, 0))
 	}
 	defer p.failOnBadRead()
-	end := now + max(browseSlice, share)
+	end := now + min(max(browseSlice, share), maxBrowseSlice)
 	late := func() bool { return p.host.Mono() >= end }
 	for more := true; more; more = rs.browsing.len() > 0 && !late() {
 		r := rs.browsing.first(0)

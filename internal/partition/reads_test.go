@@ -73,3 +73,11 @@ func TestAPageIsNotFinishedForACallerThatHasGone(t *testing.T) {
 	d.commit()
 	want(t, "answered", d.reply(readers[0]) != nil, false)
 }
+
+func TestAPauseEarnsReadersNoLongSlice(t *testing.T) {
+	d, readers := slowReaders(t, 1)
+	d.turn()
+	d.now += time.Minute
+	d.turn()
+	want(t, "answered in two turns", d.reply(readers[0]) != nil, false)
+}
