@@ -56,6 +56,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [the cost of applying](apply-cost.md) ·
 [the cost of the disk](disk-cost.md) ·
 [rows in memory](rows-in-memory.md) ·
+[heavy reads, and the hour's p99](heavy-reads.md) ·
 [the cost of clients](client-cost.md) ·
 [short waits](short-waits.md) ·
 [fewer commands for a booking](commands-per-booking.md)

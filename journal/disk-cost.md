@@ -63,7 +63,7 @@ its target:** it should end within 20% of the first measured phase, and was 46% 
 No measured second was healthy by the benchmark's limits. Two things shaped the tail.
 
 - **The audit's own reading.** Of 236 measured seconds with a p99 over 150 ms, 218 lie 14 to 19 s after the start of a sweep of runs. A sweep that
-  is not done in 15 s turns to pages of 1,000 at the leader, and on this network 75 of the 100 sweeps had such a second. Hurrying more gently was not tried.
+  is not done in 15 s turns to pages of 1,000 at the leader, and on this network 75 of the 100 sweeps had such a second. [heavy-reads.md](heavy-reads.md) has what came of that.
 - **A busy host.** From second 3,060 to 3,420 the worst machine lost 7 to 13% of its time, and the median second's p99 was 90 to 102 ms. In the last three
   minutes it lost under 2%, and that figure was 77 to 79, below the first phase's. Minute by minute, the two correlate at 0.77.
 
