@@ -86,6 +86,6 @@ On one machine the old code was healthy too: in those profiles only a follower l
 
 ## A compressed soak that showed little
 
-At the full rate on 32 cores, with a retention of 90 s, the p99 rose by 32 to 63% from second 130 to 250, with old code and new alike. CPU rose by 7 to 8% too. We
+At the full rate on 32 cores, with a retention of 90 s, the p99 rose by 32 to 63% from second 130 to 250, with old code and new alike, but for one disturbed run. CPU rose by 6 to 8% too. We
 think that we began to measure before the store had settled: the hour has 600 s for that. Its last 30 s were meant to have an operator. A mistake in our
 script gave that a bad address, so it only started processes as fast as it could. The p99 then rose by 64% or more, so on a full machine a client's own CPU seems to count too.
