@@ -434,3 +434,13 @@ both halves. `TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked
 would then be deleted, and with it what might be the last log that held the fork.
 
 **Fixed** by repairing neither half until both have a leader. `TestNoHalfOfASplitLeavesASilentNodeWhileTheOtherHasNoLeader`.
+
+## Damage to a filter travelled in a snapshot
+
+**Found by** the simulator with tiny limits, seed 67. A flipped bit sat unnoticed on one node, which later sent its state to two new members. It and one of
+them then stopped at the same bad checksum, within a second, and the group had lost its majority. No answer was wrong.
+
+Before it offered a snapshot, a replica read every row, and we had taken that for checking every block. But only a lookup of one key reads a table's
+filter, and the receiver's checksums are of the files as the sender found them.
+
+**Fixed** by `store.Verify`, which also checks each block of each table. `TestWhatPassesVerifyCanBeRead` flips a bit every 31 bytes, and fails without that.

@@ -57,10 +57,12 @@ func (r *Replica) unmadeSnapshots() (unmade []*outgoing) {
 	return unmade
 }
 
+// inspectSnapshot sees to it that damage never spreads. A checkpoint's files are links to the live
+// ones, so damage here is damage there.
 func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 	var files []*replicapb.File
 	r.background(func() (err error) {
-		if err = readEveryRow(r.cfg.FS, s.dir); err == nil {
+		if err = store.Verify(r.cfg.FS, s.dir); err == nil {
 			files, err = listFiles(r.cfg.FS, s.dir)
 		}
 		return err
@@ -68,19 +70,6 @@ func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 		s.state, s.files = state, files
 		r.releaseSnapshot(s)
 	})
-}
-
-// readEveryRow checks the checksums of a checkpoint, so that damage never
-// spreads. Its files are links to the live ones, so damage here is damage there.
-func readEveryRow(fs vfs.FS, dir string) (err error) {
-	s, err := store.Open(fs, dir, store.Options{Repeatable: true}) // compacting a copy would be wasted work
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.Close()) }()
-	for range s.Scan([]byte{0}, []byte{0xff}) {
-	}
-	return nil
 }
 
 func listFiles(fs vfs.FS, dir string) (files []*replicapb.File, err error) {

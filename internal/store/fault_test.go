@@ -227,6 +227,47 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+// What passes is sent to other nodes. Damage that they found later would stop them all.
+func TestWhatPassesVerifyCanBeRead(t *testing.T) {
+	intact := vfs.NewMem()
+	s := open(t, intact, dir)
+	for round := range 2 {
+		writeRound(s, round)
+		if err := flush(s); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := state{contents(s), s.Digest()}
+	names, err := intact.List(dir)
+	if err = errors.Join(err, s.Close(), Verify(intact, dir)); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, tableSuffix) && !strings.HasSuffix(name, blobSuffix) {
+			continue
+		}
+		path := intact.PathJoin(dir, name)
+		data := readFile(t, intact, path)
+		for at := 0; at < len(data); at += 31 { // less than the size of any filter
+			fs := vfs.NewMem()
+			if _, err := vfs.Clone(intact, fs, dir, dir); err != nil {
+				t.Fatal(err)
+			}
+			damaged := slices.Clone(data)
+			damaged[at] ^= 1
+			replaceFile(t, fs, path, damaged)
+			if err = Verify(fs, dir); err == nil {
+				err = readAll(fs, want)
+			} else if IsDamage(err) {
+				continue
+			}
+			if err != nil {
+				t.Fatalf("%s, byte %d: %v", name, at, err)
+			}
+		}
+	}
+}
+
 func TestDamageFoundByCompactionFailsTheNextFlush(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, fs, dir)

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Verify checks the checksums of a checkpoint that nobody has open: of every value that can be read, and
+// of every block of its tables. Reading the rows is not enough, since a scan never looks at a filter.
+func Verify(fs vfs.FS, dir string) (err error) {
+	s, err := Open(fs, dir, Options{Repeatable: true}) // compacting a copy would be wasted work
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	names, err := fs.List(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, tableSuffix) {
+			if err := s.disk.verifyTable(fs.PathJoin(dir, name)); err != nil {
+				return fmt.Errorf("verify %s: %w", name, err)
+			}
+		}
+	}
+	return s.disk.verifyValues()
+}
+
+func (d *disk) verifyTable(path string) error {
+	f, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	file, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	opts := pebbleOptions(d, Options{})
+	opts.EnsureDefaults()
+	table, err := sstable.NewReader(context.Background(), file, opts.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}
+
+// verifyValues reaches those in blob files.
+func (d *disk) verifyValues() error {
+	it, err := d.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for more := it.First(); more && err == nil; more = it.Next() {
+		_, err = it.ValueAndErr()
+	}
+	return errors.Join(err, it.Close())
+}
