@@ -24,8 +24,10 @@ func (s *strike) wipe() error {
 }
 
 func (s *strike) corrupt() error {
-	s.corrupted = s.node
-	_, err := s.node.Corrupt(s.Rand)
+	flipped, err := s.node.Corrupt(s.Rand)
+	if len(flipped) > 0 { // or every further aim would be at the same empty node
+		s.corrupted = s.node
+	}
 	return err
 }
 
