@@ -10,7 +10,8 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
 	bin/tidewell demo
 
-test: ## Run every test
+test: ## Run every test, after installing the programs that they drive
+	tools/need chromium:chromium prometheus:prometheus
 	go test ./...
 
 CHAOS_SECONDS ?= 300
