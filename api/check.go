@@ -66,8 +66,14 @@ func (q *Query) Check() *Error {
 		"only a get that is a hint can take a turn")
 	switch kind := q.Kind.(type) {
 	case *Query_Scan:
-		k.optionalName("prefix", kind.Scan.Prefix)
-		k.optionalName("after", kind.Scan.After)
+		k.names(kind.Scan.Prefix, kind.Scan.After)
+	case *Query_ListQueues:
+		k.names(kind.ListQueues.Prefix, kind.ListQueues.After)
+	case *Query_ListStreams:
+		k.names(kind.ListStreams.Prefix, kind.ListStreams.After)
+	case *Query_ListGroups:
+		k.names(kind.ListGroups.Prefix, kind.ListGroups.After)
+		k.optionalName("stream", kind.ListGroups.Stream)
 	case *Query_Changes:
 		k.optionalName("prefix", kind.Changes.Key)
 	case *Query_DescribeQueue:
@@ -79,7 +85,9 @@ func (q *Query) Check() *Error {
 		k.place(kind.AwaitStep.Place)
 	case *Query_ListRuns:
 		k.optionalName("workflow", kind.ListRuns.Workflow)
+		k.optionalName("text to look for", kind.ListRuns.IdContains)
 		k.atMost("bytes of the page token", len(kind.ListRuns.Page), 2*MaxNameBytes)
+		k.require(len(kind.ListRuns.Page) == 0 || len(kind.ListRuns.Page) >= 8, "the page token is not from a list of runs")
 		k.time("created_after", kind.ListRuns.CreatedAfterMs)
 		k.time("created_before", kind.ListRuns.CreatedBeforeMs)
 	case *Query_ListSchedules:
@@ -168,6 +176,12 @@ func (k *checker) optionalName(what, name string) {
 	if !printable(name) {
 		k.fail(Code_CODE_INVALID, "the %s %.80q must be UTF-8 without control characters", what, name)
 	}
+}
+
+// names checks where a list by name begins.
+func (k *checker) names(prefix, after string) {
+	k.optionalName("prefix", prefix)
+	k.optionalName("after", after)
 }
 
 func printable(name string) bool {

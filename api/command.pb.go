@@ -1249,6 +1249,9 @@ type Query struct {
 	//	*Query_History
 	//	*Query_ListRuns
 	//	*Query_ListSchedules
+	//	*Query_ListQueues
+	//	*Query_ListStreams
+	//	*Query_ListGroups
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1471,6 +1474,33 @@ func (x *Query) GetListSchedules() *ListSchedules {
 	return nil
 }
 
+func (x *Query) GetListQueues() *ListQueues {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListQueues); ok {
+			return x.ListQueues
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListStreams() *ListStreams {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListStreams); ok {
+			return x.ListStreams
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListGroups() *ListGroups {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListGroups); ok {
+			return x.ListGroups
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -1527,6 +1557,18 @@ type Query_ListSchedules struct {
 	ListSchedules *ListSchedules `protobuf:"bytes,19,opt,name=list_schedules,json=listSchedules,proto3,oneof"`
 }
 
+type Query_ListQueues struct {
+	ListQueues *ListQueues `protobuf:"bytes,30,opt,name=list_queues,json=listQueues,proto3,oneof"`
+}
+
+type Query_ListStreams struct {
+	ListStreams *ListStreams `protobuf:"bytes,31,opt,name=list_streams,json=listStreams,proto3,oneof"`
+}
+
+type Query_ListGroups struct {
+	ListGroups *ListGroups `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_Scan) isQuery_Kind() {}
@@ -1552,6 +1594,12 @@ func (*Query_History) isQuery_Kind() {}
 func (*Query_ListRuns) isQuery_Kind() {}
 
 func (*Query_ListSchedules) isQuery_Kind() {}
+
+func (*Query_ListQueues) isQuery_Kind() {}
+
+func (*Query_ListStreams) isQuery_Kind() {}
+
+func (*Query_ListGroups) isQuery_Kind() {}
 
 // Reply answers a Command or a Query.
 type Reply struct {
@@ -1579,6 +1627,9 @@ type Reply struct {
 	//	*Reply_History
 	//	*Reply_ListRuns
 	//	*Reply_ListSchedules
+	//	*Reply_ListQueues
+	//	*Reply_ListStreams
+	//	*Reply_ListGroups
 	Kind          isReply_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1766,6 +1817,33 @@ func (x *Reply) GetListSchedules() *ListSchedulesResult {
 	return nil
 }
 
+func (x *Reply) GetListQueues() *ListQueuesResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListQueues); ok {
+			return x.ListQueues
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetListStreams() *ListStreamsResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListStreams); ok {
+			return x.ListStreams
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetListGroups() *ListGroupsResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListGroups); ok {
+			return x.ListGroups
+		}
+	}
+	return nil
+}
+
 type isReply_Kind interface {
 	isReply_Kind()
 }
@@ -1823,6 +1901,18 @@ type Reply_ListSchedules struct {
 	ListSchedules *ListSchedulesResult `protobuf:"bytes,19,opt,name=list_schedules,json=listSchedules,proto3,oneof"`
 }
 
+type Reply_ListQueues struct {
+	ListQueues *ListQueuesResult `protobuf:"bytes,30,opt,name=list_queues,json=listQueues,proto3,oneof"`
+}
+
+type Reply_ListStreams struct {
+	ListStreams *ListStreamsResult `protobuf:"bytes,31,opt,name=list_streams,json=listStreams,proto3,oneof"`
+}
+
+type Reply_ListGroups struct {
+	ListGroups *ListGroupsResult `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
+}
+
 func (*Reply_Step) isReply_Kind() {}
 
 func (*Reply_Key) isReply_Kind() {}
@@ -1848,6 +1938,12 @@ func (*Reply_History) isReply_Kind() {}
 func (*Reply_ListRuns) isReply_Kind() {}
 
 func (*Reply_ListSchedules) isReply_Kind() {}
+
+func (*Reply_ListQueues) isReply_Kind() {}
+
+func (*Reply_ListStreams) isReply_Kind() {}
+
+func (*Reply_ListGroups) isReply_Kind() {}
 
 // Call is what a client sends on the batched connection. Its body stays encoded, so that nodes
 // forward and log it without encoding it again.
@@ -2126,7 +2222,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xf8\a\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xac\t\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2151,8 +2247,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\tlist_dead\x18\x10 \x01(\v2\x14.keelson.v1.ListDeadH\x00R\blistDead\x12/\n" +
 	"\ahistory\x18\x11 \x01(\v2\x13.keelson.v1.HistoryH\x00R\ahistory\x123\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x14.keelson.v1.ListRunsH\x00R\blistRuns\x12B\n" +
-	"\x0elist_schedules\x18\x13 \x01(\v2\x19.keelson.v1.ListSchedulesH\x00R\rlistSchedulesB\x06\n" +
-	"\x04kind\"\xaa\x06\n" +
+	"\x0elist_schedules\x18\x13 \x01(\v2\x19.keelson.v1.ListSchedulesH\x00R\rlistSchedules\x129\n" +
+	"\vlist_queues\x18\x1e \x01(\v2\x16.keelson.v1.ListQueuesH\x00R\n" +
+	"listQueues\x12<\n" +
+	"\flist_streams\x18\x1f \x01(\v2\x17.keelson.v1.ListStreamsH\x00R\vlistStreams\x129\n" +
+	"\vlist_groups\x18  \x01(\v2\x16.keelson.v1.ListGroupsH\x00R\n" +
+	"listGroupsB\x06\n" +
+	"\x04kind\"\xf0\a\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
@@ -2171,7 +2272,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\tlist_dead\x18\x10 \x01(\v2\x1a.keelson.v1.ListDeadResultH\x00R\blistDead\x125\n" +
 	"\ahistory\x18\x11 \x01(\v2\x19.keelson.v1.HistoryResultH\x00R\ahistory\x129\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x1a.keelson.v1.ListRunsResultH\x00R\blistRuns\x12H\n" +
-	"\x0elist_schedules\x18\x13 \x01(\v2\x1f.keelson.v1.ListSchedulesResultH\x00R\rlistSchedulesB\x06\n" +
+	"\x0elist_schedules\x18\x13 \x01(\v2\x1f.keelson.v1.ListSchedulesResultH\x00R\rlistSchedules\x12?\n" +
+	"\vlist_queues\x18\x1e \x01(\v2\x1c.keelson.v1.ListQueuesResultH\x00R\n" +
+	"listQueues\x12B\n" +
+	"\flist_streams\x18\x1f \x01(\v2\x1d.keelson.v1.ListStreamsResultH\x00R\vlistStreams\x12?\n" +
+	"\vlist_groups\x18  \x01(\v2\x1c.keelson.v1.ListGroupsResultH\x00R\n" +
+	"listGroupsB\x06\n" +
 	"\x04kind\"\x88\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
@@ -2280,21 +2386,27 @@ var file_api_command_proto_goTypes = []any{
 	(*History)(nil),             // 64: keelson.v1.History
 	(*ListRuns)(nil),            // 65: keelson.v1.ListRuns
 	(*ListSchedules)(nil),       // 66: keelson.v1.ListSchedules
-	(*Error)(nil),               // 67: keelson.v1.Error
-	(*StepOutcome)(nil),         // 68: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 69: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 70: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 71: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 72: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 73: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 74: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 75: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 76: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 77: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 78: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 79: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 80: keelson.v1.ListSchedulesResult
-	(*Layout)(nil),              // 81: keelson.v1.Layout
+	(*ListQueues)(nil),          // 67: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 68: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 69: keelson.v1.ListGroups
+	(*Error)(nil),               // 70: keelson.v1.Error
+	(*StepOutcome)(nil),         // 71: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 72: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 73: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 74: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 75: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 76: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 77: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 78: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 79: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 80: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 81: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 82: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 83: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 84: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 85: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 86: keelson.v1.ListGroupsResult
+	(*Layout)(nil),              // 87: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2360,27 +2472,33 @@ var file_api_command_proto_depIdxs = []int32{
 	64, // 60: keelson.v1.Query.history:type_name -> keelson.v1.History
 	65, // 61: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
 	66, // 62: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	67, // 63: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 64: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	68, // 65: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	69, // 66: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	70, // 67: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	71, // 68: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	72, // 69: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	73, // 70: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	74, // 71: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	75, // 72: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	76, // 73: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	77, // 74: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	78, // 75: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	79, // 76: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	80, // 77: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	81, // 78: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	67, // 63: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	68, // 64: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	69, // 65: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	70, // 66: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 67: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	71, // 68: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	72, // 69: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	73, // 70: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	74, // 71: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	75, // 72: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	76, // 73: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	77, // 74: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	78, // 75: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	79, // 76: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	80, // 77: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	81, // 78: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	82, // 79: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	83, // 80: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	84, // 81: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	85, // 82: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	86, // 83: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	87, // 84: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2451,6 +2569,9 @@ func file_api_command_proto_init() {
 		(*Query_History)(nil),
 		(*Query_ListRuns)(nil),
 		(*Query_ListSchedules)(nil),
+		(*Query_ListQueues)(nil),
+		(*Query_ListStreams)(nil),
+		(*Query_ListGroups)(nil),
 	}
 	file_api_command_proto_msgTypes[7].OneofWrappers = []any{
 		(*Reply_Step)(nil),
@@ -2466,6 +2587,9 @@ func file_api_command_proto_init() {
 		(*Reply_History)(nil),
 		(*Reply_ListRuns)(nil),
 		(*Reply_ListSchedules)(nil),
+		(*Reply_ListQueues)(nil),
+		(*Reply_ListStreams)(nil),
+		(*Reply_ListGroups)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

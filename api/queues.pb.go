@@ -869,6 +869,129 @@ func (x *QueueInfo) GetOvercounted() bool {
 	return false
 }
 
+// ListQueues lists by name the queues that have a job in one partition.
+type ListQueues struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only names above this one.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQueues) Reset() {
+	*x = ListQueues{}
+	mi := &file_api_queues_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueues) ProtoMessage() {}
+
+func (x *ListQueues) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueues.ProtoReflect.Descriptor instead.
+func (*ListQueues) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListQueues) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListQueues) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListQueues) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListQueuesResult struct {
+	state  protoimpl.MessageState    `protogen:"open.v1"`
+	Queues []*ListQueuesResult_Entry `protobuf:"bytes,1,rep,name=queues,proto3" json:"queues,omitempty"`
+	// As in a ScanResult.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQueuesResult) Reset() {
+	*x = ListQueuesResult{}
+	mi := &file_api_queues_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueuesResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueuesResult) ProtoMessage() {}
+
+func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueuesResult.ProtoReflect.Descriptor instead.
+func (*ListQueuesResult) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListQueuesResult) GetQueues() []*ListQueuesResult_Entry {
+	if x != nil {
+		return x.Queues
+	}
+	return nil
+}
+
+func (x *ListQueuesResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ListQueuesResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 // ListDead lists one slot range's dead letters by number.
 type ListDead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +1005,7 @@ type ListDead struct {
 
 func (x *ListDead) Reset() {
 	*x = ListDead{}
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1017,7 @@ func (x *ListDead) String() string {
 func (*ListDead) ProtoMessage() {}
 
 func (x *ListDead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1030,7 @@ func (x *ListDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDead.ProtoReflect.Descriptor instead.
 func (*ListDead) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{13}
+	return file_api_queues_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListDead) GetQueue() string {
@@ -943,7 +1066,7 @@ type ListDeadResult struct {
 
 func (x *ListDeadResult) Reset() {
 	*x = ListDeadResult{}
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1078,7 @@ func (x *ListDeadResult) String() string {
 func (*ListDeadResult) ProtoMessage() {}
 
 func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1091,7 @@ func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeadResult.ProtoReflect.Descriptor instead.
 func (*ListDeadResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{14}
+	return file_api_queues_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListDeadResult) GetJobs() []*Job {
@@ -990,6 +1113,68 @@ func (x *ListDeadResult) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+type ListQueuesResult_Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	Jobs  *QueueInfo             `protobuf:"bytes,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// When the oldest ready job was pushed, or 0 if none is ready. Only the front of each line is
+	// looked at, so among hundreds of fairness keys an older one may be missed.
+	OldestPushedAtMs int64 `protobuf:"varint,3,opt,name=oldest_pushed_at_ms,json=oldestPushedAtMs,proto3" json:"oldest_pushed_at_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListQueuesResult_Entry) Reset() {
+	*x = ListQueuesResult_Entry{}
+	mi := &file_api_queues_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQueuesResult_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQueuesResult_Entry) ProtoMessage() {}
+
+func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQueuesResult_Entry.ProtoReflect.Descriptor instead.
+func (*ListQueuesResult_Entry) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *ListQueuesResult_Entry) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *ListQueuesResult_Entry) GetJobs() *QueueInfo {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListQueuesResult_Entry) GetOldestPushedAtMs() int64 {
+	if x != nil {
+		return x.OldestPushedAtMs
+	}
+	return 0
 }
 
 var File_api_queues_proto protoreflect.FileDescriptor
@@ -1059,7 +1244,20 @@ const file_api_queues_proto_rawDesc = "" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\x04R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x04 \x01(\x04R\x04dead\x12 \n" +
-	"\vovercounted\x18\x05 \x01(\bR\vovercounted\"L\n" +
+	"\vovercounted\x18\x05 \x01(\bR\vovercounted\"P\n" +
+	"\n" +
+	"ListQueues\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf1\x01\n" +
+	"\x10ListQueuesResult\x12:\n" +
+	"\x06queues\x18\x01 \x03(\v2\".keelson.v1.ListQueuesResult.EntryR\x06queues\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x1aw\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12)\n" +
+	"\x04jobs\x18\x02 \x01(\v2\x15.keelson.v1.QueueInfoR\x04jobs\x12-\n" +
+	"\x13oldest_pushed_at_ms\x18\x03 \x01(\x03R\x10oldestPushedAtMs\"L\n" +
 	"\bListDead\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1081,32 +1279,37 @@ func file_api_queues_proto_rawDescGZIP() []byte {
 	return file_api_queues_proto_rawDescData
 }
 
-var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_queues_proto_goTypes = []any{
-	(*Job)(nil),            // 0: keelson.v1.Job
-	(*Push)(nil),           // 1: keelson.v1.Push
-	(*PushResult)(nil),     // 2: keelson.v1.PushResult
-	(*Pop)(nil),            // 3: keelson.v1.Pop
-	(*PopResult)(nil),      // 4: keelson.v1.PopResult
-	(*LeaseCondition)(nil), // 5: keelson.v1.LeaseCondition
-	(*Ack)(nil),            // 6: keelson.v1.Ack
-	(*Extend)(nil),         // 7: keelson.v1.Extend
-	(*Release)(nil),        // 8: keelson.v1.Release
-	(*Redrive)(nil),        // 9: keelson.v1.Redrive
-	(*RedriveResult)(nil),  // 10: keelson.v1.RedriveResult
-	(*DescribeQueue)(nil),  // 11: keelson.v1.DescribeQueue
-	(*QueueInfo)(nil),      // 12: keelson.v1.QueueInfo
-	(*ListDead)(nil),       // 13: keelson.v1.ListDead
-	(*ListDeadResult)(nil), // 14: keelson.v1.ListDeadResult
+	(*Job)(nil),                    // 0: keelson.v1.Job
+	(*Push)(nil),                   // 1: keelson.v1.Push
+	(*PushResult)(nil),             // 2: keelson.v1.PushResult
+	(*Pop)(nil),                    // 3: keelson.v1.Pop
+	(*PopResult)(nil),              // 4: keelson.v1.PopResult
+	(*LeaseCondition)(nil),         // 5: keelson.v1.LeaseCondition
+	(*Ack)(nil),                    // 6: keelson.v1.Ack
+	(*Extend)(nil),                 // 7: keelson.v1.Extend
+	(*Release)(nil),                // 8: keelson.v1.Release
+	(*Redrive)(nil),                // 9: keelson.v1.Redrive
+	(*RedriveResult)(nil),          // 10: keelson.v1.RedriveResult
+	(*DescribeQueue)(nil),          // 11: keelson.v1.DescribeQueue
+	(*QueueInfo)(nil),              // 12: keelson.v1.QueueInfo
+	(*ListQueues)(nil),             // 13: keelson.v1.ListQueues
+	(*ListQueuesResult)(nil),       // 14: keelson.v1.ListQueuesResult
+	(*ListDead)(nil),               // 15: keelson.v1.ListDead
+	(*ListDeadResult)(nil),         // 16: keelson.v1.ListDeadResult
+	(*ListQueuesResult_Entry)(nil), // 17: keelson.v1.ListQueuesResult.Entry
 }
 var file_api_queues_proto_depIdxs = []int32{
-	0, // 0: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
-	0, // 1: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
+	17, // 1: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
+	0,  // 2: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
+	12, // 3: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_queues_proto_init() }
@@ -1121,7 +1324,7 @@ func file_api_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_queues_proto_rawDesc), len(file_api_queues_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

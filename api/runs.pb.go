@@ -1271,7 +1271,9 @@ type ListRuns struct {
 	Page            []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only runs that are backing off after a panic, or repeating a step that has failed.
-	Failing       bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
+	Failing bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
+	// Only runs whose ids have this text in them.
+	IdContains    string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,11 +1357,20 @@ func (x *ListRuns) GetFailing() bool {
 	return false
 }
 
+func (x *ListRuns) GetIdContains() string {
+	if x != nil {
+		return x.IdContains
+	}
+	return ""
+}
+
 type ListRunsResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*RunInfo             `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Empty at the end.
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// With next_page: the list has come back to the runs that were created at this time.
+	ReachedMs     int64 `protobuf:"varint,3,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1417,13 @@ func (x *ListRunsResult) GetNextPage() []byte {
 		return x.NextPage
 	}
 	return nil
+}
+
+func (x *ListRunsResult) GetReachedMs() int64 {
+	if x != nil {
+		return x.ReachedMs
+	}
+	return 0
 }
 
 type ListSchedulesResult_Entry struct {
@@ -1563,7 +1581,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"generation\x18\x0f \x01(\rR\n" +
 	"generation\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xef\x01\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\x90\x02\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
@@ -1571,10 +1589,14 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x11created_before_ms\x18\x04 \x01(\x03R\x0fcreatedBeforeMs\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
-	"\afailing\x18\a \x01(\bR\afailing\"V\n" +
+	"\afailing\x18\a \x01(\bR\afailing\x12\x1f\n" +
+	"\vid_contains\x18\x14 \x01(\tR\n" +
+	"idContains\"u\n" +
 	"\x0eListRunsResult\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.keelson.v1.RunInfoR\x04runs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage*\xe9\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1d\n" +
+	"\n" +
+	"reached_ms\x18\x03 \x01(\x03R\treachedMs*\xe9\x01\n" +
 	"\tRunStatus\x12\x1a\n" +
 	"\x16RUN_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RUN_STATUS_READY\x10\x01\x12\x16\n" +

@@ -582,21 +582,25 @@ const file_api_service_proto_rawDesc = "" +
 	"\x03Add\x12\x0f.keelson.v1.Add\x1a\x15.keelson.v1.AddResult\x120\n" +
 	"\x04Scan\x12\x10.keelson.v1.Scan\x1a\x16.keelson.v1.ScanResult\x12;\n" +
 	"\x04Poll\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse\x12>\n" +
-	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xac\x03\n" +
+	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xb0\x04\n" +
 	"\aStreams\x126\n" +
 	"\x06Append\x12\x12.keelson.v1.Append\x1a\x18.keelson.v1.AppendResult\x127\n" +
 	"\x04Read\x12\x17.keelson.v1.ReadRequest\x1a\x16.keelson.v1.ReadResult\x12;\n" +
 	"\x06Follow\x12\x17.keelson.v1.ReadRequest\x1a\x16.keelson.v1.ReadResult0\x01\x12>\n" +
-	"\bDescribe\x12\x1a.keelson.v1.DescribeStream\x1a\x16.keelson.v1.StreamInfo\x12/\n" +
+	"\bDescribe\x12\x1a.keelson.v1.DescribeStream\x1a\x16.keelson.v1.StreamInfo\x12>\n" +
+	"\x04List\x12\x17.keelson.v1.ListStreams\x1a\x1d.keelson.v1.ListStreamsResult\x12B\n" +
+	"\n" +
+	"ListGroups\x12\x16.keelson.v1.ListGroups\x1a\x1c.keelson.v1.ListGroupsResult\x12/\n" +
 	"\x06Retain\x12\x12.keelson.v1.Retain\x1a\x11.keelson.v1.Empty\x12?\n" +
 	"\tSyncGroup\x12\x15.keelson.v1.SyncGroup\x1a\x1b.keelson.v1.SyncGroupResult\x12A\n" +
-	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xb6\x03\n" +
+	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xf4\x03\n" +
 	"\x06Queues\x120\n" +
 	"\x04Push\x12\x10.keelson.v1.Push\x1a\x16.keelson.v1.PushResult\x124\n" +
 	"\x03Pop\x12\x16.keelson.v1.PopRequest\x1a\x15.keelson.v1.PopResult\x12)\n" +
 	"\x03Ack\x12\x0f.keelson.v1.Ack\x1a\x11.keelson.v1.Empty\x12/\n" +
 	"\x06Extend\x12\x12.keelson.v1.Extend\x1a\x11.keelson.v1.Empty\x121\n" +
 	"\aRelease\x12\x13.keelson.v1.Release\x1a\x11.keelson.v1.Empty\x12<\n" +
+	"\x04List\x12\x16.keelson.v1.ListQueues\x1a\x1c.keelson.v1.ListQueuesResult\x12<\n" +
 	"\bDescribe\x12\x19.keelson.v1.DescribeQueue\x1a\x15.keelson.v1.QueueInfo\x12<\n" +
 	"\bListDead\x12\x14.keelson.v1.ListDead\x1a\x1a.keelson.v1.ListDeadResult\x129\n" +
 	"\aRedrive\x12\x13.keelson.v1.Redrive\x1a\x19.keelson.v1.RedriveResult2P\n" +
@@ -650,46 +654,52 @@ var file_api_service_proto_goTypes = []any{
 	(*Scan)(nil),                // 16: keelson.v1.Scan
 	(*Append)(nil),              // 17: keelson.v1.Append
 	(*DescribeStream)(nil),      // 18: keelson.v1.DescribeStream
-	(*Retain)(nil),              // 19: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 20: keelson.v1.SyncGroup
-	(*DescribeGroup)(nil),       // 21: keelson.v1.DescribeGroup
-	(*Push)(nil),                // 22: keelson.v1.Push
-	(*Ack)(nil),                 // 23: keelson.v1.Ack
-	(*Extend)(nil),              // 24: keelson.v1.Extend
-	(*Release)(nil),             // 25: keelson.v1.Release
-	(*DescribeQueue)(nil),       // 26: keelson.v1.DescribeQueue
-	(*ListDead)(nil),            // 27: keelson.v1.ListDead
-	(*Redrive)(nil),             // 28: keelson.v1.Redrive
-	(*Start)(nil),               // 29: keelson.v1.Start
-	(*Signal)(nil),              // 30: keelson.v1.Signal
-	(*DescribeRun)(nil),         // 31: keelson.v1.DescribeRun
-	(*History)(nil),             // 32: keelson.v1.History
-	(*ListRuns)(nil),            // 33: keelson.v1.ListRuns
-	(*Fork)(nil),                // 34: keelson.v1.Fork
-	(*Schedule)(nil),            // 35: keelson.v1.Schedule
-	(*ListSchedules)(nil),       // 36: keelson.v1.ListSchedules
-	(*KeyValue)(nil),            // 37: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 38: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 39: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 40: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 41: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 42: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 43: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 44: keelson.v1.StreamInfo
-	(*Empty)(nil),               // 45: keelson.v1.Empty
-	(*SyncGroupResult)(nil),     // 46: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 47: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 48: keelson.v1.PushResult
-	(*PopResult)(nil),           // 49: keelson.v1.PopResult
-	(*QueueInfo)(nil),           // 50: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 51: keelson.v1.ListDeadResult
-	(*RedriveResult)(nil),       // 52: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 53: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 54: keelson.v1.SignalResult
-	(*RunInfo)(nil),             // 55: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 56: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 57: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 58: keelson.v1.ListSchedulesResult
+	(*ListStreams)(nil),         // 19: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 20: keelson.v1.ListGroups
+	(*Retain)(nil),              // 21: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 22: keelson.v1.SyncGroup
+	(*DescribeGroup)(nil),       // 23: keelson.v1.DescribeGroup
+	(*Push)(nil),                // 24: keelson.v1.Push
+	(*Ack)(nil),                 // 25: keelson.v1.Ack
+	(*Extend)(nil),              // 26: keelson.v1.Extend
+	(*Release)(nil),             // 27: keelson.v1.Release
+	(*ListQueues)(nil),          // 28: keelson.v1.ListQueues
+	(*DescribeQueue)(nil),       // 29: keelson.v1.DescribeQueue
+	(*ListDead)(nil),            // 30: keelson.v1.ListDead
+	(*Redrive)(nil),             // 31: keelson.v1.Redrive
+	(*Start)(nil),               // 32: keelson.v1.Start
+	(*Signal)(nil),              // 33: keelson.v1.Signal
+	(*DescribeRun)(nil),         // 34: keelson.v1.DescribeRun
+	(*History)(nil),             // 35: keelson.v1.History
+	(*ListRuns)(nil),            // 36: keelson.v1.ListRuns
+	(*Fork)(nil),                // 37: keelson.v1.Fork
+	(*Schedule)(nil),            // 38: keelson.v1.Schedule
+	(*ListSchedules)(nil),       // 39: keelson.v1.ListSchedules
+	(*KeyValue)(nil),            // 40: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 41: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 42: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 43: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 44: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 45: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 46: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 47: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 48: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 49: keelson.v1.ListGroupsResult
+	(*Empty)(nil),               // 50: keelson.v1.Empty
+	(*SyncGroupResult)(nil),     // 51: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 52: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 53: keelson.v1.PushResult
+	(*PopResult)(nil),           // 54: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 55: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 56: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 57: keelson.v1.ListDeadResult
+	(*RedriveResult)(nil),       // 58: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 59: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 60: keelson.v1.SignalResult
+	(*RunInfo)(nil),             // 61: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 62: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 63: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 64: keelson.v1.ListSchedulesResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	8,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -707,69 +717,75 @@ var file_api_service_proto_depIdxs = []int32{
 	2,  // 12: keelson.v1.Streams.Read:input_type -> keelson.v1.ReadRequest
 	2,  // 13: keelson.v1.Streams.Follow:input_type -> keelson.v1.ReadRequest
 	18, // 14: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
-	19, // 15: keelson.v1.Streams.Retain:input_type -> keelson.v1.Retain
-	20, // 16: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
-	21, // 17: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
-	22, // 18: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
-	3,  // 19: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
-	23, // 20: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
-	24, // 21: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
-	25, // 22: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
-	26, // 23: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
-	27, // 24: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
-	28, // 25: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
-	4,  // 26: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
-	29, // 27: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
-	30, // 28: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
-	31, // 29: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
-	6,  // 30: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
-	32, // 31: keelson.v1.Workflows.History:input_type -> keelson.v1.History
-	33, // 32: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
-	7,  // 33: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
-	7,  // 34: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
-	7,  // 35: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
-	7,  // 36: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
-	34, // 37: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	35, // 38: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	36, // 39: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	37, // 40: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	38, // 41: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	39, // 42: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	40, // 43: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	41, // 44: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 45: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 46: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	42, // 47: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	43, // 48: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	43, // 49: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	44, // 50: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	45, // 51: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	46, // 52: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	47, // 53: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	48, // 54: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	49, // 55: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	45, // 56: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	45, // 57: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	45, // 58: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	50, // 59: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	51, // 60: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	52, // 61: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	5,  // 62: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	53, // 63: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	54, // 64: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	55, // 65: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	55, // 66: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	56, // 67: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	57, // 68: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	45, // 69: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	45, // 70: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	45, // 71: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	45, // 72: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	45, // 73: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	45, // 74: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	58, // 75: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	40, // [40:76] is the sub-list for method output_type
-	4,  // [4:40] is the sub-list for method input_type
+	19, // 15: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
+	20, // 16: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
+	21, // 17: keelson.v1.Streams.Retain:input_type -> keelson.v1.Retain
+	22, // 18: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
+	23, // 19: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
+	24, // 20: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
+	3,  // 21: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
+	25, // 22: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
+	26, // 23: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
+	27, // 24: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
+	28, // 25: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
+	29, // 26: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
+	30, // 27: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
+	31, // 28: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
+	4,  // 29: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
+	32, // 30: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
+	33, // 31: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
+	34, // 32: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
+	6,  // 33: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
+	35, // 34: keelson.v1.Workflows.History:input_type -> keelson.v1.History
+	36, // 35: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
+	7,  // 36: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
+	7,  // 37: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
+	7,  // 38: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
+	7,  // 39: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
+	37, // 40: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	38, // 41: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	39, // 42: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	40, // 43: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	41, // 44: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	42, // 45: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	43, // 46: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	44, // 47: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 48: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 49: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	45, // 50: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	46, // 51: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	46, // 52: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	47, // 53: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	48, // 54: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	49, // 55: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	50, // 56: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	51, // 57: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	52, // 58: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	53, // 59: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	54, // 60: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	50, // 61: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	50, // 62: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	50, // 63: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	55, // 64: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	56, // 65: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	57, // 66: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	58, // 67: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	5,  // 68: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	59, // 69: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	60, // 70: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	61, // 71: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	61, // 72: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	62, // 73: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	63, // 74: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	50, // 75: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	50, // 76: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	50, // 77: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	50, // 78: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	50, // 79: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	50, // 80: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	64, // 81: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	43, // [43:82] is the sub-list for method output_type
+	4,  // [4:43] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

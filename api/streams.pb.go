@@ -599,6 +599,129 @@ func (x *StreamInfo) GetMaxBytes() uint64 {
 	return 0
 }
 
+// ListStreams lists one slot range's streams by name.
+type ListStreams struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only names above this one.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreams) Reset() {
+	*x = ListStreams{}
+	mi := &file_api_streams_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreams) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreams) ProtoMessage() {}
+
+func (x *ListStreams) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreams.ProtoReflect.Descriptor instead.
+func (*ListStreams) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListStreams) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListStreams) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListStreams) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListStreamsResult struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Streams []*StreamInfo          `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
+	// As in a ScanResult.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStreamsResult) Reset() {
+	*x = ListStreamsResult{}
+	mi := &file_api_streams_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStreamsResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStreamsResult) ProtoMessage() {}
+
+func (x *ListStreamsResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStreamsResult.ProtoReflect.Descriptor instead.
+func (*ListStreamsResult) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListStreamsResult) GetStreams() []*StreamInfo {
+	if x != nil {
+		return x.Streams
+	}
+	return nil
+}
+
+func (x *ListStreamsResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ListStreamsResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 // Position is the next offset that a consumer group will read from a stream.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +733,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +745,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +758,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{9}
+	return file_api_streams_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Position) GetStream() string {
@@ -676,7 +799,7 @@ type SyncGroup struct {
 
 func (x *SyncGroup) Reset() {
 	*x = SyncGroup{}
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +811,7 @@ func (x *SyncGroup) String() string {
 func (*SyncGroup) ProtoMessage() {}
 
 func (x *SyncGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +824,7 @@ func (x *SyncGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroup.ProtoReflect.Descriptor instead.
 func (*SyncGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{10}
+	return file_api_streams_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncGroup) GetGroup() string {
@@ -763,7 +886,7 @@ type SyncGroupResult struct {
 
 func (x *SyncGroupResult) Reset() {
 	*x = SyncGroupResult{}
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +898,7 @@ func (x *SyncGroupResult) String() string {
 func (*SyncGroupResult) ProtoMessage() {}
 
 func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +911,7 @@ func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroupResult.ProtoReflect.Descriptor instead.
 func (*SyncGroupResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{11}
+	return file_api_streams_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncGroupResult) GetAssigned() []*Position {
@@ -807,7 +930,7 @@ type DescribeGroup struct {
 
 func (x *DescribeGroup) Reset() {
 	*x = DescribeGroup{}
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +942,7 @@ func (x *DescribeGroup) String() string {
 func (*DescribeGroup) ProtoMessage() {}
 
 func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +955,7 @@ func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeGroup.ProtoReflect.Descriptor instead.
 func (*DescribeGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{12}
+	return file_api_streams_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeGroup) GetGroup() string {
@@ -846,13 +969,14 @@ type GroupInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	Streams       []*GroupInfo_Stream    `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +988,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1001,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{13}
+	return file_api_streams_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupInfo) GetMembers() []string {
@@ -894,6 +1018,145 @@ func (x *GroupInfo) GetStreams() []*GroupInfo_Stream {
 	return nil
 }
 
+func (x *GroupInfo) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+// ListGroups lists one slot range's consumer groups by name.
+type ListGroups struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only names above this one.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only groups that read this stream, and none of their other streams.
+	Stream        string `protobuf:"bytes,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGroups) Reset() {
+	*x = ListGroups{}
+	mi := &file_api_streams_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGroups) ProtoMessage() {}
+
+func (x *ListGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
+func (*ListGroups) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListGroups) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListGroups) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListGroups) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListGroups) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+type ListGroupsResult struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*GroupInfo           `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// As in a ScanResult.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGroupsResult) Reset() {
+	*x = ListGroupsResult{}
+	mi := &file_api_streams_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGroupsResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGroupsResult) ProtoMessage() {}
+
+func (x *ListGroupsResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGroupsResult.ProtoReflect.Descriptor instead.
+func (*ListGroupsResult) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListGroupsResult) GetGroups() []*GroupInfo {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ListGroupsResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ListGroupsResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type GroupInfo_Stream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -905,7 +1168,7 @@ type GroupInfo_Stream struct {
 
 func (x *GroupInfo_Stream) Reset() {
 	*x = GroupInfo_Stream{}
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1180,7 @@ func (x *GroupInfo_Stream) String() string {
 func (*GroupInfo_Stream) ProtoMessage() {}
 
 func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1193,7 @@ func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo_Stream.ProtoReflect.Descriptor instead.
 func (*GroupInfo_Stream) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_streams_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *GroupInfo_Stream) GetStream() string {
@@ -1002,7 +1265,15 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x05 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\":\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"Q\n" +
+	"\vListStreams\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"o\n" +
+	"\x11ListStreamsResult\x120\n" +
+	"\astreams\x18\x01 \x03(\v2\x16.keelson.v1.StreamInfoR\astreams\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\":\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xef\x01\n" +
@@ -1018,14 +1289,25 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x0fSyncGroupResult\x120\n" +
 	"\bassigned\x18\x01 \x03(\v2\x14.keelson.v1.PositionR\bassigned\"%\n" +
 	"\rDescribeGroup\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\xad\x01\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xc3\x01\n" +
 	"\tGroupInfo\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x126\n" +
-	"\astreams\x18\x02 \x03(\v2\x1c.keelson.v1.GroupInfo.StreamR\astreams\x1aN\n" +
+	"\astreams\x18\x02 \x03(\v2\x1c.keelson.v1.GroupInfo.StreamR\astreams\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x1aN\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05ownerB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"h\n" +
+	"\n" +
+	"ListGroups\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06stream\x18\x04 \x01(\tR\x06stream\"k\n" +
+	"\x10ListGroupsResult\x12-\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.keelson.v1.GroupInfoR\x06groups\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05afterB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_streams_proto_rawDescOnce sync.Once
@@ -1039,35 +1321,41 @@ func file_api_streams_proto_rawDescGZIP() []byte {
 	return file_api_streams_proto_rawDescData
 }
 
-var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_streams_proto_goTypes = []any{
-	(*Record)(nil),           // 0: keelson.v1.Record
-	(*StreamCondition)(nil),  // 1: keelson.v1.StreamCondition
-	(*Append)(nil),           // 2: keelson.v1.Append
-	(*AppendResult)(nil),     // 3: keelson.v1.AppendResult
-	(*Retain)(nil),           // 4: keelson.v1.Retain
-	(*Read)(nil),             // 5: keelson.v1.Read
-	(*ReadResult)(nil),       // 6: keelson.v1.ReadResult
-	(*DescribeStream)(nil),   // 7: keelson.v1.DescribeStream
-	(*StreamInfo)(nil),       // 8: keelson.v1.StreamInfo
-	(*Position)(nil),         // 9: keelson.v1.Position
-	(*SyncGroup)(nil),        // 10: keelson.v1.SyncGroup
-	(*SyncGroupResult)(nil),  // 11: keelson.v1.SyncGroupResult
-	(*DescribeGroup)(nil),    // 12: keelson.v1.DescribeGroup
-	(*GroupInfo)(nil),        // 13: keelson.v1.GroupInfo
-	(*GroupInfo_Stream)(nil), // 14: keelson.v1.GroupInfo.Stream
+	(*Record)(nil),            // 0: keelson.v1.Record
+	(*StreamCondition)(nil),   // 1: keelson.v1.StreamCondition
+	(*Append)(nil),            // 2: keelson.v1.Append
+	(*AppendResult)(nil),      // 3: keelson.v1.AppendResult
+	(*Retain)(nil),            // 4: keelson.v1.Retain
+	(*Read)(nil),              // 5: keelson.v1.Read
+	(*ReadResult)(nil),        // 6: keelson.v1.ReadResult
+	(*DescribeStream)(nil),    // 7: keelson.v1.DescribeStream
+	(*StreamInfo)(nil),        // 8: keelson.v1.StreamInfo
+	(*ListStreams)(nil),       // 9: keelson.v1.ListStreams
+	(*ListStreamsResult)(nil), // 10: keelson.v1.ListStreamsResult
+	(*Position)(nil),          // 11: keelson.v1.Position
+	(*SyncGroup)(nil),         // 12: keelson.v1.SyncGroup
+	(*SyncGroupResult)(nil),   // 13: keelson.v1.SyncGroupResult
+	(*DescribeGroup)(nil),     // 14: keelson.v1.DescribeGroup
+	(*GroupInfo)(nil),         // 15: keelson.v1.GroupInfo
+	(*ListGroups)(nil),        // 16: keelson.v1.ListGroups
+	(*ListGroupsResult)(nil),  // 17: keelson.v1.ListGroupsResult
+	(*GroupInfo_Stream)(nil),  // 18: keelson.v1.GroupInfo.Stream
 }
 var file_api_streams_proto_depIdxs = []int32{
 	0,  // 0: keelson.v1.ReadResult.records:type_name -> keelson.v1.Record
-	9,  // 1: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
-	9,  // 2: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
-	9,  // 3: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
-	14, // 4: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	8,  // 1: keelson.v1.ListStreamsResult.streams:type_name -> keelson.v1.StreamInfo
+	11, // 2: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
+	11, // 3: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
+	11, // 4: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
+	18, // 5: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
+	15, // 6: keelson.v1.ListGroupsResult.groups:type_name -> keelson.v1.GroupInfo
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_streams_proto_init() }
@@ -1086,7 +1374,7 @@ func file_api_streams_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_streams_proto_rawDesc), len(file_api_streams_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

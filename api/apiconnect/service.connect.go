@@ -63,6 +63,10 @@ const (
 	StreamsFollowProcedure = "/keelson.v1.Streams/Follow"
 	// StreamsDescribeProcedure is the fully-qualified name of the Streams's Describe RPC.
 	StreamsDescribeProcedure = "/keelson.v1.Streams/Describe"
+	// StreamsListProcedure is the fully-qualified name of the Streams's List RPC.
+	StreamsListProcedure = "/keelson.v1.Streams/List"
+	// StreamsListGroupsProcedure is the fully-qualified name of the Streams's ListGroups RPC.
+	StreamsListGroupsProcedure = "/keelson.v1.Streams/ListGroups"
 	// StreamsRetainProcedure is the fully-qualified name of the Streams's Retain RPC.
 	StreamsRetainProcedure = "/keelson.v1.Streams/Retain"
 	// StreamsSyncGroupProcedure is the fully-qualified name of the Streams's SyncGroup RPC.
@@ -79,6 +83,8 @@ const (
 	QueuesExtendProcedure = "/keelson.v1.Queues/Extend"
 	// QueuesReleaseProcedure is the fully-qualified name of the Queues's Release RPC.
 	QueuesReleaseProcedure = "/keelson.v1.Queues/Release"
+	// QueuesListProcedure is the fully-qualified name of the Queues's List RPC.
+	QueuesListProcedure = "/keelson.v1.Queues/List"
 	// QueuesDescribeProcedure is the fully-qualified name of the Queues's Describe RPC.
 	QueuesDescribeProcedure = "/keelson.v1.Queues/Describe"
 	// QueuesListDeadProcedure is the fully-qualified name of the Queues's ListDead RPC.
@@ -379,6 +385,9 @@ type StreamsClient interface {
 	Read(context.Context, *api.ReadRequest) (*api.ReadResult, error)
 	Follow(context.Context, *api.ReadRequest) (*connect.ServerStreamForClient[api.ReadResult], error)
 	Describe(context.Context, *api.DescribeStream) (*api.StreamInfo, error)
+	// List and ListGroups merge all partitions in name order.
+	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
+	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
 	Retain(context.Context, *api.Retain) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
@@ -419,6 +428,18 @@ func NewStreamsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(streamsMethods.ByName("Describe")),
 			connect.WithClientOptions(opts...),
 		),
+		list: connect.NewClient[api.ListStreams, api.ListStreamsResult](
+			httpClient,
+			baseURL+StreamsListProcedure,
+			connect.WithSchema(streamsMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		listGroups: connect.NewClient[api.ListGroups, api.ListGroupsResult](
+			httpClient,
+			baseURL+StreamsListGroupsProcedure,
+			connect.WithSchema(streamsMethods.ByName("ListGroups")),
+			connect.WithClientOptions(opts...),
+		),
 		retain: connect.NewClient[api.Retain, api.Empty](
 			httpClient,
 			baseURL+StreamsRetainProcedure,
@@ -446,6 +467,8 @@ type streamsClient struct {
 	read          *connect.Client[api.ReadRequest, api.ReadResult]
 	follow        *connect.Client[api.ReadRequest, api.ReadResult]
 	describe      *connect.Client[api.DescribeStream, api.StreamInfo]
+	list          *connect.Client[api.ListStreams, api.ListStreamsResult]
+	listGroups    *connect.Client[api.ListGroups, api.ListGroupsResult]
 	retain        *connect.Client[api.Retain, api.Empty]
 	syncGroup     *connect.Client[api.SyncGroup, api.SyncGroupResult]
 	describeGroup *connect.Client[api.DescribeGroup, api.GroupInfo]
@@ -477,6 +500,24 @@ func (c *streamsClient) Follow(ctx context.Context, req *api.ReadRequest) (*conn
 // Describe calls keelson.v1.Streams.Describe.
 func (c *streamsClient) Describe(ctx context.Context, req *api.DescribeStream) (*api.StreamInfo, error) {
 	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// List calls keelson.v1.Streams.List.
+func (c *streamsClient) List(ctx context.Context, req *api.ListStreams) (*api.ListStreamsResult, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListGroups calls keelson.v1.Streams.ListGroups.
+func (c *streamsClient) ListGroups(ctx context.Context, req *api.ListGroups) (*api.ListGroupsResult, error) {
+	response, err := c.listGroups.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -516,6 +557,9 @@ type StreamsHandler interface {
 	Read(context.Context, *api.ReadRequest) (*api.ReadResult, error)
 	Follow(context.Context, *api.ReadRequest, *connect.ServerStream[api.ReadResult]) error
 	Describe(context.Context, *api.DescribeStream) (*api.StreamInfo, error)
+	// List and ListGroups merge all partitions in name order.
+	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
+	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
 	Retain(context.Context, *api.Retain) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
@@ -552,6 +596,18 @@ func NewStreamsHandler(svc StreamsHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(streamsMethods.ByName("Describe")),
 		connect.WithHandlerOptions(opts...),
 	)
+	streamsListHandler := connect.NewUnaryHandlerSimple(
+		StreamsListProcedure,
+		svc.List,
+		connect.WithSchema(streamsMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	streamsListGroupsHandler := connect.NewUnaryHandlerSimple(
+		StreamsListGroupsProcedure,
+		svc.ListGroups,
+		connect.WithSchema(streamsMethods.ByName("ListGroups")),
+		connect.WithHandlerOptions(opts...),
+	)
 	streamsRetainHandler := connect.NewUnaryHandlerSimple(
 		StreamsRetainProcedure,
 		svc.Retain,
@@ -580,6 +636,10 @@ func NewStreamsHandler(svc StreamsHandler, opts ...connect.HandlerOption) (strin
 			streamsFollowHandler.ServeHTTP(w, r)
 		case StreamsDescribeProcedure:
 			streamsDescribeHandler.ServeHTTP(w, r)
+		case StreamsListProcedure:
+			streamsListHandler.ServeHTTP(w, r)
+		case StreamsListGroupsProcedure:
+			streamsListGroupsHandler.ServeHTTP(w, r)
 		case StreamsRetainProcedure:
 			streamsRetainHandler.ServeHTTP(w, r)
 		case StreamsSyncGroupProcedure:
@@ -611,6 +671,14 @@ func (UnimplementedStreamsHandler) Describe(context.Context, *api.DescribeStream
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.Describe is not implemented"))
 }
 
+func (UnimplementedStreamsHandler) List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.List is not implemented"))
+}
+
+func (UnimplementedStreamsHandler) ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.ListGroups is not implemented"))
+}
+
 func (UnimplementedStreamsHandler) Retain(context.Context, *api.Retain) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.Retain is not implemented"))
 }
@@ -631,7 +699,8 @@ type QueuesClient interface {
 	Ack(context.Context, *api.Ack) (*api.Empty, error)
 	Extend(context.Context, *api.Extend) (*api.Empty, error)
 	Release(context.Context, *api.Release) (*api.Empty, error)
-	// Describe, ListDead and Redrive cover all partitions.
+	// List, Describe, ListDead and Redrive cover all partitions.
+	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter.
@@ -679,6 +748,12 @@ func NewQueuesClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(queuesMethods.ByName("Release")),
 			connect.WithClientOptions(opts...),
 		),
+		list: connect.NewClient[api.ListQueues, api.ListQueuesResult](
+			httpClient,
+			baseURL+QueuesListProcedure,
+			connect.WithSchema(queuesMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
 		describe: connect.NewClient[api.DescribeQueue, api.QueueInfo](
 			httpClient,
 			baseURL+QueuesDescribeProcedure,
@@ -707,6 +782,7 @@ type queuesClient struct {
 	ack      *connect.Client[api.Ack, api.Empty]
 	extend   *connect.Client[api.Extend, api.Empty]
 	release  *connect.Client[api.Release, api.Empty]
+	list     *connect.Client[api.ListQueues, api.ListQueuesResult]
 	describe *connect.Client[api.DescribeQueue, api.QueueInfo]
 	listDead *connect.Client[api.ListDead, api.ListDeadResult]
 	redrive  *connect.Client[api.Redrive, api.RedriveResult]
@@ -757,6 +833,15 @@ func (c *queuesClient) Release(ctx context.Context, req *api.Release) (*api.Empt
 	return nil, err
 }
 
+// List calls keelson.v1.Queues.List.
+func (c *queuesClient) List(ctx context.Context, req *api.ListQueues) (*api.ListQueuesResult, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Describe calls keelson.v1.Queues.Describe.
 func (c *queuesClient) Describe(ctx context.Context, req *api.DescribeQueue) (*api.QueueInfo, error) {
 	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
@@ -792,7 +877,8 @@ type QueuesHandler interface {
 	Ack(context.Context, *api.Ack) (*api.Empty, error)
 	Extend(context.Context, *api.Extend) (*api.Empty, error)
 	Release(context.Context, *api.Release) (*api.Empty, error)
-	// Describe, ListDead and Redrive cover all partitions.
+	// List, Describe, ListDead and Redrive cover all partitions.
+	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter.
@@ -836,6 +922,12 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(queuesMethods.ByName("Release")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queuesListHandler := connect.NewUnaryHandlerSimple(
+		QueuesListProcedure,
+		svc.List,
+		connect.WithSchema(queuesMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
 	queuesDescribeHandler := connect.NewUnaryHandlerSimple(
 		QueuesDescribeProcedure,
 		svc.Describe,
@@ -866,6 +958,8 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 			queuesExtendHandler.ServeHTTP(w, r)
 		case QueuesReleaseProcedure:
 			queuesReleaseHandler.ServeHTTP(w, r)
+		case QueuesListProcedure:
+			queuesListHandler.ServeHTTP(w, r)
 		case QueuesDescribeProcedure:
 			queuesDescribeHandler.ServeHTTP(w, r)
 		case QueuesListDeadProcedure:
@@ -899,6 +993,10 @@ func (UnimplementedQueuesHandler) Extend(context.Context, *api.Extend) (*api.Emp
 
 func (UnimplementedQueuesHandler) Release(context.Context, *api.Release) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.Release is not implemented"))
+}
+
+func (UnimplementedQueuesHandler) List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.List is not implemented"))
 }
 
 func (UnimplementedQueuesHandler) Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error) {
@@ -998,6 +1096,7 @@ type WorkflowsClient interface {
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
 	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
+	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	Cancel(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)
@@ -1243,6 +1342,7 @@ type WorkflowsHandler interface {
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
 	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
+	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	Cancel(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)

@@ -12,7 +12,7 @@ import (
 
 func (g *globals) queueCommand() *cobra.Command {
 	return noun("queue", "Push jobs, lease them, and look after dead letters",
-		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueInfo(), g.queueDead(), g.queueRedrive())
+		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueList(), g.queueInfo(), g.queueDead(), g.queueRedrive())
 }
 
 func (g *globals) queuePush() *cobra.Command {
@@ -96,6 +96,19 @@ func (g *globals) queueRelease() *cobra.Command {
 	cmd.Flags().DurationVar(&delay, "delay", 0, "when the job is ready again (default: doubles with each attempt)")
 	cmd.Flags().StringVar(&cause, "error", "", "why, for the next holder and the list of dead letters")
 	return writer(cmd)
+}
+
+func (g *globals) queueList() *cobra.Command {
+	cmd := g.listVerb("ls [PREFIX]", cobra.MaximumNArgs(1), "List the queues that have jobs", "  keelson queue ls",
+		func(s *session, args []string, limit int) error {
+			queues := s.Queues(s.ctx, s.namespace, &api.ListQueues{Prefix: optional(args, 0), Limit: pageFor(limit)})
+			return printList(s, queues, limit, []any{"QUEUE", "READY", "WAITING", "LEASED", "DEAD", "OLDEST READY"},
+				func(q *api.ListQueuesResult_Entry) []any {
+					return []any{q.Queue, q.Jobs.Ready, q.Jobs.Waiting, q.Jobs.Leased, q.Jobs.Dead, stamp(q.OldestPushedAtMs)}
+				})
+		})
+	cmd.Aliases = []string{"list"}
+	return cmd
 }
 
 func (g *globals) queueInfo() *cobra.Command {

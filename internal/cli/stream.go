@@ -14,7 +14,7 @@ import (
 
 func (g *globals) streamCommand() *cobra.Command {
 	return noun("stream", "Append to streams, and read them", g.streamAppend(), g.streamRead(), g.streamConsume(),
-		g.streamInfo(), g.streamRetain(), g.streamGroup())
+		g.streamList(), g.streamInfo(), g.streamRetain(), g.streamGroups(), g.streamGroup())
 }
 
 func (g *globals) streamAppend() *cobra.Command {
@@ -145,6 +145,17 @@ func (s *session) printConsumed(r keelson.Record[[]byte]) error {
 	return json.NewEncoder(s.out).Encode(map[string]any{"stream": r.Stream, "record": json.RawMessage(encoded)})
 }
 
+func (g *globals) streamList() *cobra.Command {
+	cmd := g.listVerb("ls [PREFIX]", cobra.MaximumNArgs(1), "List streams by name", "  keelson stream ls events/",
+		func(s *session, args []string, limit int) error {
+			streams := s.Streams(s.ctx, s.namespace, &api.ListStreams{Prefix: optional(args, 0), Limit: pageFor(limit)})
+			return printList(s, streams, limit, []any{"STREAM", "FIRST", "END", "BYTES"},
+				func(info *api.StreamInfo) []any { return []any{info.Stream, info.FirstOffset, info.End, info.Bytes} })
+		})
+	cmd.Aliases = []string{"list"}
+	return cmd
+}
+
 func (g *globals) streamInfo() *cobra.Command {
 	return g.verb("info STREAM", cobra.ExactArgs(1), "Show how much of a stream is kept", "  keelson stream info events",
 		func(s *session, args []string) error {
@@ -170,6 +181,15 @@ func (g *globals) streamRetain() *cobra.Command {
 	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for no limit")
 	cmd.MarkFlagsOneRequired("max-age", "max-bytes")
 	return cmd
+}
+
+func (g *globals) streamGroups() *cobra.Command {
+	return g.listVerb("groups [PREFIX]", cobra.MaximumNArgs(1), "List consumer groups by name", "  keelson stream groups",
+		func(s *session, args []string, limit int) error {
+			groups := s.Groups(s.ctx, s.namespace, &api.ListGroups{Prefix: optional(args, 0), Limit: pageFor(limit)})
+			return printList(s, groups, limit, []any{"GROUP", "MEMBERS", "STREAMS"},
+				func(info *api.GroupInfo) []any { return []any{info.Group, len(info.Members), len(info.Streams)} })
+		})
 }
 
 func (g *globals) streamGroup() *cobra.Command {

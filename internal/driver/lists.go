@@ -5,7 +5,11 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -13,20 +17,26 @@ import (
 // This file lists things across partitions. Each list has one order over the whole cluster, so the
 // last item of a page is all that the next page needs, whatever has been split meanwhile.
 
+// searchTime is how long a page goes on looking for items, before it tells how far it has come.
+const searchTime = 500 * time.Millisecond
+
 type item interface{ SizeVT() int }
 
 // page is the beginning of a list.
 type page[T item] struct {
 	items []T
 	more  bool
+	// next is set with more: the next page begins after it. It may lie beyond the last item, and
+	// then has only what compare looks at.
+	next T
 }
 
-// next is the item after which the next page begins, or nil if there is none.
-func (p page[T]) next() (last T) {
-	if p.more {
-		last = p.items[len(p.items)-1]
+// pageOf is a page that ends with its last item.
+func pageOf[T item](items []T, more bool) page[T] {
+	if !more {
+		return page[T]{items: items}
 	}
-	return last
+	return page[T]{items, true, items[len(items)-1]}
 }
 
 // lister describes one list, from some point on.
@@ -34,9 +44,13 @@ type lister[T item] struct {
 	span    span
 	limit   int
 	compare func(a, b T) int
-	// fetch gets about limit items of one partition, and at least one if there are more. They follow
+	// fetch gets about limit items of one partition, and gets further if there are more. They follow
 	// the item after, or the list's starting point if that is nil.
 	fetch func(ctx context.Context, s span, after T, limit uint32) (page[T], error)
+	// add is set if each partition has a share of the same item.
+	add func(sum, share T)
+	// searches is set if a page may end short, after searchTime.
+	searches bool
 }
 
 // page merges the partitions' lists. Items that compare as equal are never parted, so it may run
@@ -45,7 +59,7 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 	// Names are spread evenly, so a little over an even share from each is usually enough.
 	parts := len(d.cut(l.span))
 	share := uint32(min(l.limit, 2*l.limit/parts+4))
-	for bytes := 0; ; after = merged.items[len(merged.items)-1] {
+	for bytes, began := 0, time.Now(); ; after = merged.next {
 		pages, err := each(ctx, d, l.span, func(ctx context.Context, s span) (page[T], error) {
 			return l.fetch(ctx, s, after, share)
 		})
@@ -56,11 +70,12 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 		for i, next := range round.items {
 			full := len(merged.items) >= l.limit || bytes >= api.MaxPageBytes
 			if full && (i == 0 || l.compare(round.items[i-1], next) != 0) {
-				return page[T]{merged.items, true}, nil
+				return pageOf(merged.items, true), nil
 			}
 			merged.items, bytes = append(merged.items, next), bytes+next.SizeVT()
 		}
-		if merged.more = round.more; !merged.more || len(merged.items) >= l.limit {
+		merged.more, merged.next = round.more, round.next
+		if !merged.more || len(merged.items) >= l.limit || l.searches && time.Since(began) >= searchTime {
 			return merged, nil
 		}
 	}
@@ -68,17 +83,27 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 
 // merge keeps the items before which no partition can have another.
 func (l lister[T]) merge(pages []page[T]) (merged page[T]) {
-	var horizon T
 	for _, p := range pages {
 		merged.items = append(merged.items, p.items...)
-		if p.more && (!merged.more || l.compare(p.next(), horizon) < 0) {
-			horizon, merged.more = p.next(), true
+		if p.more && (!merged.more || l.compare(p.next, merged.next) < 0) {
+			merged.next, merged.more = p.next, true
 		}
 	}
 	if merged.more {
-		merged.items = slices.DeleteFunc(merged.items, func(t T) bool { return l.compare(t, horizon) > 0 })
+		merged.items = slices.DeleteFunc(merged.items, func(t T) bool { return l.compare(t, merged.next) > 0 })
 	}
-	slices.SortStableFunc(merged.items, l.compare)
+	if slices.SortStableFunc(merged.items, l.compare); l.add == nil {
+		return merged
+	}
+	var sums []T
+	for _, share := range merged.items {
+		if n := len(sums); n > 0 && l.compare(sums[n-1], share) == 0 {
+			l.add(sums[n-1], share)
+		} else {
+			sums = append(sums, share)
+		}
+	}
+	merged.items = sums
 	return merged
 }
 
@@ -90,27 +115,49 @@ func (l lister[T]) first(ctx context.Context, d *Driver) (page[T], error) {
 // all yields the items of every page. An error is the last thing yielded.
 func (l lister[T]) all(ctx context.Context, d *Driver) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		var none, last T
-		for more := true; more; {
-			p, err := l.page(ctx, d, last)
-			if err != nil {
-				yield(none, err)
+		for p := (page[T]{more: true}); p.more; {
+			var err error
+			if p, err = l.page(ctx, d, p.next); err != nil {
+				yield(p.next, err)
 				return
 			}
-			for _, last = range p.items {
-				if !yield(last, nil) {
+			for _, item := range p.items {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			more = p.more
 		}
+	}
+}
+
+// ending is how a partition's answer to a list by name ends. It may have no items, and still have more.
+type ending interface {
+	GetMore() bool
+	GetAfter() string
+}
+
+// byName lists items in the order of their names. ask gets a partition's next ones, above a name.
+func byName[T item](s span, start string, limit uint32, name func(T) string,
+	ask func(ctx context.Context, s span, after string, limit uint32) ([]T, ending, error),
+) lister[T] {
+	return lister[T]{
+		span: s, limit: api.PageLimit(limit),
+		compare: func(a, b T) int { return cmp.Compare(name(a), name(b)) },
+		fetch: func(ctx context.Context, s span, last T, limit uint32) (page[T], error) {
+			for after := cmp.Or(name(last), start); ; {
+				items, got, err := ask(ctx, s, after, limit)
+				if after = got.GetAfter(); len(items) > 0 || !got.GetMore() {
+					return pageOf(items, got.GetMore()), err
+				}
+			}
+		},
 	}
 }
 
 // Scan is one page of keys, in name order.
 func (d *Driver) Scan(ctx context.Context, namespace string, consistency api.Consistency, scan *api.Scan) (*api.ScanResult, error) {
 	p, err := d.keys(namespace, consistency, scan).first(ctx, d)
-	return &api.ScanResult{Keys: p.items, More: p.more, After: p.next().GetKey()}, err
+	return &api.ScanResult{Keys: p.items, More: p.more, After: p.next.GetKey()}, err
 }
 
 // Keys is Scan, page after page.
@@ -119,26 +166,87 @@ func (d *Driver) Keys(ctx context.Context, namespace string, consistency api.Con
 }
 
 func (d *Driver) keys(namespace string, consistency api.Consistency, scan *api.Scan) lister[*api.KeyValue] {
-	return lister[*api.KeyValue]{
-		span: spanOf(namespace, scan.Prefix), limit: api.PageLimit(scan.Limit),
-		compare: func(a, b *api.KeyValue) int { return cmp.Compare(a.Key, b.Key) },
-		fetch: func(ctx context.Context, s span, after *api.KeyValue, limit uint32) (page[*api.KeyValue], error) {
-			part := &api.Scan{Prefix: scan.Prefix, After: cmp.Or(after.GetKey(), scan.After), Limit: limit}
-			for {
-				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Consistency: consistency, Kind: &api.Query_Scan{Scan: part}})
-				got := reply.GetScan()
-				if part.After = got.GetAfter(); len(got.GetKeys()) > 0 || !got.GetMore() {
-					return page[*api.KeyValue]{got.GetKeys(), got.GetMore()}, err
-				}
-			}
-		},
+	return byName(spanOf(namespace, scan.Prefix), scan.After, scan.Limit, (*api.KeyValue).GetKey,
+		func(ctx context.Context, s span, after string, limit uint32) ([]*api.KeyValue, ending, error) {
+			q := &api.Query_Scan{Scan: &api.Scan{Prefix: scan.Prefix, After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Consistency: consistency, Kind: q})
+			return reply.GetScan().GetKeys(), reply.GetScan(), err
+		})
+}
+
+// ListStreams is one page of streams, in name order.
+func (d *Driver) ListStreams(ctx context.Context, namespace string, list *api.ListStreams) (*api.ListStreamsResult, error) {
+	p, err := d.streams(namespace, list).first(ctx, d)
+	return &api.ListStreamsResult{Streams: p.items, More: p.more, After: p.next.GetStream()}, err
+}
+
+// Streams is ListStreams, page after page.
+func (d *Driver) Streams(ctx context.Context, namespace string, list *api.ListStreams) iter.Seq2[*api.StreamInfo, error] {
+	return d.streams(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) streams(namespace string, list *api.ListStreams) lister[*api.StreamInfo] {
+	return byName(spanOf(namespace, list.Prefix), list.After, list.Limit, (*api.StreamInfo).GetStream,
+		func(ctx context.Context, s span, after string, limit uint32) ([]*api.StreamInfo, ending, error) {
+			q := &api.Query_ListStreams{ListStreams: &api.ListStreams{Prefix: list.Prefix, After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListStreams().GetStreams(), reply.GetListStreams(), err
+		})
+}
+
+// ListGroups is one page of consumer groups, in name order.
+func (d *Driver) ListGroups(ctx context.Context, namespace string, list *api.ListGroups) (*api.ListGroupsResult, error) {
+	p, err := d.groups(namespace, list).first(ctx, d)
+	return &api.ListGroupsResult{Groups: p.items, More: p.more, After: p.next.GetGroup()}, err
+}
+
+// Groups is ListGroups, page after page.
+func (d *Driver) Groups(ctx context.Context, namespace string, list *api.ListGroups) iter.Seq2[*api.GroupInfo, error] {
+	return d.groups(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) groups(namespace string, list *api.ListGroups) lister[*api.GroupInfo] {
+	return byName(spanOf(namespace, list.Prefix), list.After, list.Limit, (*api.GroupInfo).GetGroup,
+		func(ctx context.Context, s span, after string, limit uint32) ([]*api.GroupInfo, ending, error) {
+			q := &api.Query_ListGroups{ListGroups: &api.ListGroups{Prefix: list.Prefix, After: after, Limit: limit, Stream: list.Stream}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListGroups().GetGroups(), reply.GetListGroups(), err
+		})
+}
+
+type queueEntry = *api.ListQueuesResult_Entry
+
+// ListQueues is one page of the queues that have jobs, in name order.
+func (d *Driver) ListQueues(ctx context.Context, namespace string, list *api.ListQueues) (*api.ListQueuesResult, error) {
+	p, err := d.queues(namespace, list).first(ctx, d)
+	return &api.ListQueuesResult{Queues: p.items, More: p.more, After: p.next.GetQueue()}, err
+}
+
+// Queues is ListQueues, page after page.
+func (d *Driver) Queues(ctx context.Context, namespace string, list *api.ListQueues) iter.Seq2[*api.ListQueuesResult_Entry, error] {
+	return d.queues(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) queues(namespace string, list *api.ListQueues) lister[queueEntry] {
+	l := byName(spanOf(namespace, ""), list.After, list.Limit, queueEntry.GetQueue,
+		func(ctx context.Context, s span, after string, limit uint32) ([]queueEntry, ending, error) {
+			q := &api.Query_ListQueues{ListQueues: &api.ListQueues{Prefix: list.Prefix, After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListQueues().GetQueues(), reply.GetListQueues(), err
+		})
+	l.add = func(sum, share queueEntry) {
+		addJobs(sum.Jobs, share.Jobs)
+		if at := share.OldestPushedAtMs; at != 0 {
+			sum.OldestPushedAtMs = min(cmp.Or(sum.OldestPushedAtMs, at), at)
+		}
 	}
+	return l
 }
 
 // ListDead is one page of a queue's dead letters, by number.
 func (d *Driver) ListDead(ctx context.Context, namespace string, list *api.ListDead) (*api.ListDeadResult, error) {
 	p, err := d.deadLetters(namespace, list).first(ctx, d)
-	return &api.ListDeadResult{Jobs: p.items, More: p.more, After: p.next().GetId()}, err
+	return &api.ListDeadResult{Jobs: p.items, More: p.more, After: p.next.GetId()}, err
 }
 
 // DeadLetters is ListDead, page after page.
@@ -160,7 +268,7 @@ func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.J
 				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
 				got := reply.GetListDead()
 				if part.After = got.GetAfter(); len(got.GetJobs()) > 0 || !got.GetMore() {
-					return page[*api.Job]{got.GetJobs(), got.GetMore()}, err
+					return pageOf(got.GetJobs(), got.GetMore()), err
 				}
 			}
 		},
@@ -187,12 +295,12 @@ func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[sch
 		fetch: func(ctx context.Context, s span, after schedule, limit uint32) (page[schedule], error) {
 			part := &api.ListSchedules{After: cmp.Or(after.GetSchedule().GetName(), list.After), Limit: limit}
 			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListSchedules{ListSchedules: part}})
-			return page[schedule]{reply.GetListSchedules().GetSchedules(), reply.GetListSchedules().GetMore()}, err
+			return pageOf(reply.GetListSchedules().GetSchedules(), reply.GetListSchedules().GetMore()), err
 		},
 	}
 }
 
-// ListRuns is one page of runs, newest first. Its page token is the time at which its last was created.
+// ListRuns is one page of runs, newest first. Its page token is the time that it has come back to.
 func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
 	var after *api.RunInfo
 	if len(list.Page) > 0 {
@@ -205,7 +313,7 @@ func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListR
 	p, err := d.runs(namespace, list).page(ctx, d, after)
 	result := &api.ListRunsResult{Runs: p.items}
 	if p.more {
-		result.NextPage = binary.AppendVarint(nil, p.next().CreatedAtMs)
+		result.NextPage, result.ReachedMs = binary.AppendVarint(nil, p.next.CreatedAtMs), p.next.CreatedAtMs
 	}
 	return result, err
 }
@@ -217,27 +325,29 @@ func (d *Driver) Runs(ctx context.Context, namespace string, list *api.ListRuns)
 
 func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo] {
 	return lister[*api.RunInfo]{
-		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
+		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit), searches: true,
 		compare: func(a, b *api.RunInfo) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) },
 		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {
-			return d.runsOf(ctx, namespace, s, &api.ListRuns{Workflow: list.Workflow, Status: list.Status, Failing: list.Failing, Limit: limit + 1,
-				CreatedAfterMs: list.CreatedAfterMs, CreatedBeforeMs: cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)})
+			part := proto.CloneOf(list)
+			part.Page, part.Limit, part.CreatedBeforeMs = nil, limit+1, cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)
+			return d.runsOf(ctx, namespace, s, part)
 		},
 	}
 }
 
-// runsOf follows one partition's page tokens until it has all the runs of at least one millisecond,
-// and leaves out those of the last, which may be incomplete.
+// runsOf follows one partition's page tokens until it has passed at least one whole millisecond,
+// and leaves out the runs of the last, which may be incomplete.
 func (d *Driver) runsOf(ctx context.Context, namespace string, s span, list *api.ListRuns) (page[*api.RunInfo], error) {
 	var runs []*api.RunInfo
-	for {
+	for newest := cmp.Or(list.CreatedBeforeMs, math.MaxInt64) - 1; ; {
 		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListRuns{ListRuns: list}})
-		runs, list.Page = append(runs, reply.GetListRuns().GetRuns()...), reply.GetListRuns().GetNextPage()
-		if len(list.Page) == 0 {
-			return page[*api.RunInfo]{runs, false}, err
+		got := reply.GetListRuns()
+		if runs, list.Page = append(runs, got.GetRuns()...), got.GetNextPage(); len(list.Page) == 0 {
+			return pageOf(runs, false), err
 		}
-		if whole := slices.IndexFunc(runs, func(r *api.RunInfo) bool { return r.CreatedAtMs == runs[len(runs)-1].CreatedAtMs }); whole > 0 {
-			return page[*api.RunInfo]{runs[:whole], true}, nil
+		if got.ReachedMs < newest {
+			runs = slices.DeleteFunc(runs, func(r *api.RunInfo) bool { return r.CreatedAtMs == got.ReachedMs })
+			return page[*api.RunInfo]{runs, true, &api.RunInfo{CreatedAtMs: got.ReachedMs + 1}}, nil
 		}
 	}
 }

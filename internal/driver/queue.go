@@ -23,12 +23,17 @@ func (d *Driver) DescribeQueue(ctx context.Context, namespace, queue string) (*a
 	}
 	sum := new(api.QueueInfo)
 	for _, part := range parts {
-		sum.Ready += part.GetReady()
-		sum.Waiting += part.GetWaiting()
-		sum.Leased += part.GetLeased()
-		sum.Dead += part.GetDead()
+		addJobs(sum, part)
 	}
 	return sum, nil
+}
+
+func addJobs(sum, part *api.QueueInfo) {
+	sum.Ready += part.GetReady()
+	sum.Waiting += part.GetWaiting()
+	sum.Leased += part.GetLeased()
+	sum.Dead += part.GetDead()
+	sum.Overcounted = sum.Overcounted || part.GetOvercounted()
 }
 
 // Redrive revives one dead letter, or up to a limit of them, or with neither all. It is one command

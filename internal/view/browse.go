@@ -71,6 +71,12 @@ func goOn(q *api.Query, reply *api.Reply) {
 		q.GetListDead().After = kind.ListDead.After
 	case *api.Reply_ListRuns:
 		q.GetListRuns().Page = kind.ListRuns.NextPage
+	case *api.Reply_ListQueues:
+		q.GetListQueues().After = kind.ListQueues.After
+	case *api.Reply_ListStreams:
+		q.GetListStreams().After = kind.ListStreams.After
+	case *api.Reply_ListGroups:
+		q.GetListGroups().After = kind.ListGroups.After
 	}
 }
 
@@ -87,5 +93,11 @@ func join(earlier, next *api.Reply) {
 		kind.ListDead.Jobs = append(earlier.GetListDead().Jobs, kind.ListDead.Jobs...)
 	case *api.Reply_ListRuns:
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
+	case *api.Reply_ListQueues:
+		kind.ListQueues.Queues = append(earlier.GetListQueues().Queues, kind.ListQueues.Queues...)
+	case *api.Reply_ListStreams:
+		kind.ListStreams.Streams = append(earlier.GetListStreams().Streams, kind.ListStreams.Streams...)
+	case *api.Reply_ListGroups:
+		kind.ListGroups.Groups = append(earlier.GetListGroups().Groups, kind.ListGroups.Groups...)
 	}
 }

@@ -35,6 +35,8 @@ func (p *partition) stock(n int) {
 		p.do(effect(&api.Start{RunId: name, Workflow: fmt.Sprint("w", i%3)}))
 		p.do(effect(&api.Push{Queue: "q", Payload: []byte(name), MaxAttempts: 1}))
 		p.do(effect(&api.Release{Lease: p.do(effect(&api.Pop{Queue: "q"})).GetPop().Jobs[0].Lease}))
+		p.do(effect(&api.Push{Queue: name, DelayMs: int64(i%2) * 1e9}), effect(&api.Append{Stream: name, Records: [][]byte{nil}}))
+		p.do(effect(&api.SyncGroup{Group: name, Member: "m", AddStreams: []string{"s", fmt.Sprint(i % 3)}, LeaseMs: 1e9}))
 		if p.pass(int64(i % 2)); i == n/2 {
 			p.flush()
 		}
@@ -50,7 +52,11 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.Changes{Key: "{a}", Prefix: true, After: new(uint64(0)), Limit: limit},
 			&api.Read{Stream: "s", From: &api.Read_Offset{Offset: 5}, Limit: limit},
 			&api.ListDead{Queue: "q", Limit: limit},
+			&api.ListQueues{After: "{a}0003", Limit: limit},
+			&api.ListStreams{Prefix: "{a}", Limit: limit},
+			&api.ListGroups{Stream: "1", Limit: limit},
 			&api.ListRuns{Limit: limit},
+			&api.ListRuns{IdContains: "7", Limit: limit},
 			&api.ListRuns{Workflow: "w1", Limit: limit},
 		} {
 			got, goes := p.browse(proto.Clone(op), false, func(*view.Draft) { p.do(effect(&api.Append{Stream: "other", Records: [][]byte{nil}})) })

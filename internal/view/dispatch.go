@@ -164,6 +164,12 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_DescribeQueue:
 		info, wait := queue.Describe(tx, slots, kind.DescribeQueue)
 		return &api.Reply{Kind: &api.Reply_Queue{Queue: info}}, wait, nil
+	case *api.Query_ListQueues:
+		return &api.Reply{Kind: &api.Reply_ListQueues{ListQueues: queue.List(tx, slots, kind.ListQueues)}}, 0, nil
+	case *api.Query_ListStreams:
+		return &api.Reply{Kind: &api.Reply_ListStreams{ListStreams: stream.List(tx, slots, kind.ListStreams)}}, 0, nil
+	case *api.Query_ListGroups:
+		return &api.Reply{Kind: &api.Reply_ListGroups{ListGroups: stream.ListGroups(tx, slots, kind.ListGroups)}}, 0, nil
 	case *api.Query_ListDead:
 		return &api.Reply{Kind: &api.Reply_ListDead{ListDead: queue.ListDead(tx, slots, kind.ListDead)}}, 0, nil
 	case *api.Query_AwaitStep:

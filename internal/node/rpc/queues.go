@@ -34,6 +34,11 @@ func (queues) Release(ctx context.Context, release *api.Release) (*api.Empty, er
 	return perform(ctx, &api.Effect{Kind: &api.Effect_Release{Release: release}})
 }
 
+func (queues) List(ctx context.Context, list *api.ListQueues) (*api.ListQueuesResult, error) {
+	c := callerOf(ctx)
+	return c.ListQueues(ctx, c.namespace, list)
+}
+
 func (queues) Describe(ctx context.Context, describe *api.DescribeQueue) (*api.QueueInfo, error) {
 	c := callerOf(ctx)
 	return c.DescribeQueue(ctx, c.namespace, describe.Queue)

@@ -52,6 +52,16 @@ func (streams) Describe(ctx context.Context, describe *api.DescribeStream) (*api
 	return reply.GetStream(), err
 }
 
+func (streams) List(ctx context.Context, list *api.ListStreams) (*api.ListStreamsResult, error) {
+	c := callerOf(ctx)
+	return c.ListStreams(ctx, c.namespace, list)
+}
+
+func (streams) ListGroups(ctx context.Context, list *api.ListGroups) (*api.ListGroupsResult, error) {
+	c := callerOf(ctx)
+	return c.ListGroups(ctx, c.namespace, list)
+}
+
 func (streams) Retain(ctx context.Context, retain *api.Retain) (*api.Empty, error) {
 	return perform(ctx, &api.Effect{Kind: &api.Effect_Retain{Retain: retain}})
 }

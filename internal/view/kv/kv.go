@@ -213,13 +213,8 @@ func (e *entry) refuse(code api.Code, format string, args ...any) *api.Error {
 
 // Scan lists the keys of some slots, in name order.
 func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
-	from := tx.Key(Values).Prefix(scan.Prefix)
-	to := from.End()
-	if scan.After >= scan.Prefix {
-		from = tx.Key(Values).Name(scan.After).End()
-	}
 	result, page := &api.ScanResult{After: scan.After}, tx.Page(scan.Limit)
-	for key, value := range tx.Browse(from, to) {
+	for key, value := range tx.Browse(tx.Named(Values, scan.Prefix, scan.After)) {
 		var row viewpb.KeyWrite
 		state.Decode(value, &row)
 		parts := key.Parts()
@@ -232,8 +227,6 @@ func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
 			result.Keys = append(result.Keys, keyValue(name, &row))
 		}
 	}
-	if result.More = page.Cut(); !result.More {
-		result.After = ""
-	}
+	result.More, result.After = page.End(result.After)
 	return result
 }

@@ -33,6 +33,23 @@ func TestTakeGivesWhatARunNeedsAndLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestTheOldestJobIsFoundWhateverGoesBeforeIt(t *testing.T) {
+	tx := statetest.New(t)
+	for _, push := range []*api.Push{{FairnessKey: "a"}, {FairnessKey: "a"}, {FairnessKey: "a"}, {FairnessKey: "b"}, {Priority: 9}} {
+		tx.Now++
+		push.Queue, push.Route = "q", "r"
+		queue.Push(tx, push)
+	}
+	// They leave in the order 5, 1, 4, 2, 3.
+	for _, age := range []int64{4, 4, 3, 3, 2} {
+		tx.Enter(tx.Namespace)
+		if got := queue.List(tx, state.Slots{End: api.Slots}, &api.ListQueues{}).Queues[0]; tx.Now-got.OldestPushedAtMs != age {
+			t.Errorf("at %d the queue is %v, and its oldest job is %d ms old", tx.Now, got, age)
+		}
+		queue.Take(tx, "q", 1)
+	}
+}
+
 func TestAReadyJobWakesPopsAndClaims(t *testing.T) {
 	tx := statetest.New(t)
 	queue.Push(tx, &api.Push{Queue: "q", Route: "r"})

@@ -100,15 +100,44 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 				return
 			}
 		}
-		if bytes.Compare(p.passed, from) > 0 {
+		if bytes.Compare(p.passed, from) > 0 && p.passed.Table() == from.Table() {
 			next = p.passed
 		}
 		visit := func(key, value []byte) bool { return yield(key, value) }
 		for {
-			if next = tx.store.ScanSome(next, to, unseenRows, visit); next == nil || !p.whole && p.pause() {
+			if next = tx.store.ScanSome(next, to, unseenRows, visit); next == nil {
+				return
+			}
+			if !p.whole && p.pause() {
 				p.passed = next
 				return
 			}
 		}
 	}
+}
+
+// Named bounds the rows of a table whose first part begins with prefix, and is above after.
+func (tx *Tx) Named(table Table, prefix, after string) (from, to Key) {
+	from = tx.Key(table).Prefix(prefix)
+	if to = from.End(); after >= prefix {
+		from = tx.Key(table).Name(after).End()
+	}
+	return from, to
+}
+
+// FirstName is the least name that Named takes in, or "" if there is none or the page is cut.
+func (tx *Tx) FirstName(table Table, prefix, after string) string {
+	for key := range tx.Browse(tx.Named(table, prefix, after)) {
+		parts := key.Parts()
+		return parts.Name()
+	}
+	return ""
+}
+
+// End is how a list by name ends, if last is the last name that it has come to.
+func (p *Page) End(last string) (more bool, after string) {
+	if p.Cut() {
+		return true, last
+	}
+	return false, ""
 }

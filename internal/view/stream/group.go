@@ -59,7 +59,7 @@ func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Er
 
 // DescribeGroup lists a group's live members, and its streams with their positions.
 func DescribeGroup(tx *state.Tx, q *api.DescribeGroup) *api.GroupInfo {
-	g, info := loadGroup(tx, q.Group), new(api.GroupInfo)
+	g, info := loadGroup(tx, q.Group), &api.GroupInfo{Group: q.Group}
 	for _, m := range g.Members {
 		info.Members = append(info.Members, m.Name)
 	}

@@ -74,12 +74,12 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	}
 
 	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
-	next := bytes.Clone(from[prefix:])
+	next, text := bytes.Clone(from[prefix:]), []byte(q.IdContains)
 	for key, workflow := range tx.Browse(from, to) {
 		var info *api.RunInfo
-		if slots.Has(key.Slot()) && (q.Workflow == "" || q.Workflow == string(workflow)) {
-			parts := key.Parts()
-			parts.Uint()
+		parts := key.Parts()
+		parts.Uint()
+		if slots.Has(key.Slot()) && (q.Workflow == "" || q.Workflow == string(workflow)) && bytes.Contains(parts, text) {
 			if r := load(tx, parts.Name()); r.matches(q) {
 				info = r.info(w)
 			}
@@ -92,7 +92,8 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 		}
 	}
 	if page.Cut() {
-		result.NextPage = next
+		at := state.Parts(next)
+		result.NextPage, result.ReachedMs = next, math.MaxInt64-int64(at.Uint())
 	}
 	return result
 }

@@ -195,6 +195,7 @@ func TestListRuns(t *testing.T) {
 	}
 	want(t, "all", list(&api.ListRuns{}), "other failed retrying paused done b1")
 	want(t, "by workflow", list(&api.ListRuns{Workflow: "unserved"}), "other")
+	want(t, "by id", list(&api.ListRuns{IdContains: "ed"}), "failed paused")
 	want(t, "by time", list(&api.ListRuns{CreatedAfterMs: dawn + second, CreatedBeforeMs: dawn + 4*second}), "retrying paused")
 	want(t, "failing", list(&api.ListRuns{Failing: true}), "retrying")
 	for status, names := range map[api.RunStatus]string{paused: "paused", failed: "failed", completed: "done", running: "b1", ready: "other"} {

@@ -1,0 +1,46 @@
+package stream
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// List describes some slots' streams, by name.
+func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsResult {
+	result, page := &api.ListStreamsResult{After: q.After}, tx.Page(q.Limit)
+	for key := range tx.Browse(tx.Named(Heads, q.Prefix, q.After)) {
+		parts := key.Parts()
+		name, wanted := parts.Name(), slots.Has(key.Slot())
+		if !page.Visit(wanted, len(name)) {
+			break
+		}
+		if result.After = name; wanted {
+			result.Streams = append(result.Streams, Describe(tx, &api.DescribeStream{Stream: name}))
+		}
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}
+
+// ListGroups describes some slots' consumer groups, by name.
+func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGroupsResult {
+	result, page := &api.ListGroupsResult{After: q.After}, tx.Page(q.Limit)
+	for key := range tx.Browse(tx.Named(groups, q.Prefix, q.After)) {
+		parts := key.Parts()
+		info := DescribeGroup(tx, &api.DescribeGroup{Group: parts.Name()})
+		if q.Stream != "" {
+			info.Streams = slices.DeleteFunc(info.Streams, func(s *api.GroupInfo_Stream) bool { return s.Stream != q.Stream })
+		}
+		wanted := slots.Has(key.Slot()) && (q.Stream == "" || len(info.Streams) > 0)
+		if !page.Visit(wanted, info.SizeVT()) {
+			break
+		}
+		if result.After = info.Group; wanted {
+			result.Groups = append(result.Groups, info)
+		}
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}
