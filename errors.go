@@ -22,6 +22,8 @@ var (
 	ErrTooOld              = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")
 	ErrOverloaded          = codeError(api.Code_CODE_OVERLOADED, "the cluster is overloaded")
 	ErrUnavailable         = codeError(api.Code_CODE_UNAVAILABLE, "the cluster did not answer in time")
+	ErrUnauthenticated     = codeError(api.Code_CODE_UNAUTHENTICATED, "the token is missing, unknown, revoked or expired")
+	ErrDenied              = codeError(api.Code_CODE_DENIED, "the token does not allow this")
 	ErrInternal            = codeError(api.Code_CODE_INTERNAL, "the request met a bug in Keelson")
 )
 

@@ -89,7 +89,9 @@ type Layout struct {
 	// How many replicas each partition should have.
 	Replicas uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// The version in which the settings last changed. Only such a change goes into every partition's log.
-	Configured    uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
+	Configured uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
+	// Oldest first. Only between nodes.
+	Tokens        []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +180,13 @@ func (x *Layout) GetConfigured() uint64 {
 		return x.Configured
 	}
 	return 0
+}
+
+func (x *Layout) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 type Node struct {
@@ -1468,7 +1477,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\"\xab\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\"\xd6\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1482,7 +1491,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x1e\n" +
 	"\n" +
 	"configured\x18\b \x01(\x04R\n" +
-	"configured\"x\n" +
+	"configured\x12)\n" +
+	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -1657,46 +1667,48 @@ var file_api_cluster_proto_goTypes = []any{
 	(*HandOver)(nil),      // 15: keelson.v1.HandOver
 	(*Vouch)(nil),         // 16: keelson.v1.Vouch
 	(*Empty)(nil),         // 17: keelson.v1.Empty
+	(*Token)(nil),         // 18: keelson.v1.Token
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	3,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	0,  // 3: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	2,  // 4: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	5,  // 5: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	1,  // 6: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	6,  // 7: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	8,  // 8: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	8,  // 9: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 10: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	10, // 11: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	17, // 12: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	17, // 13: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	17, // 14: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	11, // 15: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	16, // 16: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	15, // 17: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	12, // 18: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	13, // 19: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	14, // 20: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	17, // 21: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	1,  // 22: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	7,  // 23: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	6,  // 24: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 25: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 26: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	17, // 27: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	17, // 28: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 29: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 30: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 31: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	9,  // 32: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
+	2,  // 5: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	5,  // 6: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	1,  // 7: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	6,  // 8: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	8,  // 9: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	8,  // 10: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 11: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	10, // 12: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	17, // 13: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	17, // 14: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	17, // 15: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	11, // 16: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	16, // 17: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	15, // 18: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	12, // 19: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	13, // 20: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	14, // 21: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	17, // 22: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	1,  // 23: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	7,  // 24: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	6,  // 25: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 26: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 27: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	17, // 28: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	17, // 29: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 30: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 31: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 32: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	9,  // 33: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -1704,6 +1716,7 @@ func file_api_cluster_proto_init() {
 	if File_api_cluster_proto != nil {
 		return
 	}
+	file_api_access_proto_init()
 	file_api_cluster_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

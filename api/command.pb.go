@@ -249,7 +249,7 @@ func (x *Command) GetEndsTurn() uint64 {
 // RequestId lets a partition apply a command once, and give each retry the first reply.
 type RequestId struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 16 random bytes. A session sends to one partition.
+	// 16 bytes: the greeting's session_prefix, then random ones. A session sends to one partition.
 	Session []byte `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// Counts from 1.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
@@ -1959,7 +1959,9 @@ type Call struct {
 	// The query's consistency is STALE.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Only between nodes: a third kind of body, one partition's messages for another.
-	Relay         []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Only between nodes: what the caller's token allows. The gateway replaces whatever a client put here.
+	Grant         *Grant `protobuf:"bytes,15,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2036,6 +2038,13 @@ func (x *Call) GetRelay() []byte {
 	return nil
 }
 
+func (x *Call) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
 // Answer is what a node sends on the batched connection, in any order.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2052,7 +2061,10 @@ type Answer struct {
 	// an unanswered attempt of the client's own, only a stored reply can say "not applied".
 	Resent bool `protobuf:"varint,5,opt,name=resent,proto3" json:"resent,omitempty"`
 	// Only between nodes: there is no reply, since this follower lags. The leader should be asked.
-	Behind        bool `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`
+	// With the first layout: what the id of each session must begin with. That ties it to the connection's
+	// token, so that no other token can read its replies or disturb it. Empty without a token.
+	SessionPrefix []byte `protobuf:"bytes,8,opt,name=session_prefix,json=sessionPrefix,proto3" json:"session_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,12 +2148,19 @@ func (x *Answer) GetBehind() bool {
 	return false
 }
 
+func (x *Answer) GetSessionPrefix() []byte {
+	if x != nil {
+		return x.SessionPrefix
+	}
+	return nil
+}
+
 var File_api_command_proto protoreflect.FileDescriptor
 
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xcc\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xcc\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2278,14 +2297,15 @@ const file_api_command_proto_rawDesc = "" +
 	"\flist_streams\x18\x1f \x01(\v2\x1d.keelson.v1.ListStreamsResultH\x00R\vlistStreams\x12?\n" +
 	"\vlist_groups\x18  \x01(\v2\x1c.keelson.v1.ListGroupsResultH\x00R\n" +
 	"listGroupsB\x06\n" +
-	"\x04kind\"\x88\x01\n" +
+	"\x04kind\"\xb1\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\fR\x05relay\"\xc0\x01\n" +
+	"\x05relay\x18\x06 \x01(\fR\x05relay\x12'\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xe7\x01\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2293,7 +2313,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\tpartition\x18\a \x01(\rR\tpartition\x12*\n" +
 	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
-	"\x06behind\x18\x06 \x01(\bR\x06behind*X\n" +
+	"\x06behind\x18\x06 \x01(\bR\x06behind\x12%\n" +
+	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
@@ -2406,7 +2427,8 @@ var file_api_command_proto_goTypes = []any{
 	(*ListQueuesResult)(nil),    // 84: keelson.v1.ListQueuesResult
 	(*ListStreamsResult)(nil),   // 85: keelson.v1.ListStreamsResult
 	(*ListGroupsResult)(nil),    // 86: keelson.v1.ListGroupsResult
-	(*Layout)(nil),              // 87: keelson.v1.Layout
+	(*Grant)(nil),               // 87: keelson.v1.Grant
+	(*Layout)(nil),              // 88: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2493,12 +2515,13 @@ var file_api_command_proto_depIdxs = []int32{
 	84, // 81: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
 	85, // 82: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
 	86, // 83: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	87, // 84: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	87, // 84: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	88, // 85: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2506,6 +2529,7 @@ func file_api_command_proto_init() {
 	if File_api_command_proto != nil {
 		return
 	}
+	file_api_access_proto_init()
 	file_api_cluster_proto_init()
 	file_api_errors_proto_init()
 	file_api_keys_proto_init()

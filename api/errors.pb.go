@@ -55,6 +55,10 @@ const (
 	Code_CODE_MOVED Code = 14
 	// A bug in Keelson.
 	Code_CODE_INTERNAL Code = 15
+	// There is no token, or it is unknown, revoked or expired.
+	Code_CODE_UNAUTHENTICATED Code = 16
+	// The token does not allow this.
+	Code_CODE_DENIED Code = 17
 )
 
 // Enum value maps for Code.
@@ -76,6 +80,8 @@ var (
 		13: "CODE_UNAVAILABLE",
 		14: "CODE_MOVED",
 		15: "CODE_INTERNAL",
+		16: "CODE_UNAUTHENTICATED",
+		17: "CODE_DENIED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":          0,
@@ -94,6 +100,8 @@ var (
 		"CODE_UNAVAILABLE":          13,
 		"CODE_MOVED":                14,
 		"CODE_INTERNAL":             15,
+		"CODE_UNAUTHENTICATED":      16,
+		"CODE_DENIED":               17,
 	}
 )
 
@@ -224,7 +232,7 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x03 \x01(\bR\x0eoutcomeUnknown\x12.\n" +
 	"\acurrent\x18\x04 \x01(\v2\x14.keelson.v1.KeyValueR\acurrent\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x17\n" +
-	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs*\xd6\x02\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs*\x81\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -243,7 +251,9 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x10CODE_UNAVAILABLE\x10\r\x12\x0e\n" +
 	"\n" +
 	"CODE_MOVED\x10\x0e\x12\x11\n" +
-	"\rCODE_INTERNAL\x10\x0fB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\rCODE_INTERNAL\x10\x0f\x12\x18\n" +
+	"\x14CODE_UNAUTHENTICATED\x10\x10\x12\x0f\n" +
+	"\vCODE_DENIED\x10\x11B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_errors_proto_rawDescOnce sync.Once

@@ -64,6 +64,10 @@ const (
 	CrewSize = 3
 	// MaxFollowers bounds the runs that wait for the end of one run.
 	MaxFollowers = 64
+
+	// MaxTokens bounds a cluster's tokens that are still good. Every node keeps them all.
+	MaxTokens         = 1000
+	MaxTokenNameBytes = 64
 )
 
 // DefaultSettings are those of a new cluster.

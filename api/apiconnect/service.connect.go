@@ -31,6 +31,8 @@ const (
 	TransactionsName = "keelson.v1.Transactions"
 	// WorkflowsName is the fully-qualified name of the Workflows service.
 	WorkflowsName = "keelson.v1.Workflows"
+	// TokensName is the fully-qualified name of the Tokens service.
+	TokensName = "keelson.v1.Tokens"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -119,6 +121,14 @@ const (
 	WorkflowsScheduleProcedure = "/keelson.v1.Workflows/Schedule"
 	// WorkflowsListSchedulesProcedure is the fully-qualified name of the Workflows's ListSchedules RPC.
 	WorkflowsListSchedulesProcedure = "/keelson.v1.Workflows/ListSchedules"
+	// TokensWhoAmIProcedure is the fully-qualified name of the Tokens's WhoAmI RPC.
+	TokensWhoAmIProcedure = "/keelson.v1.Tokens/WhoAmI"
+	// TokensCreateProcedure is the fully-qualified name of the Tokens's Create RPC.
+	TokensCreateProcedure = "/keelson.v1.Tokens/Create"
+	// TokensListProcedure is the fully-qualified name of the Tokens's List RPC.
+	TokensListProcedure = "/keelson.v1.Tokens/List"
+	// TokensRevokeProcedure is the fully-qualified name of the Tokens's Revoke RPC.
+	TokensRevokeProcedure = "/keelson.v1.Tokens/Revoke"
 )
 
 // KeysClient is a client for the keelson.v1.Keys service.
@@ -1525,4 +1535,172 @@ func (UnimplementedWorkflowsHandler) Schedule(context.Context, *api.Schedule) (*
 
 func (UnimplementedWorkflowsHandler) ListSchedules(context.Context, *api.ListSchedules) (*api.ListSchedulesResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.ListSchedules is not implemented"))
+}
+
+// TokensClient is a client for the keelson.v1.Tokens service.
+type TokensClient interface {
+	// WhoAmI is for any token. The others need admin on all namespaces.
+	WhoAmI(context.Context, *api.Empty) (*api.Rights, error)
+	Create(context.Context, *api.CreateToken) (*api.NewToken, error)
+	List(context.Context, *api.Empty) (*api.TokenList, error)
+	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
+	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
+}
+
+// NewTokensClient constructs a client for the keelson.v1.Tokens service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewTokensClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) TokensClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	tokensMethods := api.File_api_service_proto.Services().ByName("Tokens").Methods()
+	return &tokensClient{
+		whoAmI: connect.NewClient[api.Empty, api.Rights](
+			httpClient,
+			baseURL+TokensWhoAmIProcedure,
+			connect.WithSchema(tokensMethods.ByName("WhoAmI")),
+			connect.WithClientOptions(opts...),
+		),
+		create: connect.NewClient[api.CreateToken, api.NewToken](
+			httpClient,
+			baseURL+TokensCreateProcedure,
+			connect.WithSchema(tokensMethods.ByName("Create")),
+			connect.WithClientOptions(opts...),
+		),
+		list: connect.NewClient[api.Empty, api.TokenList](
+			httpClient,
+			baseURL+TokensListProcedure,
+			connect.WithSchema(tokensMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		revoke: connect.NewClient[api.RevokeToken, api.Revocation](
+			httpClient,
+			baseURL+TokensRevokeProcedure,
+			connect.WithSchema(tokensMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// tokensClient implements TokensClient.
+type tokensClient struct {
+	whoAmI *connect.Client[api.Empty, api.Rights]
+	create *connect.Client[api.CreateToken, api.NewToken]
+	list   *connect.Client[api.Empty, api.TokenList]
+	revoke *connect.Client[api.RevokeToken, api.Revocation]
+}
+
+// WhoAmI calls keelson.v1.Tokens.WhoAmI.
+func (c *tokensClient) WhoAmI(ctx context.Context, req *api.Empty) (*api.Rights, error) {
+	response, err := c.whoAmI.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Create calls keelson.v1.Tokens.Create.
+func (c *tokensClient) Create(ctx context.Context, req *api.CreateToken) (*api.NewToken, error) {
+	response, err := c.create.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// List calls keelson.v1.Tokens.List.
+func (c *tokensClient) List(ctx context.Context, req *api.Empty) (*api.TokenList, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Revoke calls keelson.v1.Tokens.Revoke.
+func (c *tokensClient) Revoke(ctx context.Context, req *api.RevokeToken) (*api.Revocation, error) {
+	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TokensHandler is an implementation of the keelson.v1.Tokens service.
+type TokensHandler interface {
+	// WhoAmI is for any token. The others need admin on all namespaces.
+	WhoAmI(context.Context, *api.Empty) (*api.Rights, error)
+	Create(context.Context, *api.CreateToken) (*api.NewToken, error)
+	List(context.Context, *api.Empty) (*api.TokenList, error)
+	// Revoke tells every node, and says which of them did not confirm. It is safe to repeat.
+	Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error)
+}
+
+// NewTokensHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewTokensHandler(svc TokensHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	tokensMethods := api.File_api_service_proto.Services().ByName("Tokens").Methods()
+	tokensWhoAmIHandler := connect.NewUnaryHandlerSimple(
+		TokensWhoAmIProcedure,
+		svc.WhoAmI,
+		connect.WithSchema(tokensMethods.ByName("WhoAmI")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tokensCreateHandler := connect.NewUnaryHandlerSimple(
+		TokensCreateProcedure,
+		svc.Create,
+		connect.WithSchema(tokensMethods.ByName("Create")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tokensListHandler := connect.NewUnaryHandlerSimple(
+		TokensListProcedure,
+		svc.List,
+		connect.WithSchema(tokensMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tokensRevokeHandler := connect.NewUnaryHandlerSimple(
+		TokensRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(tokensMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.v1.Tokens/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case TokensWhoAmIProcedure:
+			tokensWhoAmIHandler.ServeHTTP(w, r)
+		case TokensCreateProcedure:
+			tokensCreateHandler.ServeHTTP(w, r)
+		case TokensListProcedure:
+			tokensListHandler.ServeHTTP(w, r)
+		case TokensRevokeProcedure:
+			tokensRevokeHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedTokensHandler returns CodeUnimplemented from all methods.
+type UnimplementedTokensHandler struct{}
+
+func (UnimplementedTokensHandler) WhoAmI(context.Context, *api.Empty) (*api.Rights, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.WhoAmI is not implemented"))
+}
+
+func (UnimplementedTokensHandler) Create(context.Context, *api.CreateToken) (*api.NewToken, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.Create is not implemented"))
+}
+
+func (UnimplementedTokensHandler) List(context.Context, *api.Empty) (*api.TokenList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.List is not implemented"))
+}
+
+func (UnimplementedTokensHandler) Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.Revoke is not implemented"))
 }

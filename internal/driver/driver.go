@@ -39,6 +39,8 @@ type Driver struct {
 	opts   Options
 	routes atomic.Pointer[routes]
 	link   atomic.Pointer[link]
+	// sessionPrefix ties its sessions to its token. Every node names the same.
+	sessionPrefix []byte
 	// clockMs is what to add to this machine's clock to get the cluster's.
 	clockMs atomic.Int64
 	// hearsay counts the steps with effects that it has been told of. Those may lie in a partition that
@@ -93,6 +95,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		return nil, &stopped{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}
 	}
 	d.life, d.end = context.WithCancel(context.Background())
+	d.sessionPrefix = first.greeting.SessionPrefix
 	d.use(first)
 	d.running.Go(func() { d.tend(first) })
 	return d, nil
@@ -140,7 +143,7 @@ func (d *Driver) learn(layout *api.Layout) {
 	}
 	for _, partition := range layout.Partitions {
 		if next.lanes[partition.Id] == nil {
-			next.lanes[partition.Id] = newLane(partition.Id)
+			next.lanes[partition.Id] = newLane(partition.Id, d.sessionPrefix)
 		}
 	}
 	for _, addr := range d.opts.Addrs {

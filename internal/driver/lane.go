@@ -27,6 +27,7 @@ const (
 // lane is what a Driver keeps for one partition.
 type lane struct {
 	partition         uint32
+	sessionPrefix     []byte
 	room, waitingRoom *semaphore.Weighted
 	index             atomic.Uint64 // the highest in any answer
 	confirmed         atomic.Uint64 // how much of Driver.hearsay index is known to cover
@@ -55,19 +56,20 @@ type session struct {
 	done      []bool // for each number that was given out, from doneBelow on
 }
 
-func newLane(partition uint32) *lane {
+func newLane(partition uint32, sessionPrefix []byte) *lane {
 	return &lane{
-		partition:   partition,
-		room:        semaphore.NewWeighted(laneBytes),
-		waitingRoom: semaphore.NewWeighted(laneBytes),
-		pending:     map[uint64]*call{},
-		sessions:    map[string]*sessions{},
+		partition:     partition,
+		sessionPrefix: sessionPrefix,
+		room:          semaphore.NewWeighted(laneBytes),
+		waitingRoom:   semaphore.NewWeighted(laneBytes),
+		pending:       map[uint64]*call{},
+		sessions:      map[string]*sessions{},
 	}
 }
 
-func newSession() *session {
+func (l *lane) newSession() *session {
 	s := &session{doneBelow: 1}
-	rand.Read(s.id[:])
+	rand.Read(s.id[copy(s.id[:], l.sessionPrefix):])
 	return s
 }
 
@@ -80,7 +82,7 @@ func (l *lane) identify(cmd *api.Command) *session {
 	if last := len(all.spare) - 1; cmd.WaitMs > 0 && last >= 0 {
 		s, all.spare = all.spare[last], all.spare[:last]
 	} else if cmd.WaitMs > 0 {
-		s = newSession()
+		s = l.newSession()
 	}
 	cmd.Id.Session, cmd.Id.DoneBelow, cmd.Id.Number = s.id[:], s.doneBelow, s.doneBelow+uint64(len(s.done))
 	s.done = append(s.done, false)
@@ -104,7 +106,7 @@ func (l *lane) retire(cmd *api.Command, s *session) {
 func (l *lane) sessionsOf(namespace string) *sessions {
 	all := l.sessions[namespace]
 	if all == nil {
-		all = &sessions{shared: newSession()}
+		all = &sessions{shared: l.newSession()}
 		l.sessions[namespace] = all
 	}
 	all.usedAt = l.sweeps

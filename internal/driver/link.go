@@ -32,7 +32,7 @@ const (
 type link struct {
 	addr     string
 	conn     *transport.Conn
-	layout   *api.Layout   // the node's greeting
+	greeting *api.Answer
 	early    [][]byte      // what came along with the greeting
 	used     chan struct{} // has a token if an attempt has begun since watch last looked
 	broken   chan struct{} // closed when nothing more will be received
@@ -79,7 +79,7 @@ func (d *Driver) retire(l *link) {
 }
 
 func (d *Driver) use(l *link) {
-	d.learn(l.layout)
+	d.learn(l.greeting.Layout)
 	d.link.Store(l)
 	go d.receive(l)
 }
@@ -256,7 +256,7 @@ func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 		_ = conn.Close()
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return &link{addr: addr, conn: conn, layout: greeting.Layout, early: messages[1:], used: make(chan struct{}, 1),
+	return &link{addr: addr, conn: conn, greeting: &greeting, early: messages[1:], used: make(chan struct{}, 1),
 		broken: make(chan struct{}), replaced: make(chan struct{})}, nil
 }
 

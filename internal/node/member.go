@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/nodepb"
@@ -19,7 +20,7 @@ import (
 )
 
 // saveEvery spaces out the saves of a layout that changes often, unless this node's own part in it
-// changes. A node that restarts with an older one has the newest from the first peer that it meets.
+// or a token changes. A node that restarts with an older one has the newest from the first peer that it meets.
 const saveEvery = 10 * time.Second
 
 // member is a node that belongs to a cluster.
@@ -34,6 +35,7 @@ type member struct {
 	gateway  *gateway.Gateway
 	replicas *replicas
 	gossip   *gossip.Gossip
+	keyring  *access.Keyring
 	// public carries the unary API's requests, and trusted the node's own to the directory.
 	public, trusted *driver.Driver
 	applicants      chan *applicant
@@ -52,6 +54,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 	m := &member{node: n, id: identity.Node, applicants: make(chan *applicant, maxApplicants), outdated: make(chan struct{})}
 	m.layout.Store(layout)
 	m.gateway, m.replicas = gateway.New(layout, m.dialLink), newReplicas(m)
+	m.keyring = access.NewKeyring(layout, m.fetchLayout)
 	m.gossip = gossip.New(gossip.Config{Addr: n.Addr(), Seeds: n.cfg.Join, Client: n.client, Layout: m.layout.Load, Learn: m.setLayout})
 	if m.public, err = m.connect(false); err == nil {
 		m.trusted, err = m.connect(true)
@@ -76,7 +79,7 @@ func (m *member) connect(trusted bool) (*driver.Driver, error) {
 		Addrs: []string{m.node.Addr()},
 		Dial: func(context.Context, string) (*transport.Conn, error) {
 			near, far := transport.Pipe()
-			go m.gateway.Serve(far, trusted)
+			go m.gateway.Serve(context.Background(), far, gateway.Client{Trusted: trusted})
 			return near, nil
 		},
 	})
@@ -99,6 +102,7 @@ func (m *member) setLayout(layout *api.Layout) {
 		return
 	}
 	m.layout.Store(layout)
+	m.keyring.SetLayout(layout)
 	m.gossip.Spread()
 	m.gateway.SetLayout(layout)
 	m.replicas.setLayout(layout)
@@ -168,11 +172,16 @@ func (m *member) keepDisk(ctx context.Context, saved *api.Layout) {
 	defer save()
 	for m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout != saved }) {
 		save()
-		own := &api.Layout{Partitions: m.ownPart(saved)}
+		own := m.urgentPart(saved)
 		rest, cancel := context.WithTimeout(ctx, saveEvery)
-		m.awaitLayout(rest, func(layout *api.Layout) bool { return !proto.Equal(&api.Layout{Partitions: m.ownPart(layout)}, own) })
+		m.awaitLayout(rest, func(layout *api.Layout) bool { return !proto.Equal(m.urgentPart(layout), own) })
 		cancel()
 	}
+}
+
+// urgentPart is what a restart should not forget.
+func (m *member) urgentPart(layout *api.Layout) *api.Layout {
+	return &api.Layout{Partitions: m.ownPart(layout), Tokens: layout.Tokens}
 }
 
 // ownPart lists the partitions that the node hosts.

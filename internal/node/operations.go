@@ -24,8 +24,8 @@ const (
 )
 
 // change edits the layout in the directory, and takes up the result at once.
-func (s clusterService) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
-	m := s.member.Load()
+func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	m := n.member.Load()
 	if m == nil {
 		return nil, errEmpty
 	}

@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
-	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
-	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/transport"
 )
@@ -38,27 +35,11 @@ var errEmpty = api.Errorf(api.Code_CODE_UNAVAILABLE,
 
 // newServer puts everything on one port: HTTP/1.1, and HTTP/2 without TLS for gRPC.
 func (n *Node) newServer() *http.Server {
-	mux := http.NewServeMux()
-	mux.HandleFunc(api.CallsPath, n.serveCalls)
-	mux.HandleFunc(LinksPath+"{partition}/{purpose}", n.serveLink)
-	rpc.Register(mux, n.driver)
-	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
-	// Compressing a layout or a status would cost more than sending it.
-	plain := connect.WithCompressMinBytes(math.MaxInt)
-	mux.Handle(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain))
-	mux.Handle(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))
-	mux.Handle(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options(), plain))
-	mux.Handle(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
-	mux.Handle(grpchealth.NewHandler(health{n}, bounded))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: rpc.Explain(mux), Protocols: &protocols,
+		Handler: rpc.Explain(n.routes()), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
@@ -90,9 +71,10 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	if conn, err := transport.Accept(w, r); err == nil {
 		guest := n.lobby.Enter(func() { go conn.Close() })
 		conn.Meter(guest.Hold)
+		caller := access.CallerOf(r.Context())
 		go func() {
 			defer guest.Leave()
-			m.gateway.Serve(conn, false)
+			m.gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant()})
 		}()
 	}
 }

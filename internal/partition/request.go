@@ -63,12 +63,12 @@ func Decode(caller Caller, call *api.Call) *Request {
 			len(call.Command), api.MaxCommandBytes)
 	case len(call.Command) > 0:
 		command := new(api.Command)
-		if r.refusal = decode(call.Command, command); r.refusal == nil {
+		if r.refusal = decode(call.Command, command, call.Grant); r.refusal == nil {
 			r.command, r.body, r.line = command, call.Command, lineOf(command)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
-		if r.refusal = decode(call.Query, query); r.refusal == nil {
+		if r.refusal = decode(call.Query, query, call.Grant); r.refusal == nil {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
@@ -77,14 +77,19 @@ func Decode(caller Caller, call *api.Call) *Request {
 	return r
 }
 
+// decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
 func decode(data []byte, body interface {
 	UnmarshalVTUnsafe([]byte) error
 	Check() *api.Error
-}) *api.Error {
+	Permitted(*api.Grant) *api.Error
+}, grant *api.Grant) *api.Error {
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}
-	return body.Check()
+	if refusal := body.Check(); refusal != nil {
+		return refusal
+	}
+	return body.Permitted(grant)
 }
 
 func waitOf(ms uint32) time.Duration {

@@ -9,26 +9,42 @@ import (
 	"keelson.dev/keelson/internal/transport"
 )
 
-// Serve answers a client's calls until its connection ends. Only the node's own client is trusted
-// with the directory.
-func (g *Gateway) Serve(conn *transport.Conn, trusted bool) {
+// Client is who is at the other end of a connection.
+type Client struct {
+	// Grant goes along with each call, and is judged where that is decoded. Nil allows everything.
+	Grant *api.Grant
+	// Trusted is only for the node's own client, which may use the directory and see the tokens' hashes.
+	Trusted bool
+}
+
+func (c Client) sees(whole, public *api.Layout) *api.Layout {
+	if c.Trusted {
+		return whole
+	}
+	return public
+}
+
+// Serve answers a client's calls until its connection ends, or ctx does.
+func (g *Gateway) Serve(ctx context.Context, conn *transport.Conn, client Client) {
 	defer conn.Close()
-	if !g.enter(conn) {
+	if !g.enter(conn, client) {
 		return
 	}
 	defer g.leave(conn)
 	defer context.AfterFunc(g.ctx, func() { conn.Close() })()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	client, in := Answers{conn}, Calls{Conn: conn}
+	out, in := Answers{conn}, Calls{Conn: conn}
 	for {
 		calls, err := in.Receive()
-		if err != nil {
+		if err != nil || ctx.Err() != nil {
 			return
 		}
-		g.Forward(client, slices.DeleteFunc(calls, func(call *api.Call) bool {
-			err := check(call, trusted)
+		g.Forward(out, slices.DeleteFunc(calls, func(call *api.Call) bool {
+			call.Grant = client.Grant
+			err := check(call, client.Trusted)
 			if err != nil {
-				client.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
+				out.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
 			}
 			return err != nil
 		}))
@@ -49,13 +65,14 @@ func check(call *api.Call, trusted bool) *api.Error {
 	return nil
 }
 
-func (g *Gateway) enter(conn *transport.Conn) bool {
+func (g *Gateway) enter(conn *transport.Conn, client Client) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.ctx.Err() != nil || conn.Send(&api.Answer{Layout: g.layout.Load()}) != nil {
+	greeting := &api.Answer{Layout: client.sees(g.layout.Load(), g.public), SessionPrefix: client.Grant.SessionPrefix()}
+	if g.ctx.Err() != nil || conn.Send(greeting) != nil {
 		return false
 	}
-	g.clients[conn] = struct{}{}
+	g.clients[conn] = client
 	g.running.Add(1)
 	return true
 }

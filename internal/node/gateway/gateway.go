@@ -39,12 +39,14 @@ type Gateway struct {
 
 	mu      sync.RWMutex
 	routes  map[Target]*route
-	clients map[*transport.Conn]struct{}
+	clients map[*transport.Conn]Client
+	// public is the layout as clients may see it.
+	public *api.Layout
 }
 
 // New links to a partition when it first has a call for it.
 func New(layout *api.Layout, dial Dial) *Gateway {
-	g := &Gateway{dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]struct{}{}}
+	g := &Gateway{dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]Client{}, public: layout.Public()}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.layout.Store(layout)
 	return g
@@ -54,8 +56,9 @@ func New(layout *api.Layout, dial Dial) *Gateway {
 func (g *Gateway) SetLayout(layout *api.Layout) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for conn := range g.clients {
-		Answers{conn}.Answer([]*api.Answer{{Layout: layout}})
+	g.public = layout.Public()
+	for conn, client := range g.clients {
+		Answers{conn}.Answer([]*api.Answer{{Layout: client.sees(layout, g.public)}})
 	}
 	g.layout.Store(layout)
 	for _, r := range g.routes {

@@ -55,6 +55,7 @@ type route struct {
 // pending is a call that waits for its answer, under a tag of the route's.
 type pending struct {
 	command, query, relay []byte
+	grant                 *api.Grant
 	slot                  uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
@@ -66,11 +67,11 @@ type pending struct {
 
 func (p *pending) size() int {
 	const framing = 32
-	return len(p.command) + len(p.query) + len(p.relay) + framing
+	return len(p.command) + len(p.query) + len(p.relay) + p.grant.SizeVT() + framing
 }
 
 func (p *pending) call(tag uint64) *api.Call {
-	return &api.Call{Tag: tag, Slot: p.slot, Command: p.command, Query: p.query, Relay: p.relay}
+	return &api.Call{Tag: tag, Slot: p.slot, Command: p.command, Query: p.query, Relay: p.relay, Grant: p.grant}
 }
 
 // add reports false if the route has ended.
@@ -85,7 +86,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	link := r.link
 	for _, call := range batch {
-		p := pending{command: call.Command, query: call.Query, relay: call.Relay, slot: call.Slot, from: from, tag: call.Tag}
+		p := pending{command: call.Command, query: call.Query, relay: call.Relay, grant: call.Grant, slot: call.Slot, from: from, tag: call.Tag}
 		if len(r.pending) >= routeCalls || r.bytes+p.size() > routeBytes {
 			refused = append(refused, p)
 			continue

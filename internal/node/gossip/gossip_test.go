@@ -29,6 +29,7 @@ type town struct {
 }
 
 type resident struct {
+	nodepbconnect.UnimplementedGossipHandler
 	*Gossip
 	town    *town
 	handler http.Handler

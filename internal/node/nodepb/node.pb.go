@@ -229,9 +229,10 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x10.keelson.v1.Node\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
 	"\tAdmission\x126\n" +
-	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2>\n" +
+	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2s\n" +
 	"\x06Gossip\x124\n" +
-	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.LayoutB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
+	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.Layout\x123\n" +
+	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
 
 var (
 	file_internal_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -260,12 +261,14 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	0, // 2: keelson.node.Founding.Found:input_type -> keelson.node.Identity
 	1, // 3: keelson.node.Admission.Admit:input_type -> keelson.node.Application
 	2, // 4: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	4, // 5: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
-	5, // 6: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	3, // 7: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	3, // 8: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
+	2, // 5: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	4, // 6: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
+	5, // 7: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	3, // 8: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	3, // 9: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
+	5, // 10: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	6, // [6:11] is the sub-list for method output_type
+	1, // [1:6] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name

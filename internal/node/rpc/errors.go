@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"context"
+	"errors"
+	"net/http"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -27,6 +29,8 @@ var grpcCodes = map[api.Code]connect.Code{
 	api.Code_CODE_OVERLOADED:           connect.CodeResourceExhausted,
 	api.Code_CODE_UNAVAILABLE:          connect.CodeUnavailable,
 	api.Code_CODE_INTERNAL:             connect.CodeInternal,
+	api.Code_CODE_UNAUTHENTICATED:      connect.CodeUnauthenticated,
+	api.Code_CODE_DENIED:               connect.CodePermissionDenied,
 }
 
 // wireError gives an error that holds an *api.Error its gRPC code, details and headers.
@@ -53,19 +57,42 @@ func wireError(err error) error {
 	return wire
 }
 
+var refuser = connect.NewErrorWriter()
+
+// Refuse answers a request that no handler has seen: in its own protocol if it is gRPC, and else in JSON.
+func Refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
+	if refusal.Code == api.Code_CODE_UNAUTHENTICATED {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	_ = refuser.Write(w, r, wireError(refusal)) // fails only if the caller has gone
+}
+
+// cutShort says so if the end of its token has ended a call. Whether that applied stays as err has it.
+func cutShort(ctx context.Context, err error) error {
+	ended := driver.Refusal(context.Cause(ctx))
+	if ended == nil || err != nil && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	known := driver.Refusal(err)
+	return &api.Error{Code: ended.Code, Message: ended.Message, OutcomeUnknown: known.GetOutcomeUnknown() || known == nil && err != nil}
+}
+
 // errorCodes is the interceptor that applies wireError.
 type errorCodes struct{}
 
 func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, wireError(err)
+		if err != nil {
+			return nil, wireError(cutShort(ctx, err))
+		}
+		return response, nil
 	}
 }
 
 func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return wireError(next(ctx, conn))
+		return wireError(cutShort(ctx, next(ctx, conn)))
 	}
 }
 

@@ -5,23 +5,21 @@ import (
 	"net/http"
 	"strings"
 
-	"connectrpc.com/connect"
-
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/access"
 )
 
 const howToCall = `send a POST with "Content-Type: application/json" to /keelson.v1.SERVICE/METHOD, such as /keelson.v1.Keys/Get`
 
 // Explain answers the first mistakes of someone with curl, which connect meets with an empty
 // response, or with a status that invites a retry.
-func Explain(mux *http.ServeMux) http.Handler {
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+func Explain(mux *access.Mux) http.Handler {
+	mux.HandleFunc("/", access.Anyone, func(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("This is a Keelson node, and has no %.100q: %s.", r.URL.Path, howToCall), http.StatusNotFound)
 	})
-	refuser := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if refusal := mistakeIn(r); refusal != nil {
-			_ = refuser.Write(w, r, wireError(refusal)) // fails only if the caller has gone
+			Refuse(w, r, refusal)
 			return
 		}
 		mux.ServeHTTP(w, r)

@@ -9,11 +9,12 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/access"
 )
 
 // The headers that docs/http.md describes.
 const (
-	NamespaceHeader   = "Keelson-Namespace"
+	NamespaceHeader   = access.NamespaceHeader
 	IdempotencyHeader = "Idempotency-Key"
 	// StaleHeader set to true lets a follower answer a read of one name.
 	StaleHeader = "Keelson-Stale"

@@ -3,7 +3,6 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/access"
 )
 
 const (
@@ -27,18 +27,32 @@ const (
 )
 
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
-func Register(mux *http.ServeMux, d func() (*driver.Driver, error)) {
+func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
+	const read, write, admin = access.Read, access.Write, access.Admin
 	options := []connect.HandlerOption{Options(), connect.WithInterceptors(callers(d))}
-	mux.Handle(apiconnect.NewKeysHandler(keys{}, options...))
-	mux.Handle(apiconnect.NewStreamsHandler(streams{}, options...))
-	mux.Handle(apiconnect.NewQueuesHandler(queues{}, options...))
-	mux.Handle(apiconnect.NewTransactionsHandler(transactions{}, options...))
-	mux.Handle(apiconnect.NewWorkflowsHandler(workflows{}, options...))
+	mux.Service(access.Methods{
+		"Get": read, "Scan": read, "Poll": read, "Watch": read, "Put": write, "Delete": write, "Add": write,
+	})(apiconnect.NewKeysHandler(keys{}, options...))
+	mux.Service(access.Methods{
+		"Read": read, "Follow": read, "Describe": read, "DescribeGroup": read, "List": read, "ListGroups": read,
+		"Append": write, "SyncGroup": write, "Retain": admin,
+	})(apiconnect.NewStreamsHandler(streams{}, options...))
+	mux.Service(access.Methods{
+		"List": read, "Describe": read, "ListDead": read,
+		"Push": write, "Pop": write, "Ack": write, "Extend": write, "Release": write, "Redrive": admin,
+	})(apiconnect.NewQueuesHandler(queues{}, options...))
+	mux.Service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
+	mux.Service(access.Methods{
+		"Describe": read, "Await": read, "History": read, "List": read, "ListSchedules": read,
+		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
+		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
+	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
 
 	reflector := grpcreflect.NewStaticReflector(apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName,
-		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.ClusterName, grpchealth.HealthV1ServiceName)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, Options()))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, Options()))
+		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.ClusterName, apiconnect.TokensName, grpchealth.HealthV1ServiceName)
+	reflection := mux.Service(access.Methods{"ServerReflectionInfo": access.AnyToken})
+	reflection(grpcreflect.NewHandlerV1(reflector, Options()))
+	reflection(grpcreflect.NewHandlerV1Alpha(reflector, Options()))
 }
 
 // Options give any service a bound on its requests, strict JSON, and errors with proper codes.
@@ -66,7 +80,7 @@ func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*cal
 type callers func() (*driver.Driver, error)
 
 func (f callers) enter(ctx context.Context, header http.Header) (_ context.Context, err error) {
-	c := &caller{namespace: cmp.Or(header.Get(NamespaceHeader), api.DefaultNamespace), idempotencyKey: header.Get(IdempotencyHeader)}
+	c := &caller{namespace: access.Namespace(header), idempotencyKey: header.Get(IdempotencyHeader)}
 	if c.namespace == api.DirectoryNamespace {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", c.namespace)
 	}
@@ -128,7 +142,12 @@ func waitFor(ctx context.Context, ms uint32) time.Duration {
 
 func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Reply, error) {
 	c := callerOf(ctx)
-	return c.Do(ctx, &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects})
+	cmd := &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects}
+	// The node's driver may do anything, and a transaction can hold any effect.
+	if refusal := cmd.Permitted(access.CallerOf(ctx).Grant()); refusal != nil {
+		return nil, refusal
+	}
+	return c.Do(ctx, cmd)
 }
 
 func apply(ctx context.Context, effect *api.Effect) (*api.Result, error) {

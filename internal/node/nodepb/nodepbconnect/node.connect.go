@@ -46,6 +46,8 @@ const (
 	AdmissionAdmitProcedure = "/keelson.node.Admission/Admit"
 	// GossipCompareProcedure is the fully-qualified name of the Gossip's Compare RPC.
 	GossipCompareProcedure = "/keelson.node.Gossip/Compare"
+	// GossipConfirmProcedure is the fully-qualified name of the Gossip's Confirm RPC.
+	GossipConfirmProcedure = "/keelson.node.Gossip/Confirm"
 )
 
 // FoundingClient is a client for the keelson.node.Founding service.
@@ -236,6 +238,8 @@ func (UnimplementedAdmissionHandler) Admit(context.Context, *nodepb.Application)
 type GossipClient interface {
 	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
 	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
+	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
 }
 
 // NewGossipClient constructs a client for the keelson.node.Gossip service. By default, it uses the
@@ -255,12 +259,19 @@ func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(gossipMethods.ByName("Compare")),
 			connect.WithClientOptions(opts...),
 		),
+		confirm: connect.NewClient[nodepb.Version, api.Empty](
+			httpClient,
+			baseURL+GossipConfirmProcedure,
+			connect.WithSchema(gossipMethods.ByName("Confirm")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // gossipClient implements GossipClient.
 type gossipClient struct {
 	compare *connect.Client[nodepb.Version, api.Layout]
+	confirm *connect.Client[nodepb.Version, api.Empty]
 }
 
 // Compare calls keelson.node.Gossip.Compare.
@@ -272,10 +283,21 @@ func (c *gossipClient) Compare(ctx context.Context, req *nodepb.Version) (*api.L
 	return nil, err
 }
 
+// Confirm calls keelson.node.Gossip.Confirm.
+func (c *gossipClient) Confirm(ctx context.Context, req *nodepb.Version) (*api.Empty, error) {
+	response, err := c.confirm.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GossipHandler is an implementation of the keelson.node.Gossip service.
 type GossipHandler interface {
 	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
 	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
+	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
 }
 
 // NewGossipHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -291,10 +313,18 @@ func NewGossipHandler(svc GossipHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(gossipMethods.ByName("Compare")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gossipConfirmHandler := connect.NewUnaryHandlerSimple(
+		GossipConfirmProcedure,
+		svc.Confirm,
+		connect.WithSchema(gossipMethods.ByName("Confirm")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.node.Gossip/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GossipCompareProcedure:
 			gossipCompareHandler.ServeHTTP(w, r)
+		case GossipConfirmProcedure:
+			gossipConfirmHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -306,4 +336,8 @@ type UnimplementedGossipHandler struct{}
 
 func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*api.Layout, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Compare is not implemented"))
+}
+
+func (UnimplementedGossipHandler) Confirm(context.Context, *nodepb.Version) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Confirm is not implemented"))
 }

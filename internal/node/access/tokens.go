@@ -1,0 +1,108 @@
+package access
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+// A secret is this, the token's id, an underscore, and at least 128 random bits. Nobody can search
+// through that many, so the hash needs no salt and need not be slow.
+const secretPrefix = "keelson_"
+
+func hash(secret string) []byte {
+	sum := sha256.Sum256([]byte(secret))
+	return sum[:]
+}
+
+func idOf(secret string) (id uint64, ok bool) {
+	rest, ok := strings.CutPrefix(secret, secretPrefix)
+	digits, _, _ := strings.Cut(rest, "_")
+	id, err := strconv.ParseUint(digits, 10, 64)
+	return id, ok && err == nil
+}
+
+// Create adds a token to a layout that is about to become the next version.
+func Create(layout *api.Layout, wish *api.CreateToken, now time.Time) (*api.NewToken, *api.Error) {
+	if refusal := wish.Check(); refusal != nil {
+		return nil, refusal
+	}
+	// It takes the place of the one with its name, or of any if there is no room, unless that is still good.
+	isOver := func(t *api.Token) bool { return ended(t, now) != nil }
+	old := named(layout, wish.Name)
+	if old >= 0 && !isOver(layout.Tokens[old]) {
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "there is a token named %q: revoke it, or choose another name", wish.Name)
+	}
+	if old < 0 && len(layout.Tokens) >= api.MaxTokens {
+		if old = slices.IndexFunc(layout.Tokens, isOver); old < 0 {
+			return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the cluster has %d tokens, which is the limit: revoke one", api.MaxTokens)
+		}
+	}
+	if old >= 0 {
+		layout.Tokens = slices.Delete(layout.Tokens, old, old+1)
+	}
+	token := &api.Token{Id: layout.Version + 1, Name: wish.Name, Right: wish.Right, Namespace: wish.Namespace, CreatedAtMs: now.UnixMilli()}
+	if wish.TtlMs > 0 {
+		token.ExpiresAtMs = token.CreatedAtMs + wish.TtlMs
+	}
+	secret := fmt.Sprintf("%s%d_%s", secretPrefix, token.Id, rand.Text())
+	token.Hash = hash(secret)
+	layout.Tokens = append(layout.Tokens, token)
+	return &api.NewToken{Token: Public(token), Secret: secret}, nil
+}
+
+// Revoke marks a token in a layout, unless it is marked already.
+func Revoke(layout *api.Layout, name string, now time.Time) (*api.Token, *api.Error) {
+	i := named(layout, name)
+	if i < 0 { // The name is not repeated, since it may be a secret that was given by mistake.
+		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "no token has that name: see `keelson token ls`")
+	}
+	token := layout.Tokens[i]
+	if token.RevokedAtMs == 0 {
+		token.RevokedAtMs = now.UnixMilli()
+	}
+	return Public(token), nil
+}
+
+// Public is a token without its hash.
+func Public(token *api.Token) *api.Token {
+	token = proto.CloneOf(token)
+	token.Hash = nil
+	return token
+}
+
+func named(layout *api.Layout, name string) int {
+	return slices.IndexFunc(layout.Tokens, func(t *api.Token) bool { return t.Name == name })
+}
+
+// ended says why a token is no longer good, if it is not.
+func ended(t *api.Token, now time.Time) *api.Error {
+	switch {
+	case t == nil || t.RevokedAtMs != 0:
+		return errRevoked
+	case t.ExpiresAtMs != 0 && t.ExpiresAtMs <= now.UnixMilli():
+		return errExpired
+	}
+	return nil
+}
+
+// No error repeats what the caller sent.
+var (
+	errNoToken = unauthenticated(`this needs a token: set $KEELSON_TOKEN, or send "Authorization: Bearer TOKEN"`)
+	errUnknown = unauthenticated("this cluster has no such token")
+	errRevoked = unauthenticated("the token has been revoked")
+	errExpired = unauthenticated("the token has expired")
+	errUnheard = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
+)
+
+func unauthenticated(message string) *api.Error {
+	return &api.Error{Code: api.Code_CODE_UNAUTHENTICATED, Message: message}
+}

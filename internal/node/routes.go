@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/http/pprof"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/node/rpc"
+)
+
+// routes is all that a node serves, and what each needs.
+func (n *Node) routes() *access.Mux {
+	mux := access.NewMux(n.identify, rpc.Refuse)
+	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
+	// Compressing a layout or a status would cost more than sending it.
+	plain := connect.WithCompressMinBytes(math.MaxInt)
+
+	mux.HandleFunc(api.CallsPath, access.AnyToken, n.serveCalls)
+	rpc.Register(mux, n.driver)
+	mux.Service(access.Methods{
+		"Status": access.Monitor, "LocalStatus": access.Monitor, "GetLayout": access.Monitor, "ListOperations": access.Monitor,
+		"Init": access.ClusterAdmin, "Configure": access.ClusterAdmin, "Vouch": access.ClusterAdmin, "HandOver": access.ClusterAdmin,
+		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin,
+	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain, connect.WithInterceptors(hideTokens)))
+	mux.Service(access.Methods{
+		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,
+	})(apiconnect.NewTokensHandler(tokenService{n}, rpc.Options(), plain))
+
+	mux.HandleFunc(LinksPath+"{partition}/{purpose}", access.Peer, n.serveLink)
+	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))
+	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options(), plain))
+	mux.Service(access.Methods{"Compare": access.Peer, "Confirm": access.Peer})(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
+
+	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, bounded))
+	mux.HandleFunc("/debug/pprof/", access.ClusterAdmin, pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", access.ClusterAdmin, pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", access.ClusterAdmin, pprof.Trace)
+	return mux
+}
+
+// identify says who a request is from.
+func (n *Node) identify(*http.Request) (access.Caller, *api.Error) {
+	return access.Caller{Peer: true, Standing: context.Background()}, nil
+}

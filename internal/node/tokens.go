@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+)
+
+// Tokens are part of the layout, so they are changed, spread and saved as the rest of it is.
+
+// fetchLayout takes up the directory's own.
+func (m *member) fetchLayout(ctx context.Context) error {
+	layout, err := directory.Read(ctx, m.trusted)
+	if err == nil {
+		m.setLayout(layout)
+	}
+	return err
+}
+
+// hideTokens takes them out of the layouts that the Cluster service answers with, unless a node is asking.
+var hideTokens = connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil || access.CallerOf(ctx).Peer {
+			return response, err
+		}
+		switch answer := response.(type) {
+		case *connect.Response[api.Layout]:
+			answer.Msg = answer.Msg.Public()
+		case *connect.Response[api.ClusterStatus]:
+			answer.Msg.Layout = answer.Msg.Layout.Public()
+		}
+		return response, nil
+	}
+})
+
+// tokenService is the node as the Tokens service.
+type tokenService struct{ *Node }
+
+func (tokenService) WhoAmI(ctx context.Context, _ *api.Empty) (*api.Rights, error) {
+	token := access.CallerOf(ctx).Token
+	if token == nil {
+		return &api.Rights{Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces}, nil
+	}
+	return &api.Rights{Right: token.Right, Namespace: token.Namespace, Token: access.Public(token)}, nil
+}
+
+func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (created *api.NewToken, err error) {
+	_, err = s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
+		created, refusal = access.Create(layout, wish, time.Now())
+		return refusal
+	})
+	return created, err
+}
+
+func (s tokenService) List(ctx context.Context, _ *api.Empty) (*api.TokenList, error) {
+	newest, err := s.change(ctx, func(*api.Layout) *api.Error { return nil })
+	list := new(api.TokenList)
+	for _, token := range newest.GetTokens() {
+		list.Tokens = append(list.Tokens, access.Public(token))
+	}
+	return list, err
+}
+
+func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.Revocation, error) {
+	// A token may revoke itself, which ends ctx. Both parts have time-outs of their own.
+	deadline, bounded := ctx.Deadline()
+	if ctx = context.WithoutCancel(ctx); bounded {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	var revoked *api.Token
+	layout, err := s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
+		revoked, refusal = access.Revoke(layout, wish.Name, time.Now())
+		return refusal
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.Revocation{Token: revoked, Unconfirmed: s.unconfirmed(ctx, layout)}, nil
+}
+
+// unconfirmed tells every node of a layout, and lists those that did not say that they have it.
+func (n *Node) unconfirmed(ctx context.Context, layout *api.Layout) []string {
+	version := &nodepb.Version{ClusterId: layout.ClusterId, Version: layout.Version, Addr: n.Addr()}
+	addrs := make([]string, len(layout.Nodes))
+	var all errgroup.Group
+	all.SetLimit(statusesAtOnce)
+	for i, node := range layout.Nodes {
+		all.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, askTime)
+			defer cancel()
+			if _, err := nodepbconnect.NewGossipClient(n.client, "http://"+node.Addr).Confirm(ctx, version); err != nil {
+				addrs[i] = node.Addr
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // silence is in addrs
+	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == "" })
+}
+
+func (g gossiping) Confirm(ctx context.Context, theirs *nodepb.Version) (*api.Empty, error) {
+	m := g.member.Load()
+	if m == nil || m.layout.Load().ClusterId != theirs.ClusterId {
+		return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node is not part of cluster %.40s", theirs.ClusterId)
+	}
+	m.gossip.Heard(theirs.Addr, theirs.Version)
+	if !m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout.Version >= theirs.Version }) {
+		return nil, ctx.Err()
+	}
+	return &api.Empty{}, m.saveLayout()
+}
