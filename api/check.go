@@ -12,6 +12,9 @@ func (c *Command) Check() *Error {
 	k.require(len(c.GetId().GetSession()) == SessionBytes && int64(c.Id.Number) > 0 && c.Id.DoneBelow <= c.Id.Number,
 		"the request id needs a session of 16 bytes, and a number from 1 to 2^63-1 that is not below done_below")
 	k.optionalName("idempotency key", c.IdempotencyKey)
+	if c.Trace != nil {
+		k.trace(c.Trace)
+	}
 	k.atMost("conditions and effects", len(c.Conditions)+len(c.Effects)+len(c.GetStep().GetSent()), MaxOperations)
 	for _, condition := range c.Conditions {
 		k.condition(condition)
@@ -31,6 +34,12 @@ func (c *Command) Check() *Error {
 		return k.err
 	}
 	return c.checkSlot()
+}
+
+func (k *checker) trace(t *Trace) {
+	k.atMost("bytes of the trace context", t.SizeVT(), MaxTraceBytes)
+	k.text("traceparent", t.Traceparent)
+	k.text("tracestate", t.Tracestate)
 }
 
 func (c *Command) checkSlot() *Error {

@@ -565,8 +565,11 @@ type ReplicaStatus struct {
 	// if it cannot tell; and the percentage of them that the smaller half would get.
 	MiddleSlot         uint32 `protobuf:"varint,17,opt,name=middle_slot,json=middleSlot,proto3" json:"middle_slot,omitempty"`
 	SmallerHalfPercent uint32 `protobuf:"varint,18,opt,name=smaller_half_percent,json=smallerHalfPercent,proto3" json:"smaller_half_percent,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Led                *Work  `protobuf:"bytes,19,opt,name=led,proto3" json:"led,omitempty"`
+	// The node that it knows to lead its group, or 0.
+	Leader        uint32 `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -725,6 +728,136 @@ func (x *ReplicaStatus) GetSmallerHalfPercent() uint32 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetLed() *Work {
+	if x != nil {
+		return x.Led
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+// Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
+type Work struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands uint64                 `protobuf:"varint,1,opt,name=commands,proto3" json:"commands,omitempty"`
+	// Recorded in runs' histories.
+	Steps uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	// Of each entry, from proposed to applied.
+	Commits       *Latency `protobuf:"bytes,3,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Work) Reset() {
+	*x = Work{}
+	mi := &file_api_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Work) ProtoMessage() {}
+
+func (x *Work) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Work.ProtoReflect.Descriptor instead.
+func (*Work) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Work) GetCommands() uint64 {
+	if x != nil {
+		return x.Commands
+	}
+	return 0
+}
+
+func (x *Work) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Work) GetCommits() *Latency {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+// Latency is a histogram. counts[i] took more than bounds_us[i-1], and at most bounds_us[i]. One more count has the rest.
+type Latency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BoundsUs      []uint64               `protobuf:"varint,1,rep,packed,name=bounds_us,json=boundsUs,proto3" json:"bounds_us,omitempty"`
+	Counts        []uint64               `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latency) Reset() {
+	*x = Latency{}
+	mi := &file_api_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latency) ProtoMessage() {}
+
+func (x *Latency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latency.ProtoReflect.Descriptor instead.
+func (*Latency) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Latency) GetBoundsUs() []uint64 {
+	if x != nil {
+		return x.BoundsUs
+	}
+	return nil
+}
+
+func (x *Latency) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -742,7 +875,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[5]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +887,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[5]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +900,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -823,7 +956,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +968,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +981,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterStatus) GetLayout() *Layout {
@@ -889,7 +1022,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1034,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1047,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Operation) GetKind() string {
@@ -955,7 +1088,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1100,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1113,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operations) GetLayoutVersion() uint64 {
@@ -1011,7 +1144,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1156,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1169,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -1078,7 +1211,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1223,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1236,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -1182,7 +1315,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1327,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1340,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1241,7 +1374,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1386,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1399,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1289,7 +1422,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1434,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1447,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1349,7 +1482,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1494,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1507,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -1401,7 +1534,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1546,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1559,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -1444,7 +1577,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1589,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1602,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -1525,7 +1658,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\x9b\x04\n" +
+	"splitBytes\"\xd7\x04\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -1547,7 +1680,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x10 \x03(\rR\x06behind\x12\x1f\n" +
 	"\vmiddle_slot\x18\x11 \x01(\rR\n" +
 	"middleSlot\x120\n" +
-	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\"\xe1\x01\n" +
+	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\x12\"\n" +
+	"\x03led\x18\x13 \x01(\v2\x10.keelson.v1.WorkR\x03led\x12\x16\n" +
+	"\x06leader\x18\x14 \x01(\rR\x06leader\"g\n" +
+	"\x04Work\x12\x1a\n" +
+	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
+	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
+	"\acommits\x18\x03 \x01(\v2\x13.keelson.v1.LatencyR\acommits\">\n" +
+	"\aLatency\x12\x1b\n" +
+	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe1\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -1647,7 +1789,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -1655,60 +1797,64 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Partition)(nil),     // 3: keelson.v1.Partition
 	(*Settings)(nil),      // 4: keelson.v1.Settings
 	(*ReplicaStatus)(nil), // 5: keelson.v1.ReplicaStatus
-	(*NodeStatus)(nil),    // 6: keelson.v1.NodeStatus
-	(*ClusterStatus)(nil), // 7: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 8: keelson.v1.Operation
-	(*Operations)(nil),    // 9: keelson.v1.Operations
-	(*Init)(nil),          // 10: keelson.v1.Init
-	(*Configure)(nil),     // 11: keelson.v1.Configure
-	(*SetDuty)(nil),       // 12: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 13: keelson.v1.SetReplicas
-	(*Split)(nil),         // 14: keelson.v1.Split
-	(*HandOver)(nil),      // 15: keelson.v1.HandOver
-	(*Vouch)(nil),         // 16: keelson.v1.Vouch
-	(*Empty)(nil),         // 17: keelson.v1.Empty
-	(*Token)(nil),         // 18: keelson.v1.Token
+	(*Work)(nil),          // 6: keelson.v1.Work
+	(*Latency)(nil),       // 7: keelson.v1.Latency
+	(*NodeStatus)(nil),    // 8: keelson.v1.NodeStatus
+	(*ClusterStatus)(nil), // 9: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 10: keelson.v1.Operation
+	(*Operations)(nil),    // 11: keelson.v1.Operations
+	(*Init)(nil),          // 12: keelson.v1.Init
+	(*Configure)(nil),     // 13: keelson.v1.Configure
+	(*SetDuty)(nil),       // 14: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 15: keelson.v1.SetReplicas
+	(*Split)(nil),         // 16: keelson.v1.Split
+	(*HandOver)(nil),      // 17: keelson.v1.HandOver
+	(*Vouch)(nil),         // 18: keelson.v1.Vouch
+	(*Empty)(nil),         // 19: keelson.v1.Empty
+	(*Token)(nil),         // 20: keelson.v1.Token
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	3,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	18, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	20, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	2,  // 5: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	5,  // 6: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	1,  // 7: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	6,  // 8: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	8,  // 9: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	8,  // 10: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 11: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	10, // 12: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	17, // 13: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	17, // 14: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	17, // 15: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	11, // 16: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	16, // 17: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	15, // 18: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	12, // 19: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	13, // 20: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	14, // 21: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	17, // 22: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	1,  // 23: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	7,  // 24: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	6,  // 25: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 26: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 27: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	17, // 28: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	17, // 29: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 30: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 31: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 32: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	9,  // 33: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 5: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
+	7,  // 6: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	2,  // 7: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	5,  // 8: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	1,  // 9: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	8,  // 10: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	10, // 11: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	10, // 12: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 13: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	12, // 14: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	19, // 15: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	19, // 16: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	19, // 17: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	13, // 18: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	18, // 19: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	17, // 20: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	14, // 21: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	15, // 22: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	16, // 23: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	19, // 24: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	1,  // 25: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	9,  // 26: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	8,  // 27: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 28: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 29: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	19, // 30: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	19, // 31: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 32: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 33: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 34: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	11, // 35: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	25, // [25:36] is the sub-list for method output_type
+	14, // [14:25] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -1717,14 +1863,14 @@ func file_api_cluster_proto_init() {
 		return
 	}
 	file_api_access_proto_init()
-	file_api_cluster_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -148,7 +148,10 @@ type Command struct {
 	// and effects may have any one route.
 	Step *Step `protobuf:"bytes,8,opt,name=step,proto3" json:"step,omitempty"`
 	// Ends the turn with this number, as soon as the leader has the command. See Turn.
-	EndsTurn      uint64 `protobuf:"varint,9,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
+	EndsTurn uint64 `protobuf:"varint,9,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
+	// The span for which it is sent. The runs that it starts, the jobs that it pushes and its signals
+	// keep it. That of a step becomes its run's.
+	Trace         *Trace `protobuf:"bytes,10,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +247,13 @@ func (x *Command) GetEndsTurn() uint64 {
 		return x.EndsTurn
 	}
 	return 0
+}
+
+func (x *Command) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 // RequestId lets a partition apply a command once, and give each retry the first reply.
@@ -2160,7 +2170,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xcc\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xf5\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2172,7 +2182,9 @@ const file_api_command_proto_rawDesc = "" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\a \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12$\n" +
 	"\x04step\x18\b \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x1b\n" +
-	"\tends_turn\x18\t \x01(\x04R\bendsTurn\"\x80\x01\n" +
+	"\tends_turn\x18\t \x01(\x04R\bendsTurn\x12'\n" +
+	"\x05trace\x18\n" +
+	" \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\x80\x01\n" +
 	"\tRequestId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -2352,176 +2364,178 @@ var file_api_command_proto_goTypes = []any{
 	(*Reply)(nil),               // 9: keelson.v1.Reply
 	(*Call)(nil),                // 10: keelson.v1.Call
 	(*Answer)(nil),              // 11: keelson.v1.Answer
-	(*KeyCondition)(nil),        // 12: keelson.v1.KeyCondition
-	(*StreamCondition)(nil),     // 13: keelson.v1.StreamCondition
-	(*LeaseCondition)(nil),      // 14: keelson.v1.LeaseCondition
-	(*Put)(nil),                 // 15: keelson.v1.Put
-	(*Delete)(nil),              // 16: keelson.v1.Delete
-	(*Add)(nil),                 // 17: keelson.v1.Add
-	(*Append)(nil),              // 18: keelson.v1.Append
-	(*Push)(nil),                // 19: keelson.v1.Push
-	(*Pop)(nil),                 // 20: keelson.v1.Pop
-	(*Ack)(nil),                 // 21: keelson.v1.Ack
-	(*Extend)(nil),              // 22: keelson.v1.Extend
-	(*Release)(nil),             // 23: keelson.v1.Release
-	(*Start)(nil),               // 24: keelson.v1.Start
-	(*Signal)(nil),              // 25: keelson.v1.Signal
-	(*Claim)(nil),               // 26: keelson.v1.Claim
-	(*Renew)(nil),               // 27: keelson.v1.Renew
-	(*Yield)(nil),               // 28: keelson.v1.Yield
-	(*Finish)(nil),              // 29: keelson.v1.Finish
-	(*Retain)(nil),              // 30: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 31: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 32: keelson.v1.Redrive
-	(*Control)(nil),             // 33: keelson.v1.Control
-	(*Fork)(nil),                // 34: keelson.v1.Fork
-	(*Schedule)(nil),            // 35: keelson.v1.Schedule
-	(*PutResult)(nil),           // 36: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 37: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 38: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 39: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 40: keelson.v1.PushResult
-	(*PopResult)(nil),           // 41: keelson.v1.PopResult
-	(*StartResult)(nil),         // 42: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 43: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 44: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 45: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 46: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 47: keelson.v1.RedriveResult
-	(*Hold)(nil),                // 48: keelson.v1.Hold
-	(*Place)(nil),               // 49: keelson.v1.Place
-	(StepKind)(0),               // 50: keelson.v1.StepKind
-	(*Failure)(nil),             // 51: keelson.v1.Failure
-	(*Wait)(nil),                // 52: keelson.v1.Wait
-	(*Retry)(nil),               // 53: keelson.v1.Retry
-	(*Get)(nil),                 // 54: keelson.v1.Get
-	(*Scan)(nil),                // 55: keelson.v1.Scan
-	(*Changes)(nil),             // 56: keelson.v1.Changes
-	(*Read)(nil),                // 57: keelson.v1.Read
-	(*AwaitStep)(nil),           // 58: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 59: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 60: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 61: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 62: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 63: keelson.v1.ListDead
-	(*History)(nil),             // 64: keelson.v1.History
-	(*ListRuns)(nil),            // 65: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 66: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 67: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 68: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 69: keelson.v1.ListGroups
-	(*Error)(nil),               // 70: keelson.v1.Error
-	(*StepOutcome)(nil),         // 71: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 72: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 73: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 74: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 75: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 76: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 77: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 78: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 79: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 80: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 81: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 82: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 83: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 84: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 85: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 86: keelson.v1.ListGroupsResult
-	(*Grant)(nil),               // 87: keelson.v1.Grant
-	(*Layout)(nil),              // 88: keelson.v1.Layout
+	(*Trace)(nil),               // 12: keelson.v1.Trace
+	(*KeyCondition)(nil),        // 13: keelson.v1.KeyCondition
+	(*StreamCondition)(nil),     // 14: keelson.v1.StreamCondition
+	(*LeaseCondition)(nil),      // 15: keelson.v1.LeaseCondition
+	(*Put)(nil),                 // 16: keelson.v1.Put
+	(*Delete)(nil),              // 17: keelson.v1.Delete
+	(*Add)(nil),                 // 18: keelson.v1.Add
+	(*Append)(nil),              // 19: keelson.v1.Append
+	(*Push)(nil),                // 20: keelson.v1.Push
+	(*Pop)(nil),                 // 21: keelson.v1.Pop
+	(*Ack)(nil),                 // 22: keelson.v1.Ack
+	(*Extend)(nil),              // 23: keelson.v1.Extend
+	(*Release)(nil),             // 24: keelson.v1.Release
+	(*Start)(nil),               // 25: keelson.v1.Start
+	(*Signal)(nil),              // 26: keelson.v1.Signal
+	(*Claim)(nil),               // 27: keelson.v1.Claim
+	(*Renew)(nil),               // 28: keelson.v1.Renew
+	(*Yield)(nil),               // 29: keelson.v1.Yield
+	(*Finish)(nil),              // 30: keelson.v1.Finish
+	(*Retain)(nil),              // 31: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 32: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 33: keelson.v1.Redrive
+	(*Control)(nil),             // 34: keelson.v1.Control
+	(*Fork)(nil),                // 35: keelson.v1.Fork
+	(*Schedule)(nil),            // 36: keelson.v1.Schedule
+	(*PutResult)(nil),           // 37: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 38: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 39: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 40: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 41: keelson.v1.PushResult
+	(*PopResult)(nil),           // 42: keelson.v1.PopResult
+	(*StartResult)(nil),         // 43: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 44: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 45: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 46: keelson.v1.RenewResult
+	(*SyncGroupResult)(nil),     // 47: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 48: keelson.v1.RedriveResult
+	(*Hold)(nil),                // 49: keelson.v1.Hold
+	(*Place)(nil),               // 50: keelson.v1.Place
+	(StepKind)(0),               // 51: keelson.v1.StepKind
+	(*Failure)(nil),             // 52: keelson.v1.Failure
+	(*Wait)(nil),                // 53: keelson.v1.Wait
+	(*Retry)(nil),               // 54: keelson.v1.Retry
+	(*Get)(nil),                 // 55: keelson.v1.Get
+	(*Scan)(nil),                // 56: keelson.v1.Scan
+	(*Changes)(nil),             // 57: keelson.v1.Changes
+	(*Read)(nil),                // 58: keelson.v1.Read
+	(*AwaitStep)(nil),           // 59: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 60: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 61: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 62: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 63: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 64: keelson.v1.ListDead
+	(*History)(nil),             // 65: keelson.v1.History
+	(*ListRuns)(nil),            // 66: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 67: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 68: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 69: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 70: keelson.v1.ListGroups
+	(*Error)(nil),               // 71: keelson.v1.Error
+	(*StepOutcome)(nil),         // 72: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 73: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 74: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 75: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 76: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 77: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 78: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 79: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 80: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 81: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 82: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 83: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 84: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 85: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 86: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 87: keelson.v1.ListGroupsResult
+	(*Grant)(nil),               // 88: keelson.v1.Grant
+	(*Layout)(nil),              // 89: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
 	4,  // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
 	5,  // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
 	7,  // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
-	12, // 4: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
-	13, // 5: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
-	14, // 6: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
-	15, // 7: keelson.v1.Effect.put:type_name -> keelson.v1.Put
-	16, // 8: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
-	17, // 9: keelson.v1.Effect.add:type_name -> keelson.v1.Add
-	18, // 10: keelson.v1.Effect.append:type_name -> keelson.v1.Append
-	19, // 11: keelson.v1.Effect.push:type_name -> keelson.v1.Push
-	20, // 12: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
-	21, // 13: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
-	22, // 14: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
-	23, // 15: keelson.v1.Effect.release:type_name -> keelson.v1.Release
-	24, // 16: keelson.v1.Effect.start:type_name -> keelson.v1.Start
-	25, // 17: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	26, // 18: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	27, // 19: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	28, // 20: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	29, // 21: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	30, // 22: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	31, // 23: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	32, // 24: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	33, // 25: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	34, // 26: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	35, // 27: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	36, // 28: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	37, // 29: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	38, // 30: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	39, // 31: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	40, // 32: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	41, // 33: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	42, // 34: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	43, // 35: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	44, // 36: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	45, // 37: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	46, // 38: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	47, // 39: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	48, // 40: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	49, // 41: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	50, // 42: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	51, // 43: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,  // 44: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	52, // 45: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	53, // 46: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	29, // 47: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,  // 48: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 49: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	54, // 50: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	55, // 51: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	56, // 52: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	57, // 53: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	58, // 54: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	59, // 55: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	60, // 56: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	61, // 57: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	62, // 58: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	63, // 59: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	64, // 60: keelson.v1.Query.history:type_name -> keelson.v1.History
-	65, // 61: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	66, // 62: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	67, // 63: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	68, // 64: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	69, // 65: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	70, // 66: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 67: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	71, // 68: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	72, // 69: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	73, // 70: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	74, // 71: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	75, // 72: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	76, // 73: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	77, // 74: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	78, // 75: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	79, // 76: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	80, // 77: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	81, // 78: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	82, // 79: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	83, // 80: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	84, // 81: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	85, // 82: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	86, // 83: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	87, // 84: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	88, // 85: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	12, // 4: keelson.v1.Command.trace:type_name -> keelson.v1.Trace
+	13, // 5: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
+	14, // 6: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
+	15, // 7: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
+	16, // 8: keelson.v1.Effect.put:type_name -> keelson.v1.Put
+	17, // 9: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
+	18, // 10: keelson.v1.Effect.add:type_name -> keelson.v1.Add
+	19, // 11: keelson.v1.Effect.append:type_name -> keelson.v1.Append
+	20, // 12: keelson.v1.Effect.push:type_name -> keelson.v1.Push
+	21, // 13: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
+	22, // 14: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
+	23, // 15: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
+	24, // 16: keelson.v1.Effect.release:type_name -> keelson.v1.Release
+	25, // 17: keelson.v1.Effect.start:type_name -> keelson.v1.Start
+	26, // 18: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
+	27, // 19: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	28, // 20: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	29, // 21: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	30, // 22: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	31, // 23: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	32, // 24: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	33, // 25: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	34, // 26: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	35, // 27: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	36, // 28: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	37, // 29: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	38, // 30: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	39, // 31: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	40, // 32: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	41, // 33: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	42, // 34: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	43, // 35: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	44, // 36: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	45, // 37: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	46, // 38: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	47, // 39: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	48, // 40: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	49, // 41: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	50, // 42: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	51, // 43: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	52, // 44: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,  // 45: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	53, // 46: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	54, // 47: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	30, // 48: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,  // 49: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,  // 50: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	55, // 51: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	56, // 52: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	57, // 53: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	58, // 54: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	59, // 55: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	60, // 56: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	61, // 57: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	62, // 58: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	63, // 59: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	64, // 60: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	65, // 61: keelson.v1.Query.history:type_name -> keelson.v1.History
+	66, // 62: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	67, // 63: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	68, // 64: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	69, // 65: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	70, // 66: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	71, // 67: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 68: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	72, // 69: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	73, // 70: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	74, // 71: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	75, // 72: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	76, // 73: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	77, // 74: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	78, // 75: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	79, // 76: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	80, // 77: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	81, // 78: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	82, // 79: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	83, // 80: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	84, // 81: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	85, // 82: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	86, // 83: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	87, // 84: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	88, // 85: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	89, // 86: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

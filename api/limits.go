@@ -12,6 +12,8 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxTextBytes bounds an error message or a reason that is stored.
 	MaxTextBytes = 4 << 10
+	// MaxTraceBytes bounds a traceparent and its tracestate together.
+	MaxTraceBytes = 640
 	// MaxCommandBytes bounds one encoded command.
 	MaxCommandBytes = 4 << 20
 	// MaxOperations bounds the conditions and effects of one command, together.

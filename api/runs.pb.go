@@ -279,7 +279,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Place is where a step stands in its run. Each place is written once.
@@ -399,6 +399,59 @@ func (x *Failure) GetDetails() []byte {
 	return nil
 }
 
+// Trace names a span, by the two headers of W3C Trace Context. Nodes only keep it and pass it on.
+type Trace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Traceparent   string                 `protobuf:"bytes,1,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Tracestate    string                 `protobuf:"bytes,2,opt,name=tracestate,proto3" json:"tracestate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trace) Reset() {
+	*x = Trace{}
+	mi := &file_api_runs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trace) ProtoMessage() {}
+
+func (x *Trace) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
+func (*Trace) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Trace) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
+}
+
+func (x *Trace) GetTracestate() string {
+	if x != nil {
+		return x.Tracestate
+	}
+	return ""
+}
+
 // Start begins a run, unless one with this id exists.
 type Start struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +467,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_api_runs_proto_msgTypes[2]
+	mi := &file_api_runs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +479,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[2]
+	mi := &file_api_runs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +492,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{2}
+	return file_api_runs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Start) GetRunId() string {
@@ -486,7 +539,7 @@ type StartResult struct {
 
 func (x *StartResult) Reset() {
 	*x = StartResult{}
-	mi := &file_api_runs_proto_msgTypes[3]
+	mi := &file_api_runs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +551,7 @@ func (x *StartResult) String() string {
 func (*StartResult) ProtoMessage() {}
 
 func (x *StartResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[3]
+	mi := &file_api_runs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +564,7 @@ func (x *StartResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartResult.ProtoReflect.Descriptor instead.
 func (*StartResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{3}
+	return file_api_runs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StartResult) GetCreated() bool {
@@ -537,7 +590,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +602,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +615,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{4}
+	return file_api_runs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Signal) GetRunId() string {
@@ -610,7 +663,7 @@ type SignalResult struct {
 
 func (x *SignalResult) Reset() {
 	*x = SignalResult{}
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +675,7 @@ func (x *SignalResult) String() string {
 func (*SignalResult) ProtoMessage() {}
 
 func (x *SignalResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +688,7 @@ func (x *SignalResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResult.ProtoReflect.Descriptor instead.
 func (*SignalResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{5}
+	return file_api_runs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignalResult) GetAccepted() bool {
@@ -656,7 +709,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +721,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +734,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{6}
+	return file_api_runs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Control) GetRunId() string {
@@ -719,7 +772,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +784,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +797,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{7}
+	return file_api_runs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fork) GetRunId() string {
@@ -782,7 +835,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +847,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +860,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{8}
+	return file_api_runs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Schedule) GetName() string {
@@ -849,7 +902,7 @@ type ListSchedules struct {
 
 func (x *ListSchedules) Reset() {
 	*x = ListSchedules{}
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +914,7 @@ func (x *ListSchedules) String() string {
 func (*ListSchedules) ProtoMessage() {}
 
 func (x *ListSchedules) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +927,7 @@ func (x *ListSchedules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedules.ProtoReflect.Descriptor instead.
 func (*ListSchedules) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{9}
+	return file_api_runs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListSchedules) GetAfter() string {
@@ -901,7 +954,7 @@ type ListSchedulesResult struct {
 
 func (x *ListSchedulesResult) Reset() {
 	*x = ListSchedulesResult{}
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +966,7 @@ func (x *ListSchedulesResult) String() string {
 func (*ListSchedulesResult) ProtoMessage() {}
 
 func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +979,7 @@ func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10}
+	return file_api_runs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListSchedulesResult) GetSchedules() []*ListSchedulesResult_Entry {
@@ -964,7 +1017,7 @@ type OpenStep struct {
 
 func (x *OpenStep) Reset() {
 	*x = OpenStep{}
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1029,7 @@ func (x *OpenStep) String() string {
 func (*OpenStep) ProtoMessage() {}
 
 func (x *OpenStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1042,7 @@ func (x *OpenStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStep.ProtoReflect.Descriptor instead.
 func (*OpenStep) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11}
+	return file_api_runs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenStep) GetPlace() *Place {
@@ -1077,13 +1130,14 @@ type RunInfo struct {
 	ParentRunId string `protobuf:"bytes,14,opt,name=parent_run_id,json=parentRunId,proto3" json:"parent_run_id,omitempty"`
 	// How often it has continued as new.
 	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
+	Trace         *Trace `protobuf:"bytes,20,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunInfo) Reset() {
 	*x = RunInfo{}
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1149,7 @@ func (x *RunInfo) String() string {
 func (*RunInfo) ProtoMessage() {}
 
 func (x *RunInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1162,7 @@ func (x *RunInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInfo.ProtoReflect.Descriptor instead.
 func (*RunInfo) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12}
+	return file_api_runs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunInfo) GetRunId() string {
@@ -1216,6 +1270,13 @@ func (x *RunInfo) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *RunInfo) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
 // DescribeRun can wait until the run has ended, also for a run that has not started yet.
 type DescribeRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1287,7 @@ type DescribeRun struct {
 
 func (x *DescribeRun) Reset() {
 	*x = DescribeRun{}
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1299,7 @@ func (x *DescribeRun) String() string {
 func (*DescribeRun) ProtoMessage() {}
 
 func (x *DescribeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1312,7 @@ func (x *DescribeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRun.ProtoReflect.Descriptor instead.
 func (*DescribeRun) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{13}
+	return file_api_runs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeRun) GetRunId() string {
@@ -1280,7 +1341,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1353,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1366,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14}
+	return file_api_runs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRuns) GetWorkflow() string {
@@ -1377,7 +1438,7 @@ type ListRunsResult struct {
 
 func (x *ListRunsResult) Reset() {
 	*x = ListRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1450,7 @@ func (x *ListRunsResult) String() string {
 func (*ListRunsResult) ProtoMessage() {}
 
 func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1463,7 @@ func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResult.ProtoReflect.Descriptor instead.
 func (*ListRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{15}
+	return file_api_runs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRunsResult) GetRuns() []*RunInfo {
@@ -1436,7 +1497,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1509,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1522,7 @@ func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *ListSchedulesResult_Entry) GetSchedule() *Schedule {
@@ -1499,7 +1560,12 @@ const file_api_runs_proto_rawDesc = "" +
 	"\fKIND_REFUSED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"KIND_PANIC\x10\x05\x12\x11\n" +
-	"\rKIND_MISMATCH\x10\x06\"\x8e\x01\n" +
+	"\rKIND_MISMATCH\x10\x06\"I\n" +
+	"\x05Trace\x12 \n" +
+	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
+	"\n" +
+	"tracestate\x18\x02 \x01(\tR\n" +
+	"tracestate\"\x8e\x01\n" +
 	"\x05Start\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x14\n" +
@@ -1558,7 +1624,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\battempts\x18\a \x01(\rR\battempts\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
-	"\x06remote\x18\t \x01(\bR\x06remote\"\xfe\x03\n" +
+	"\x06remote\x18\t \x01(\bR\x06remote\"\xa7\x04\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1579,7 +1645,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\rparent_run_id\x18\x0e \x01(\tR\vparentRunId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
-	"generation\"$\n" +
+	"generation\x12'\n" +
+	"\x05trace\x18\x14 \x01(\v2\x11.keelson.v1.TraceR\x05trace\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\x90\x02\n" +
 	"\bListRuns\x12\x1a\n" +
@@ -1630,7 +1697,7 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
@@ -1638,39 +1705,41 @@ var file_api_runs_proto_goTypes = []any{
 	(Control_Action)(0),               // 3: keelson.v1.Control.Action
 	(*Place)(nil),                     // 4: keelson.v1.Place
 	(*Failure)(nil),                   // 5: keelson.v1.Failure
-	(*Start)(nil),                     // 6: keelson.v1.Start
-	(*StartResult)(nil),               // 7: keelson.v1.StartResult
-	(*Signal)(nil),                    // 8: keelson.v1.Signal
-	(*SignalResult)(nil),              // 9: keelson.v1.SignalResult
-	(*Control)(nil),                   // 10: keelson.v1.Control
-	(*Fork)(nil),                      // 11: keelson.v1.Fork
-	(*Schedule)(nil),                  // 12: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 13: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 14: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 15: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 16: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 17: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 18: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 19: keelson.v1.ListRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 20: keelson.v1.ListSchedulesResult.Entry
+	(*Trace)(nil),                     // 6: keelson.v1.Trace
+	(*Start)(nil),                     // 7: keelson.v1.Start
+	(*StartResult)(nil),               // 8: keelson.v1.StartResult
+	(*Signal)(nil),                    // 9: keelson.v1.Signal
+	(*SignalResult)(nil),              // 10: keelson.v1.SignalResult
+	(*Control)(nil),                   // 11: keelson.v1.Control
+	(*Fork)(nil),                      // 12: keelson.v1.Fork
+	(*Schedule)(nil),                  // 13: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 14: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 15: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 16: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 17: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 18: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 19: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 20: keelson.v1.ListRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 21: keelson.v1.ListSchedulesResult.Entry
 }
 var file_api_runs_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
 	3,  // 1: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	20, // 2: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	21, // 2: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
 	4,  // 3: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
 	1,  // 4: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
 	0,  // 5: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
 	5,  // 6: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	15, // 7: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	0,  // 8: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	16, // 9: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	12, // 10: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 7: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	6,  // 8: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	0,  // 9: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	17, // 10: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	13, // 11: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -1684,7 +1753,7 @@ func file_api_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -368,7 +368,11 @@ type Activation struct {
 	Panics      uint32 `protobuf:"varint,9,opt,name=panics,proto3" json:"panics,omitempty"`
 	CreatedAtMs int64  `protobuf:"varint,10,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	// No worker has held the run before.
-	First         bool `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
+	First bool `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
+	// That of its last step to have one, or else that of whatever started it.
+	Trace *Trace `protobuf:"bytes,12,opt,name=trace,proto3" json:"trace,omitempty"`
+	// With a trace: how many events of the history its earlier holders were there to see. The rest are this one's to report.
+	Seen          uint32 `protobuf:"varint,13,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +484,20 @@ func (x *Activation) GetFirst() bool {
 	return false
 }
 
+func (x *Activation) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *Activation) GetSeen() uint32 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
 // Event is one recorded step.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -492,7 +510,9 @@ type Event struct {
 	Failure *Failure        `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	Effects []*EffectRecord `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The step is a compensation, which a fork never copies.
-	Compensating  bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	Compensating bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	// That of the signal which ended a wait.
+	Trace         *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +601,13 @@ func (x *Event) GetCompensating() bool {
 		return x.Compensating
 	}
 	return false
+}
+
+func (x *Event) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -1409,7 +1436,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf9\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb6\x03\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1424,7 +1451,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06panics\x18\t \x01(\rR\x06panics\x12\"\n" +
 	"\rcreated_at_ms\x18\n" +
 	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
-	"\x05first\x18\v \x01(\bR\x05first\"\xa6\x02\n" +
+	"\x05first\x18\v \x01(\bR\x05first\x12'\n" +
+	"\x05trace\x18\f \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x12\n" +
+	"\x04seen\x18\r \x01(\rR\x04seen\"\xcf\x02\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1433,7 +1462,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x06 \x01(\v2\x13.keelson.v1.FailureR\afailure\x122\n" +
 	"\aeffects\x18\a \x03(\v2\x18.keelson.v1.EffectRecordR\aeffects\x12\"\n" +
-	"\fcompensating\x18\b \x01(\bR\fcompensating\"\xa3\x01\n" +
+	"\fcompensating\x18\b \x01(\bR\fcompensating\x12'\n" +
+	"\x05trace\x18\t \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\xa3\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1520,12 +1550,13 @@ var file_api_workers_proto_goTypes = []any{
 	(*HistoryResult)(nil), // 15: keelson.v1.HistoryResult
 	(*Claim_Source)(nil),  // 16: keelson.v1.Claim.Source
 	(*OpenStep)(nil),      // 17: keelson.v1.OpenStep
-	(*Place)(nil),         // 18: keelson.v1.Place
-	(StepKind)(0),         // 19: keelson.v1.StepKind
-	(*Failure)(nil),       // 20: keelson.v1.Failure
-	(*Job)(nil),           // 21: keelson.v1.Job
-	(*Error)(nil),         // 22: keelson.v1.Error
-	(*RunInfo)(nil),       // 23: keelson.v1.RunInfo
+	(*Trace)(nil),         // 18: keelson.v1.Trace
+	(*Place)(nil),         // 19: keelson.v1.Place
+	(StepKind)(0),         // 20: keelson.v1.StepKind
+	(*Failure)(nil),       // 21: keelson.v1.Failure
+	(*Job)(nil),           // 22: keelson.v1.Job
+	(*Error)(nil),         // 23: keelson.v1.Error
+	(*RunInfo)(nil),       // 24: keelson.v1.RunInfo
 }
 var file_api_workers_proto_depIdxs = []int32{
 	16, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
@@ -1533,27 +1564,29 @@ var file_api_workers_proto_depIdxs = []int32{
 	4,  // 2: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
 	6,  // 3: keelson.v1.Activation.history:type_name -> keelson.v1.Event
 	17, // 4: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
-	18, // 5: keelson.v1.Event.place:type_name -> keelson.v1.Place
-	19, // 6: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
-	20, // 7: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
-	7,  // 8: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
-	21, // 9: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
-	6,  // 10: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
-	22, // 11: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	4,  // 12: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	18, // 13: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	4,  // 14: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	20, // 15: keelson.v1.Yield.panic:type_name -> keelson.v1.Failure
-	20, // 16: keelson.v1.Yield.pause:type_name -> keelson.v1.Failure
-	4,  // 17: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	20, // 18: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	23, // 19: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	6,  // 20: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 5: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
+	19, // 6: keelson.v1.Event.place:type_name -> keelson.v1.Place
+	20, // 7: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
+	21, // 8: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
+	7,  // 9: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
+	18, // 10: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
+	22, // 11: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
+	6,  // 12: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
+	23, // 13: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
+	4,  // 14: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	19, // 15: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	4,  // 16: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	21, // 17: keelson.v1.Yield.panic:type_name -> keelson.v1.Failure
+	21, // 18: keelson.v1.Yield.pause:type_name -> keelson.v1.Failure
+	4,  // 19: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	21, // 20: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	24, // 21: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	6,  // 22: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }

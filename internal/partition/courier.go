@@ -38,6 +38,8 @@ type channel struct {
 	// restartAt is when to start again, unless there is progress. Until then, a refused channel rests.
 	restartAt time.Duration
 	refused   bool
+	// movedAt is when a message last arrived, or was queued behind no other.
+	movedAt time.Duration
 	// round tells the answers to batches from before a restart, whose refusals mean nothing.
 	round int
 }
@@ -87,6 +89,9 @@ func (c *courier) deal() {
 	c.views.Unsent(c.read, func(message *viewpb.RelayMessage) bool {
 		c.read = message.Number
 		ch := c.channelTo(c.layout.Owner(message.Slot))
+		if len(ch.queue) == 0 {
+			ch.movedAt = c.host.Mono()
+		}
 		if message.Number > ch.last && !ch.overflowed {
 			if ch.overflowed = len(ch.queue) >= channelMessages || ch.bytes >= channelBytes; !ch.overflowed {
 				ch.queue, ch.bytes, ch.last = append(ch.queue, message), ch.bytes+len(message.Body), message.Number
@@ -140,8 +145,9 @@ func (c *courier) arrived(ch *channel, through uint64) {
 		ch.bytes -= len(ch.queue[n].Body)
 	}
 	ch.queue, ch.sent = slices.Delete(ch.queue, 0, n), max(ch.sent-n, 0)
+	ch.movedAt = c.host.Mono()
 	if ch.refused = ch.refused && ch.sent > 0; !ch.refused {
-		ch.restartAt = c.host.Mono() + relayTimeout
+		ch.restartAt = ch.movedAt + relayTimeout
 	}
 	if ch.overflowed && len(ch.queue) <= channelMessages/2 && ch.bytes <= channelBytes/2 {
 		ch.overflowed, c.read, c.unread = false, min(c.read, ch.last), true

@@ -223,8 +223,11 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	if len(l.inFlight) > 0 && l.inFlight[0].index == index {
 		b = l.inFlight[0]
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
-		l.sluice.observe(b.proposedAt, l.host.Mono(), applied.Behind)
+		now := l.host.Mono()
+		l.sluice.observe(b.proposedAt, now, applied.Behind)
+		l.work.Commits.Add(now - b.proposedAt)
 	}
+	l.work.add(applied)
 	for i, r := range b.relayed {
 		l.holdReceipt(r, applied.Relayed[i])
 	}

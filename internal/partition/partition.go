@@ -41,6 +41,7 @@ type Partition struct {
 	store    *store.Store
 	commands uint64
 	rate     rate
+	work     Work
 	// slotEnd is as of the last Advance.
 	slotEnd uint32
 }

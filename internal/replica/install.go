@@ -72,6 +72,7 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 	}
 	r.run()
 	r.incoming = nil
+	r.counts.Snapshots++
 	r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)
 	r.background(func() error {
 		_ = in.opened.close() // nothing in them is needed any more

@@ -69,6 +69,7 @@ type Replica struct {
 	clock    clock
 	digests  digests
 	forks    forks
+	counts   Counts
 
 	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+
+	"keelson.dev/keelson/internal/latency"
 )
 
 // Role is a replica's part in its group.
@@ -37,6 +39,17 @@ type Status struct {
 
 	Waiting  string // what keeps it from full service, if anything
 	Mismatch string // set while its state is known to differ from a peer's
+
+	LogBytes          int64
+	SnapshotFilesLeft int // of the one that it is fetching
+	Counts
+}
+
+// Counts begin at Open.
+type Counts struct {
+	Syncs      latency.Histogram // of the log, each with its write
+	Snapshots  uint64            // that it has installed
+	Mismatches uint64            // digests that differed from its own
 }
 
 // Member is one row of the group's table.
@@ -73,10 +86,14 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Role: r.role(), Member: r.home.member, Term: r.term, Leader: r.Leader(), Serving: r.Serving(),
 		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
-		Placed: r.newest.GetReached(),
+		Placed: r.newest.GetReached(), Counts: r.counts,
 	}
 	if r.log != nil {
 		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.commit
+		s.LogBytes = r.log.BytesAfter(r.first() - 1)
+	}
+	if r.incoming != nil {
+		s.SnapshotFilesLeft = r.incoming.left()
 	}
 	match := map[uint64]uint64{r.home.member: r.writer.synced.Index}
 	for _, p := range r.progress() {

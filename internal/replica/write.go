@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -64,7 +65,14 @@ func (r *Replica) startWrite() {
 	r.retractOverwritten()
 	mark := r.mark()
 	w.kept = mark.Index
-	r.background(write.Run, func() {
+	var took time.Duration
+	r.background(func() error {
+		began := r.host.Mono()
+		err := write.Run()
+		took = r.host.Mono() - began
+		return err
+	}, func() {
+		r.counts.Syncs.Add(took)
 		r.log.Done(write)
 		w.running = false
 		r.testify(mark)

@@ -33,7 +33,7 @@ var floors = [][]string{
 	{"internal/worker"},
 	{"internal/driver"},
 	{"internal/transport"},
-	{"api", "workloads", "internal/nap"},
+	{"api", "workloads", "internal/nap", "internal/latency"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }

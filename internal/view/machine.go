@@ -58,6 +58,7 @@ type Applied struct {
 	Behind bool
 	// Split says that the partition has given up some of its slots.
 	Split bool
+	Tally state.Tally
 }
 
 // New continues from the state in s.
@@ -123,7 +124,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	m.sessions.Close(tx)
 	tx.Sweep(uncount)
-	out.Woken = tx.End()
+	out.Woken, out.Tally = tx.End(), tx.Tally
 	return out, nil
 }
 
@@ -140,7 +141,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded()
 	}
-	tx.Namespace = cmd.Namespace
+	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
 	reply := m.sessions.Once(tx, cmd, func() []byte {
 		var reply *api.Reply
 		if err := guarded(tx, func() (err *api.Error) {

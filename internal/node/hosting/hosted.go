@@ -144,6 +144,7 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 			Partition: h.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
 			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
 			Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
+			Leader: s.Leader, Led: publicWork(l.partition.Work()),
 		}
 		status.Slot, status.SlotEnd = l.partition.Slots()
 		status.Sweeping = l.partition.Sweeping()

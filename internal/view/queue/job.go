@@ -19,6 +19,9 @@ const (
 	dead    = viewpb.JobRow_STATE_DEAD
 )
 
+// exists is a job's one column in the census, which only has to find its queue. Describe tells the rest.
+const exists state.Columns = 1
+
 // inlineBytes is the largest payload that is kept in its job's row, which each lease rewrites.
 const inlineBytes = 512
 
@@ -55,6 +58,7 @@ func (j *job) create(tx *state.Tx) {
 	key := j.key(tx, Jobs)
 	tx.Create(key, &j.JobRow)
 	tx.Keep(key)
+	tx.Count(Jobs, j.Queue, 0, exists)
 }
 
 func (j *job) save(tx *state.Tx) {
@@ -194,6 +198,7 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 func (j *job) finish(tx *state.Tx) {
 	j.stepAside(tx)
 	tx.Delete(j.key(tx, Jobs))
+	tx.Count(Jobs, j.Queue, exists, 0)
 	if j.PayloadBytes > inlineBytes {
 		tx.Delete(j.key(tx, payloads))
 	}

@@ -53,7 +53,7 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	*j = job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
 		Queue: push.Queue, Route: route, PayloadBytes: uint32(len(push.Payload)), PushedAtMs: tx.Now, Origin: tx.Origin,
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
-		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts,
+		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace,
 	}}
 	j.delay(tx, push.DelayMs)
 	if j.PayloadBytes <= inlineBytes {
@@ -94,6 +94,7 @@ type Taken struct {
 	Payload            []byte
 	// Origin is the Tx.Origin of the push, which all the pushes of one command share.
 	Origin []byte
+	Trace  *api.Trace
 }
 
 // Take pops and acks ready jobs in one go: up to limit, and as many as fit in tx.Room.
@@ -102,7 +103,7 @@ func Take(tx *state.Tx, queue string, limit int) []Taken {
 	jobs := make([]Taken, len(items))
 	for i, item := range items {
 		j := taken(tx, item, "")
-		jobs[i] = Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin}
+		jobs[i] = Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin, j.Trace}
 		j.finish(tx)
 	}
 	return jobs
@@ -243,7 +244,8 @@ func Uncount(tx *state.Tx, row state.Key) {
 	}
 	tx.Namespace = row.Namespace()
 	parts := row.Parts()
-	if j := mustLoad(tx, parts.Uint(), row.Slot()); j.State != isReady {
+	j := mustLoad(tx, parts.Uint(), row.Slot())
+	if tx.Count(Jobs, j.Queue, exists, 0); j.State != isReady {
 		j.count(tx, -1)
 	}
 }

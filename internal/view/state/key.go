@@ -18,6 +18,7 @@ const (
 	IdempotencyKeys
 	Outbox
 	Inbox
+	Census
 )
 
 // Each view numbers its own tables, from its base.

@@ -60,16 +60,21 @@ type Tx struct {
 	// Origin names the request being applied, and is the same in a cluster restored from a backup.
 	// It is valid until the next Enter.
 	Origin []byte
+	// Trace is the span that the request was sent for, or nil. It is valid as long.
+	Trace *api.Trace
 	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
 	Room Page
 	// Awaited is set by a command that has sent a step to another partition: see view.Applied.
 	Awaited Topic
+	// Tally is of the present entry.
+	Tally Tally
 
 	store    *store.Store
 	config   viewpb.Config
 	head     viewpb.Head
 	woken    []Topic
 	inserted int
+	census   census
 	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
@@ -92,7 +97,7 @@ func Open(s *store.Store) *Tx {
 
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
-	tx.Time, tx.woken, tx.inserted = at, tx.woken[:0], 0
+	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs = at.Now, at.Steady
 	if tx.head.Term != term {
@@ -102,6 +107,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 
 // End finishes an entry, and returns the topics that it woke.
 func (tx *Tx) End() []Topic {
+	tx.writeCensus()
 	tx.Save(headKey, &tx.head)
 	tx.store.Forget()
 	return tx.woken
@@ -109,7 +115,7 @@ func (tx *Tx) End() []Topic {
 
 // Enter turns to the next command, query or due item. Earlier keys and borrowed values are no longer valid.
 func (tx *Tx) Enter(namespace string) {
-	tx.Namespace, tx.Origin, tx.Awaited = namespace, nil, 0
+	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room = NewPage(api.MaxPage)
 	tx.reclaim()
 	tx.store.Forget()
@@ -138,10 +144,11 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 
 // Atomically keeps fn's writes only if it succeeds.
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
-	savepoint := tx.store.Savepoint()
+	savepoint, moves, tally := tx.store.Savepoint(), len(tx.census.moves), tx.Tally
 	err := fn()
 	if err != nil {
 		tx.store.RollBack(savepoint)
+		tx.census.moves, tx.Tally = tx.census.moves[:moves], tally
 	}
 	return err
 }

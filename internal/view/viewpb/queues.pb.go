@@ -9,6 +9,7 @@ package viewpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	api "keelson.dev/keelson/api"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -114,7 +115,9 @@ type JobRow struct {
 	// About the end of its delay.
 	Doubt *Doubt `protobuf:"bytes,22,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// What the holder must show. Unlike the fencing token, it cannot be guessed.
-	Secret        uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
+	// For the run that it may become.
+	Trace         *api.Trace `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *JobRow) GetSecret() uint64 {
 	return 0
 }
 
+func (x *JobRow) GetTrace() *api.Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
 // QueueCounts are a queue's jobs that are not ready. The ready ones are counted by their line.
 type QueueCounts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +394,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\x9d\x06\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\xc6\x06\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -412,7 +422,8 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\torder_key\x18\x14 \x01(\tR\borderKey\x12\x12\n" +
 	"\x04next\x18\x15 \x01(\x04R\x04next\x12)\n" +
 	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
-	"\x06secret\x18\x17 \x01(\x06R\x06secret\"o\n" +
+	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12'\n" +
+	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\"o\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +
@@ -447,15 +458,17 @@ var file_internal_view_viewpb_queues_proto_goTypes = []any{
 	(*JobRow)(nil),      // 1: keelson.view.JobRow
 	(*QueueCounts)(nil), // 2: keelson.view.QueueCounts
 	(*Doubt)(nil),       // 3: keelson.view.Doubt
+	(*api.Trace)(nil),   // 4: keelson.v1.Trace
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
 	3, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }

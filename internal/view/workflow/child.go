@@ -23,6 +23,9 @@ func notify(tx *state.Tx, message *pb.Message) {
 	if notice.GetEnded() != nil {
 		to = notice.Follower.RunId
 	}
+	if notice.GetStart() != nil {
+		message.Trace = tx.Trace
+	}
 	if slot := api.NameSlot(tx.Namespace, to); tx.Owns(slot) {
 		hear(tx, notice, message.Origin)
 	} else {
@@ -150,7 +153,7 @@ func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
 		if o.Step.ChildRunId == id {
-			r.resolve(o, end.Result, end.Failure)
+			r.resolve(o, end)
 			r.tell()
 		}
 	}

@@ -38,8 +38,15 @@ func (r *run) requeue() {
 	}
 }
 
-// Uncount takes a row that a split has given away out of its line, if it is a ready run's.
-func Uncount(tx *state.Tx, row state.Key) { ready.Uncount(tx, readyRuns, row) }
+// Uncount takes a row that a split has given away out of its line, or out of the census.
+func Uncount(tx *state.Tx, row state.Key) {
+	if ready.Uncount(tx, readyRuns, row); row.Table() == Runs {
+		tx.Namespace = row.Namespace()
+		parts := row.Parts()
+		r := load(tx, parts.Name())
+		tx.Count(Runs, r.Workflow, r.was.columns, 0)
+	}
+}
 
 // supply is one of the places that a claim takes from: a source's queue, or one of its two lines.
 type supply struct {
@@ -140,6 +147,7 @@ func (c *claim) take(s supply, limit int) int {
 
 // startJob turns a job into a held run. A job whose run exists has done its work already.
 func (c *claim) startJob(job queue.Taken, workflow string) {
+	c.tx.Trace = job.Trace
 	start := &api.Start{RunId: job.RunID, Workflow: workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
@@ -155,11 +163,15 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 }
 
 func (c *claim) hold(r *run) {
-	first := !r.Begun
+	activation := &api.Activation{First: !r.Begun}
+	if r.Trace != nil {
+		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0
+	}
 	r.Lease, r.Epoch, r.Wanted, r.Begun = c.lease, c.tx.Next(), false, true
 	r.forgetAnswers()
 	r.save()
-	c.result.Runs = append(c.result.Runs, &api.Activation{Hold: &api.Hold{RunId: r.id, Epoch: r.Epoch}, First: first})
+	activation.Hold = &api.Hold{RunId: r.id, Epoch: r.Epoch}
+	c.result.Runs = append(c.result.Runs, activation)
 }
 
 // forgetAnswers drops what was meant for an earlier holder. The new one tries those places afresh,
@@ -187,7 +199,7 @@ func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
 			return true
 		}
 		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()
-		a.CancelRequested, a.News, a.Panics, a.CreatedAtMs = r.Cancel != nil, r.News, r.Panics, r.CreatedAtMs
+		a.CancelRequested, a.News, a.Panics, a.CreatedAtMs, a.Trace = r.Cancel != nil, r.News, r.Panics, r.CreatedAtMs, r.Trace
 		// Unknown fields are encoded as they are, and the worker decodes these as the history.
 		if history := r.read(r.History); len(history) > 0 {
 			a.ProtoReflect().SetUnknown(history)

@@ -28,6 +28,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
 		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
+		Trace: r.Trace,
 	}
 	if r.ended() {
 		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure

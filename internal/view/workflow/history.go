@@ -25,6 +25,10 @@ func (r *run) record(event *api.Event) {
 	r.extendHistory(event)
 	place := event.Place
 	r.Steps++
+	r.tx.Tally.Steps++
+	if r.Trace != nil && r.Lease == 0 {
+		r.Unseen++
+	}
 	r.setNext(place.Branch, place.Number+1)
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return samePlace(o.Step.Place, place) })
 	if len(r.Branches) > 0 {

@@ -28,7 +28,8 @@ func Start(tx *state.Tx, s *api.Start) *api.StartResult {
 
 func (r *run) start(s *api.Start, origin []byte) {
 	r.Workflow, r.FairnessKey, r.Incarnation = s.Workflow, s.FairnessKey, hash(origin, r.id)
-	r.CreatedAtMs, r.ExpiresAtMs, r.Wanted = r.tx.Now, 0, true
+	r.CreatedAtMs, r.ExpiresAtMs, r.Wanted, r.Trace = r.tx.Now, 0, true, r.tx.Trace
+	r.tx.Tally.Started++
 	r.extend(r.Input, s.Input)
 	if s.DelayMs > 0 {
 		r.WakeAtMs, r.WakeDoubt = r.tx.Delay(s.DelayMs)
@@ -100,6 +101,7 @@ func (r *run) conclude() {
 		return
 	}
 	r.Wanted, r.EndedAtMs, r.ExpiresAtMs = false, r.tx.Now, r.tx.After(r.tx.Settings().RunRetentionMs)
+	r.tx.Tally.Ended[r.Ending.Status]++
 	r.forgetSignals()
 	for _, follower := range r.Followers {
 		r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
@@ -108,12 +110,14 @@ func (r *run) conclude() {
 }
 
 // continueAsNew keeps all that others have said to the run: unread signals, their keys, and a cancel.
+// It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
 	r.erase(r.History)
 	r.erase(r.Input)
 	r.extend(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.Trace, r.Unseen = nil, 0
 	r.Ending, r.Steps, r.Next, r.Wanted = nil, 0, 0, true
 }
 
@@ -176,7 +180,7 @@ func (r *run) cancel(why *api.Failure) {
 		// An attempt that may be under way must still be able to record what it did.
 		if !o.Compensating && !o.Step.Remote && pending(o) {
 			r.passCancel(o.Step.ChildRunId)
-			r.resolve(o, nil, why)
+			r.resolve(o, &pb.Arrival{Failure: why})
 		}
 	}
 	r.tell()

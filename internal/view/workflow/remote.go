@@ -27,7 +27,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		panic(err)
 	}
-	tx.Origin = message.Origin
+	tx.Origin, tx.Trace = message.Origin, message.Trace
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
 		serve(tx, kind.Request, execute)
@@ -55,7 +55,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	o := r.open(step)
 	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(step)+api.RecordBytes(request.Effects))
 	message := state.Borrow[pb.Message](r.tx)
-	message.Origin, message.Kind = r.origin(step.Place), &pb.Message_Request{Request: request}
+	message.Origin, message.Trace, message.Kind = r.origin(step.Place), r.Trace, &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
 	outcome := r.leaveOpen(step)
 	if outcome.OpenAtSite = step.OpenAt != ""; !outcome.OpenAtSite {
@@ -134,7 +134,7 @@ func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 
 func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executor) {
 	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !tx.Owns(slot) {
-		relay.Send(tx, slot, api.Encode(&pb.Message{Origin: origin, Kind: &pb.Message_Sent{Sent: effect}}))
+		relay.Send(tx, slot, api.Encode(&pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}}))
 		return
 	}
 	tx.Origin = origin

@@ -38,6 +38,7 @@ type standing struct {
 	agenda                    state.Table
 	byListing                 bool // its row in the list stands on the agenda in place of its own
 	lease, news               uint64
+	columns                   state.Columns
 }
 
 // load gives an empty run if there is no row.
@@ -99,7 +100,7 @@ func (r *run) status() api.RunStatus {
 }
 
 func (r *run) activationBytes() int {
-	size := len(r.id) + len(r.Workflow) + tapeSize(r.Input) + tapeSize(r.History)
+	size := len(r.id) + len(r.Workflow) + r.Trace.SizeVT() + tapeSize(r.Input) + tapeSize(r.History)
 	for _, o := range r.Open {
 		size += o.Step.SizeVT()
 	}
@@ -118,8 +119,8 @@ func (r *run) release(wanted bool) {
 }
 
 func (r *run) standing() standing {
-	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News}
-	s.troubled = r.Paused || r.failing() || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0
@@ -164,6 +165,7 @@ func (r *run) reindex(now standing) {
 			r.tx.Insert(r.heldKey(now.lease), nil)
 		}
 	}
+	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
 }

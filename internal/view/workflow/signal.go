@@ -38,11 +38,11 @@ func (r *run) signal(s *api.Signal) (accepted bool) {
 	}
 	r.fireTimers()
 	if i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name }); i >= 0 {
-		r.resolve(r.Open[i], s.Payload, nil)
+		r.resolve(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace})
 		r.tell()
 	} else {
 		key := r.tx.Key(signals).Name(r.id).Name(s.Name).Uint(r.tx.Next()).In(r.slot)
-		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload})
+		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload, Trace: r.tx.Trace})
 		r.UnreadSignals++
 		r.UnreadSignalBytes += uint64(len(s.Payload))
 	}

@@ -33,6 +33,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 			step.Name, r.id, placeName(step.Place))
 	}
 	step.Place, r.Panics, r.Trouble = plain(tx, step.Place), 0, nil
+	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
@@ -192,7 +193,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if signalsItself {
 		r.save()
 	}
-	tx.Origin = r.origin(step.Place)
+	tx.Origin, tx.Trace = r.origin(step.Place), r.Trace
 	event, err := applyAtSite(tx, request, execute)
 	if err != nil {
 		return nil, err
@@ -240,6 +241,7 @@ func (r *run) succeed(event *api.Event, sent []*api.Effect, execute Executor) {
 	}
 	// Saving may end this incarnation.
 	origin := r.origin(event.Place)
+	r.tx.Trace = r.Trace
 	if event.Kind == api.StepKind_STEP_KIND_CHILD {
 		r.startChild(sent[0].GetStart(), origin)
 		r.save()

@@ -9,7 +9,7 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-var timedOut = failure(api.Failure_KIND_TIMEOUT, "timed out")
+var timedOut = &pb.Arrival{Failure: failure(api.Failure_KIND_TIMEOUT, "timed out")}
 
 // wait opens a wait step. If it already has a winner, wait records that and returns the event.
 func (r *run) wait(step *api.Step) *api.Event {
@@ -24,11 +24,11 @@ func (r *run) wait(step *api.Step) *api.Event {
 	switch {
 	case inTime(signal) && (end == nil || signal.TimeMs <= end.TimeMs):
 		r.markRead(key, signal)
-		return r.resolve(o, signal.Result, nil)
+		return r.resolve(o, signal)
 	case inTime(end):
-		return r.resolve(o, end.Result, end.Failure)
+		return r.resolve(o, end)
 	case deadline != 0 && deadline <= r.tx.Now:
-		return r.resolve(o, nil, timedOut)
+		return r.resolve(o, timedOut)
 	}
 	return nil
 }
@@ -48,10 +48,11 @@ func (r *run) deadline(wait *api.Wait) (at int64, doubt *viewpb.Doubt) {
 }
 
 // resolve records an open step's outcome.
-func (r *run) resolve(o *pb.Open, result []byte, failure *api.Failure) *api.Event {
+func (r *run) resolve(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	event := state.Borrow[api.Event](r.tx)
 	*event = api.Event{
-		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Result: result, Failure: failure, Compensating: o.Compensating,
+		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
+		Result: outcome.Result, Failure: outcome.Failure, Trace: outcome.Trace,
 	}
 	r.record(event)
 	return event
@@ -74,7 +75,7 @@ func (r *run) fireTimers() {
 			continue
 		}
 		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {
-			r.resolve(o, nil, timedOut)
+			r.resolve(o, timedOut)
 		} else {
 			o.Step.WakeAtMs = 0
 		}

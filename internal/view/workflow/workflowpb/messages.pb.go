@@ -33,7 +33,9 @@ type Message struct {
 	//	*Message_Outcome
 	//	*Message_Sent
 	//	*Message_Notice
-	Kind          isMessage_Kind `protobuf_oneof:"kind"`
+	Kind isMessage_Kind `protobuf_oneof:"kind"`
+	// Goes with the origin.
+	Trace         *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +116,13 @@ func (x *Message) GetNotice() *Notice {
 		if x, ok := x.Kind.(*Message_Notice); ok {
 			return x.Notice
 		}
+	}
+	return nil
+}
+
+func (x *Message) GetTrace() *api.Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -498,13 +507,14 @@ var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescr
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x84\x02\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xad\x02\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x1e.keelson.view.workflow.OutcomeH\x00R\aoutcome\x12(\n" +
 	"\x04sent\x18\x04 \x01(\v2\x12.keelson.v1.EffectH\x00R\x04sent\x127\n" +
-	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06noticeB\x06\n" +
+	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06notice\x12'\n" +
+	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
 	"\x04kind\"\xa8\x01\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
@@ -553,36 +563,38 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Visit)(nil),         // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),        // 4: keelson.view.workflow.Notice
 	(*api.Effect)(nil),    // 5: keelson.v1.Effect
-	(*api.Step)(nil),      // 6: keelson.v1.Step
-	(*api.Condition)(nil), // 7: keelson.v1.Condition
-	(*api.Event)(nil),     // 8: keelson.v1.Event
-	(*api.Error)(nil),     // 9: keelson.v1.Error
-	(*Follower)(nil),      // 10: keelson.view.workflow.Follower
-	(*api.Start)(nil),     // 11: keelson.v1.Start
-	(*api.Failure)(nil),   // 12: keelson.v1.Failure
-	(*Arrival)(nil),       // 13: keelson.view.workflow.Arrival
+	(*api.Trace)(nil),     // 6: keelson.v1.Trace
+	(*api.Step)(nil),      // 7: keelson.v1.Step
+	(*api.Condition)(nil), // 8: keelson.v1.Condition
+	(*api.Event)(nil),     // 9: keelson.v1.Event
+	(*api.Error)(nil),     // 10: keelson.v1.Error
+	(*Follower)(nil),      // 11: keelson.view.workflow.Follower
+	(*api.Start)(nil),     // 12: keelson.v1.Start
+	(*api.Failure)(nil),   // 13: keelson.v1.Failure
+	(*Arrival)(nil),       // 14: keelson.view.workflow.Arrival
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
 	5,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	6,  // 4: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	7,  // 5: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	5,  // 6: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	6,  // 7: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	8,  // 8: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	9,  // 9: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	6,  // 10: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	10, // 11: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	11, // 12: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	12, // 13: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	13, // 14: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 4: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	7,  // 5: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	8,  // 6: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	5,  // 7: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	7,  // 8: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	9,  // 9: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	10, // 10: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	7,  // 11: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	11, // 12: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	12, // 13: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	13, // 14: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	14, // 15: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }

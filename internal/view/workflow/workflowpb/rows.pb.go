@@ -81,7 +81,10 @@ type Run struct {
 	// The fork that has taken over its effects.
 	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
 	// A compensation has been open, so it may have had its effect even if the history never shows it.
-	Undoing       bool `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
+	Undoing bool       `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
+	Trace   *api.Trace `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
+	// With a trace: the events that were recorded since a worker last held it.
+	Unseen        uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +371,20 @@ func (x *Run) GetUndoing() bool {
 	return false
 }
 
+func (x *Run) GetTrace() *api.Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *Run) GetUnseen() uint32 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
+}
+
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
 type Tape struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -644,6 +661,7 @@ type Arrival struct {
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Result        []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	Failure       *api.Failure           `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Trace         *api.Trace             `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +713,13 @@ func (x *Arrival) GetResult() []byte {
 func (x *Arrival) GetFailure() *api.Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *Arrival) GetTrace() *api.Trace {
+	if x != nil {
+		return x.Trace
 	}
 	return nil
 }
@@ -947,7 +972,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\x86\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\xc7\n" +
 	"\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
@@ -991,7 +1016,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\x12\n" +
 	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
-	"\aundoing\x18$ \x01(\bR\aundoing\"{\n" +
+	"\aundoing\x18$ \x01(\bR\aundoing\x12'\n" +
+	"\x05trace\x18( \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x16\n" +
+	"\x06unseen\x18) \x01(\rR\x06unseen\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1011,11 +1038,12 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"i\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"\x92\x01\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"Q\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
+	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\"Q\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x120\n" +
 	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"9\n" +
@@ -1060,10 +1088,11 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Schedule)(nil),     // 9: keelson.view.workflow.Schedule
 	(*viewpb.Doubt)(nil), // 10: keelson.view.Doubt
 	(*api.Failure)(nil),  // 11: keelson.v1.Failure
-	(*api.OpenStep)(nil), // 12: keelson.v1.OpenStep
-	(*api.Error)(nil),    // 13: keelson.v1.Error
-	(api.RunStatus)(0),   // 14: keelson.v1.RunStatus
-	(*api.Schedule)(nil), // 15: keelson.v1.Schedule
+	(*api.Trace)(nil),    // 12: keelson.v1.Trace
+	(*api.OpenStep)(nil), // 13: keelson.v1.OpenStep
+	(*api.Error)(nil),    // 14: keelson.v1.Error
+	(api.RunStatus)(0),   // 15: keelson.v1.RunStatus
+	(*api.Schedule)(nil), // 16: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -1076,19 +1105,21 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	11, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
 	11, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	12, // 10: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	13, // 11: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	10, // 12: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	14, // 13: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	11, // 14: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	11, // 15: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	5,  // 16: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	15, // 17: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 10: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	13, // 11: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	14, // 12: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	10, // 13: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	15, // 14: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	11, // 15: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	11, // 16: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	12, // 17: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	5,  // 18: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	16, // 19: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

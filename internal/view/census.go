@@ -1,0 +1,51 @@
+package view
+
+import (
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/workflow"
+)
+
+// Census is the workflows that have runs in a partition and the queues that have jobs there, of all
+// namespaces. It is taken a row at a time, and entries may be applied in between.
+type Census struct {
+	Workflows []WorkflowCensus
+	Queues    []QueueCensus
+	next      state.Key
+}
+
+// WorkflowCensus is a partition's share of a workflow.
+type WorkflowCensus struct {
+	state.Subject
+	workflow.Population
+}
+
+// QueueCensus is a partition's share of a queue.
+type QueueCensus struct {
+	state.Subject
+	*api.QueueInfo
+}
+
+// TakeCensus adds at most one row to a census, and tells whether there may be more.
+func (m *Machine) TakeCensus(c *Census) (more bool) {
+	tx := m.tx
+	subject, counts, next := tx.NextCounted(c.next)
+	switch tx.Enter(subject.Namespace); subject.Table {
+	case workflow.Runs:
+		c.Workflows = append(c.Workflows, WorkflowCensus{subject, workflow.PopulationOf(counts)})
+	case queue.Jobs:
+		own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}
+		info, _ := queue.Describe(tx, own, &api.DescribeQueue{Queue: subject.Name})
+		c.Queues = append(c.Queues, QueueCensus{subject, info})
+	}
+	c.next = next
+	return next != nil
+}
+
+// Overdue is for how long the first row that the last entry left on an agenda had been due.
+func (m *Machine) Overdue(agenda state.Table) time.Duration {
+	return time.Duration(max(m.tx.Now-m.tx.NextDue(agenda), 0)) * time.Millisecond
+}

@@ -1,0 +1,35 @@
+package workflow
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Until it ends, a run is in the census column that has the number of its status, and may be in this one too.
+const failingColumn = 0
+
+func (r *run) columns() state.Columns {
+	if !r.started() || r.ended() {
+		return 0
+	}
+	columns := state.Columns(1) << r.status()
+	if r.failing() {
+		columns |= 1 << failingColumn
+	}
+	return columns
+}
+
+// Population is one workflow's runs that have not ended.
+type Population struct {
+	Ready, Running, Waiting, Paused int64
+	// Failing are those of them that are backing off, or repeating a step that has failed.
+	Failing int64
+}
+
+// PopulationOf reads a workflow's row in the census.
+func PopulationOf(c state.Counts) Population {
+	return Population{
+		Ready: c[api.RunStatus_RUN_STATUS_READY], Running: c[api.RunStatus_RUN_STATUS_RUNNING],
+		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED], Failing: c[failingColumn],
+	}
+}
