@@ -39,6 +39,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/worker"
 )
 
@@ -51,6 +52,13 @@ type Options struct {
 	// $KEELSON_NAMESPACE, or else "default". In one whose name has braces, such as "{billing}", all
 	// names share one route.
 	Namespace string
+	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN.
+	Token string
+	// CA is the path of a secured cluster's ca.crt, and turns TLS on. The default is $KEELSON_CA.
+	CA string
+	// Certs is the path of an operator's folder of certificates, which takes the place of CA, and
+	// counts as admin unless there is a Token. The default is $KEELSON_CERTS, unless CA is set.
+	Certs string
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
@@ -61,15 +69,22 @@ type Client struct {
 }
 
 // Connect returns once it has reached a node. It keeps trying until ctx ends, or for ten seconds
-// if ctx has no deadline. The Client outlives ctx.
+// if ctx has no deadline, but not with the wrong certificates. The Client outlives ctx.
 func Connect(ctx context.Context, opts Options) (*Client, error) {
 	addrs := driver.ParseAddrs(cmp.Or(opts.Addr, os.Getenv("KEELSON_ADDR"), api.DefaultAddr))
-	d, err := driver.Connect(ctx, driver.Options{Addrs: addrs})
+	harness := worker.HarnessOf(ctx)
+	reach, err := trust.NewClient(opts.Token, opts.CA, opts.Certs)
+	if harness != nil {
+		reach = trust.Client{} // the environment speaks of some other cluster than a test's
+	} else if err != nil {
+		return nil, publicError(err)
+	}
+	d, err := driver.Connect(ctx, driver.Options{Addrs: addrs, Client: reach})
 	if err != nil {
 		return nil, publicError(err)
 	}
 	namespace := cmp.Or(opts.Namespace, os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace)
-	return &Client{driver: d, namespace: namespace, harness: worker.HarnessOf(ctx)}, nil
+	return &Client{driver: d, namespace: namespace, harness: harness}, nil
 }
 
 // Close ends the connection. Calls that are under way fail.

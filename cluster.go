@@ -3,7 +3,6 @@ package keelson
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -100,9 +99,6 @@ func settingsOf(raw *api.Settings) Settings {
 // adminPatience bounds one call of the Cluster service, since its node may have frozen.
 const adminPatience = 10 * time.Second
 
-// adminHTTP keeps no connections: these calls are rare, and Close should leave nothing behind.
-var adminHTTP = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: adminPatience}
-
 // administer calls the Cluster service on whichever node the Client is connected to, until one
 // answers. The calls are harmless twice.
 func administer[Request, Response any](
@@ -110,8 +106,9 @@ func administer[Request, Response any](
 ) (Response, error) {
 	var pause driver.Backoff
 	for {
-		response, err := call(apiconnect.NewClusterClient(adminHTTP, "http://"+c.driver.Addr()), ctx, request)
-		if err == nil {
+		attempt, cancel := context.WithTimeout(ctx, adminPatience)
+		response, err := call(apiconnect.NewClusterClient(c.driver.At()), attempt, request)
+		if cancel(); err == nil {
 			return response, nil
 		}
 		if refusal := driver.WireRefusal(err); refusal != nil && !refusal.Code.Retryable() {

@@ -10,7 +10,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/worker"
 )
 
@@ -94,8 +94,7 @@ func (e *Env) startNode() (addr string, err error) {
 		return "", err
 	}
 	// However far the clock skips, the test can still look at the runs that have ended.
-	once := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-	_, err = apiconnect.NewClusterClient(once, "http://"+n.Addr()).Configure(e.t.Context(),
+	_, err = apiconnect.NewClusterClient(trust.Client{}.At(n.Addr())).Configure(e.t.Context(),
 		&api.Configure{RunRetentionMs: new(api.MaxDuration.Milliseconds())})
 	return n.Addr(), err
 }

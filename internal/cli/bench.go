@@ -41,6 +41,7 @@ func (g *globals) benchVerb(name, short string, opts *load.Options, workload fun
 		for _, node := range s.Layout().Nodes {
 			opts.Addrs = append(opts.Addrs, node.Addr+","+s.Addr())
 		}
+		opts.Credentials = s.sdkOptions()
 		// With a small heap and thousands of stacks, the default spends a quarter of the CPU collecting.
 		debug.SetGCPercent(800)
 		// More threads than this send no faster, and take cores from nodes on the same machine.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -38,11 +37,15 @@ func administer[Request, Response any](
 	if err := driver.CheckAddrs(addrs); err != nil {
 		return response, err
 	}
+	client, err := s.reach()
+	if err != nil {
+		return response, err
+	}
 	silence := api.Errorf(api.Code_CODE_UNAVAILABLE, "--addr names no node")
 	var unable *api.Error
 	for i, addr := range addrs {
 		ctx, cancel := context.WithTimeout(s.ctx, max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare)))
-		response, err = call(apiconnect.NewClusterClient(http.DefaultClient, "http://"+addr), ctx, request)
+		response, err = call(apiconnect.NewClusterClient(client.At(addr)), ctx, request)
 		if cancel(); err == nil {
 			s.addr = strings.Join(slices.Concat(addrs[i:], addrs[:i]), ",")
 			return response, nil

@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -24,8 +25,8 @@ func nodeCommand() *cobra.Command { return NodeCommand(func(*node.Config) error 
 // NodeCommand is `keelson node`. adjust has the last word on the node's configuration.
 func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
 	var (
-		cfg           node.Config
-		listen, level string
+		cfg                  node.Config
+		listen, level, certs string
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -37,7 +38,7 @@ or joins the cluster of the nodes in --join. If its address is part of that alre
 that place and rebuilds its replicas from their peers. A node that is removed says so and exits.
 
 On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stopping the next one.`,
-		Example: `  keelson node --dir /var/lib/keelson --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
+		Example: `  keelson node --dir /var/lib/keelson --certs /etc/keelson/certs --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := readEnvironment(cmd.LocalFlags()); err != nil {
@@ -48,6 +49,11 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 			}
 			view.OnBug = func(cause any, stack []byte) {
 				cfg.Logger.Error("a request met a bug in a view, and was refused", "cause", cause, "stack", string(stack))
+			}
+			if certs != "" {
+				if cfg.Certs, err = trust.Load(certs, cfg.Logger); err != nil {
+					return err
+				}
 			}
 			if cfg.Listener, err = listenFor(&cfg, listen); err != nil {
 				return err
@@ -60,7 +66,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 			if err != nil {
 				return err
 			}
-			cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir)
+			cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil)
 			return run(cmd.Context(), n, cfg.Logger)
 		},
 	}
@@ -69,6 +75,8 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default --listen)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "nodes of the cluster to join, if the folder is empty")
+	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
+	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")
 	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
 		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")

@@ -16,6 +16,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // Exit codes. A script that gets exitFailed knows that its request was not applied.
@@ -28,9 +29,10 @@ const defaultTimeout = 15 * time.Second
 
 // globals are the flags that all commands share.
 type globals struct {
-	addr, namespace string
-	json            bool
-	timeout         time.Duration
+	addr, namespace  string
+	token, ca, certs string
+	json             bool
+	timeout          time.Duration
 }
 
 // Main runs the command that os.Args names, and returns the exit code. The command's context ends
@@ -79,15 +81,22 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	flags := root.PersistentFlags()
 	flags.StringVar(&g.addr, "addr", cmp.Or(os.Getenv("KEELSON_ADDR"), api.DefaultAddr), "nodes to connect to, with commas between them ($KEELSON_ADDR)")
 	flags.StringVarP(&g.namespace, "namespace", "n", cmp.Or(os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace), "the namespace of all names ($KEELSON_NAMESPACE)")
+	// The variable is not the flag's default, which the help would print.
+	flags.StringVar(&g.token, "token", "", "what gives you rights in a secured cluster; other users can see a flag, so prefer $KEELSON_TOKEN")
+	flags.StringVar(&g.ca, "ca", "", "a secured cluster's ca.crt, which turns TLS on ($KEELSON_CA)")
+	flags.StringVar(&g.certs, "certs", "", "an operator's folder of certificates, in place of --token and --ca ($KEELSON_CERTS)")
 	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line; an error goes to standard error")
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
 	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(
-		devCommand(), nodeCommand(), g.clusterCommand(),
+		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(),
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.benchCommand(),
 	)
 	return root
 }
+
+// reach says how to reach a node. Every verb's connections come from it.
+func (g *globals) reach() (trust.Client, error) { return trust.NewClient(g.token, g.ca, g.certs) }
 
 var negativeNumber = regexp.MustCompile(`shorthand flag: .* in (-\d+)$`)
 

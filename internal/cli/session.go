@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -62,13 +63,22 @@ func (g *globals) connect(ctx context.Context) (*driver.Driver, error) {
 	if g.timeout != defaultTimeout {
 		patience = g.timeout
 	}
+	client, err := g.reach()
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	d, err := driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(g.addr)})
-	if err != nil {
+	d, err := driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(g.addr), Client: client})
+	if driver.Refusal(err).GetCode() == api.Code_CODE_UNAVAILABLE {
 		return nil, unreached(err)
 	}
-	return d, nil
+	return d, err
+}
+
+// sdkOptions connect the SDK as the session is connected.
+func (s *session) sdkOptions() keelson.Options {
+	return keelson.Options{Addr: s.Addr(), Namespace: s.namespace, Token: s.token, CA: s.ca, Certs: s.certs}
 }
 
 func unreached(err error) error {

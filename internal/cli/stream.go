@@ -109,7 +109,7 @@ lacks them. The group remembers what was printed, so the next member goes on aft
 
 // consume leaves it to the SDK to be a member.
 func (s *session) consume(group string, opts keelson.GroupOptions, limit int) error {
-	client, err := keelson.Connect(s.ctx, keelson.Options{Addr: s.Addr(), Namespace: s.namespace})
+	client, err := keelson.Connect(s.ctx, s.sdkOptions())
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +19,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // Options left at zero are those that the folder was first started with, or else the defaults.
@@ -152,7 +152,7 @@ func (o Options) save() error {
 }
 
 func admin(addr string) apiconnect.ClusterClient {
-	return apiconnect.NewClusterClient(http.DefaultClient, "http://"+addr)
+	return apiconnect.NewClusterClient(trust.Client{}.At(addr))
 }
 
 func hasLeaders(ctx context.Context, cluster apiconnect.ClusterClient) error {

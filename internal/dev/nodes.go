@@ -85,7 +85,7 @@ func (ns *nodes) start() error {
 		}
 		cmd := exec.Command(self, "node", "--dir", n.dir, "--listen", n.addr, "--join", strings.Join(join[:min(seeds, len(join))], ","))
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
-		cmd.Env = NodeEnvironment(len(ns.all))
+		cmd.Env = append(NodeEnvironment(len(ns.all)), "KEELSON_CERTS=", "KEELSON_INSECURE=false") // those are for another cluster
 		err = cmd.Start()
 		log.Close()
 		if err != nil {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
 		if err != nil {
+			if barred := d.barred.Load(); barred != nil {
+				err = fmt.Errorf("%w, without a connection: %s", err, barred.Message)
+			}
 			return nil, giveUp(withCause(ctx, err), last, c.doubt)
 		}
 		if reply == nil {

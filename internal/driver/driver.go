@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // connectTimeout bounds Connect when the caller's context does not.
@@ -25,7 +27,9 @@ const connectTimeout = 10 * time.Second
 type Options struct {
 	// Addrs are tried in order. After that, any node of the cluster may be used.
 	Addrs []string
-	// Dial opens the batched connection to a node. Nil means over the network.
+	// Client has the TLS settings and the token.
+	Client trust.Client
+	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
 }
 
@@ -41,6 +45,8 @@ type Driver struct {
 	link   atomic.Pointer[link]
 	// sessionPrefix ties its sessions to its token. Every node names the same.
 	sessionPrefix []byte
+	// barred is why the last dialing was refused, if that is something for a person to mend.
+	barred atomic.Pointer[api.Error]
 	// clockMs is what to add to this machine's clock to get the cluster's.
 	clockMs atomic.Int64
 	// hearsay counts the steps with effects that it has been told of. Those may lie in a partition that
@@ -68,7 +74,7 @@ type routes struct {
 }
 
 // Connect returns once a node has told it the cluster's layout. It keeps trying until ctx ends, or
-// for ten seconds if ctx has no deadline. After that ctx no longer matters.
+// for ten seconds if ctx has no deadline, unless every node has refused for good. After that ctx no longer matters.
 func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	if len(opts.Addrs) == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "there is no address to connect to")
@@ -78,7 +84,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 			return nil, err
 		}
 		opts.Dial = func(ctx context.Context, addr string) (*transport.Conn, error) {
-			return transport.Dial(ctx, addr, api.CallsPath, nil)
+			return opts.Client.Dial(ctx, addr, api.CallsPath, nil)
 		}
 	}
 	if _, ok := ctx.Deadline(); !ok {
@@ -91,7 +97,9 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.lookouts.all = map[[2]string]*lookout{}
 	first, err := d.dial(ctx, opts.Addrs)
-	if err != nil {
+	if refusal := d.barred.Load(); refusal != nil {
+		return nil, refusal
+	} else if err != nil {
 		return nil, &stopped{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}
 	}
 	d.life, d.end = context.WithCancel(context.Background())
@@ -112,6 +120,9 @@ func (d *Driver) FollowLayout() (*api.Layout, <-chan struct{}) {
 
 // Addr is the address of the node that the Driver is connected to, or last was.
 func (d *Driver) Addr() string { return d.link.Load().addr }
+
+// At is trust.Client's, for that node.
+func (d *Driver) At() (*http.Client, string) { return d.opts.Client.At(d.Addr()) }
 
 // Indexes gives the highest log index that the Driver has seen in each partition.
 func (d *Driver) Indexes() map[uint32]uint64 {

@@ -178,14 +178,23 @@ func (d *Driver) candidates(failed string) []string {
 	return slices.Concat(first, last, []string{failed})
 }
 
-// dial goes through addrs again and again, until one answers or ctx ends.
+// dial goes through addrs again and again, until one answers or ctx ends. Only the first dialing also
+// ends when all have refused for good: later, a service should outlast a mistake with certificates.
 func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	var pause Backoff
 	reason := ctx.Err()
 	for ctx.Err() == nil {
-		l, err := d.race(ctx, addrs)
-		if err == nil {
+		l, errs := d.race(ctx, addrs)
+		if l != nil {
+			d.barred.Store(nil)
 			return l, nil
+		}
+		err := errors.Join(errs[len(errs)-1], ctx.Err())
+		if i := slices.IndexFunc(errs, isFinal); i >= 0 {
+			d.barred.Store(Refusal(errs[i]))
+		}
+		if d.link.Load() == nil && !slices.ContainsFunc(errs, func(err error) bool { return !isFinal(err) }) {
+			return nil, err
 		}
 		if reason == nil || ctx.Err() == nil {
 			reason = err
@@ -195,8 +204,13 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	return nil, reason
 }
 
+func isFinal(err error) bool {
+	refusal := Refusal(err)
+	return refusal != nil && !refusal.Code.Retryable()
+}
+
 // race tries each address once, and does not wait for a slow one to fail before it tries the next.
-func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, err error) {
+func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, errs []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -219,7 +233,7 @@ func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, err er
 			running--
 			switch {
 			case r.err != nil:
-				err = r.err
+				errs = append(errs, r.err)
 			case winner == nil:
 				winner = r.link
 				cancel()
@@ -228,10 +242,10 @@ func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, err er
 			}
 		}
 	}
-	if winner != nil {
-		return winner, nil
+	if len(errs) == 0 {
+		errs = append(errs, ctx.Err())
 	}
-	return nil, errors.Join(err, ctx.Err())
+	return winner, errs
 }
 
 // open connects to one node, and reads its greeting.

@@ -12,7 +12,7 @@ import (
 type clusterService struct{ *Node }
 
 func (n *Node) clusterClient(addr string) apiconnect.ClusterClient {
-	return apiconnect.NewClusterClient(n.client, "http://"+addr)
+	return apiconnect.NewClusterClient(n.peers.At(addr))
 }
 
 func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, error) {

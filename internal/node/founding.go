@@ -98,7 +98,7 @@ func tellAll[Answer any](
 	all.SetLimit(askingAtOnce)
 	for i, node := range layout.Nodes {
 		all.Go(func() (err error) {
-			client := nodepbconnect.NewFoundingClient(n.client, "http://"+node.Addr)
+			client := nodepbconnect.NewFoundingClient(n.peers.At(node.Addr))
 			if answers[i], err = tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
 				return fmt.Errorf("%s: %w", node.Addr, withoutCode(err))
 			}

@@ -77,8 +77,10 @@ func (n *Node) join(addr string) error {
 	ctx, cancel := context.WithTimeout(n.ctx, askTime)
 	defer cancel()
 	layout, err := n.clusterClient(addr).GetLayout(ctx, &api.Empty{})
-	if err != nil && driver.WireRefusal(err) == nil {
+	if refusal := driver.WireRefusal(err); err != nil && refusal == nil {
 		return fmt.Errorf("no node answers there: %w", withoutCode(err))
+	} else if err != nil && !refusal.Code.Retryable() {
+		return errors.New(refusal.Message)
 	}
 	if len(layout.GetNodes()) == 0 {
 		return errors.New("that node belongs to no cluster yet: found one with `keelson cluster init`")
@@ -111,7 +113,7 @@ func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 	// All applicants go to the same node, so that they share changes instead of competing for them.
 	for _, id := range layout.Partition(directory.ID).Hosts() {
 		ctx, cancel := context.WithTimeout(n.ctx, askTime)
-		newest, err := nodepbconnect.NewAdmissionClient(n.client, "http://"+layout.Addr(id)).Admit(ctx, application)
+		newest, err := nodepbconnect.NewAdmissionClient(n.peers.At(layout.Addr(id))).Admit(ctx, application)
 		cancel()
 		switch refusal := driver.WireRefusal(err); {
 		case refusal.GetCode() == api.Code_CODE_INVALID || refusal.GetCode() == api.Code_CODE_CONFLICT:

@@ -39,7 +39,7 @@ func (m *member) dial(ctx context.Context, node, partition uint32, purpose strin
 	if addr == "" {
 		return nil, fmt.Errorf("node %d is not in version %d of the layout", node, layout.Version)
 	}
-	return m.node.cfg.Dial.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
+	return m.node.peers.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
 		clusterHeader:  {layout.ClusterId},
 		fromHeader:     {fmt.Sprint(m.id)},
 		fromAddrHeader: {m.node.Addr()},

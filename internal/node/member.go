@@ -55,7 +55,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 	m.layout.Store(layout)
 	m.gateway, m.replicas = gateway.New(layout, m.dialLink), newReplicas(m)
 	m.keyring = access.NewKeyring(layout, m.fetchLayout)
-	m.gossip = gossip.New(gossip.Config{Addr: n.Addr(), Seeds: n.cfg.Join, Client: n.client, Layout: m.layout.Load, Learn: m.setLayout})
+	m.gossip = gossip.New(gossip.Config{Addr: n.Addr(), Seeds: n.cfg.Join, Client: n.peers.HTTP(0), Layout: m.layout.Load, Learn: m.setLayout})
 	if m.public, err = m.connect(false); err == nil {
 		m.trusted, err = m.connect(true)
 	}

@@ -23,6 +23,7 @@ import (
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // Config is one node. Only Dir and Listener are needed.
@@ -38,7 +39,11 @@ type Config struct {
 	// WitnessDir is a folder in memory, outside Dir: see package witness. Without one, a restarted
 	// replica must hear from all of its peers.
 	WitnessDir string
-	Logger     *slog.Logger
+	// Certs secure the node: it then speaks only TLS, and asks clients for tokens.
+	Certs *trust.Certs
+	// Insecure lets a node without Certs listen beyond the loopback.
+	Insecure bool
+	Logger   *slog.Logger
 	// ClientBytes bounds what all clients' connections hold together. 0 means the default.
 	ClientBytes int64
 
@@ -57,7 +62,8 @@ type Node struct {
 	lock   io.Closer
 	server *http.Server
 	lobby  *lobby.Lobby
-	client *http.Client
+	// peers is how it reaches other nodes.
+	peers trust.Client
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -85,13 +91,13 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	if cfg.Dial == nil {
-		cfg.Dial = new(net.Dialer).DialContext
+	if cfg.Certs != nil {
+		cfg.Listener = cfg.Certs.Listen(cfg.Listener)
 	}
 	n := &Node{
 		cfg:    cfg,
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		client: &http.Client{Transport: &http.Transport{DialContext: cfg.Dial, DisableKeepAlives: true}},
+		peers:  trust.Client{Certs: cfg.Certs, Network: cfg.Dial},
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.server = n.newServer()
@@ -113,6 +119,9 @@ func (n *Node) open() (err error) {
 	if refusal := driver.Refusal(driver.CheckAddrs(n.cfg.Join)); refusal != nil {
 		return fmt.Errorf("--join: %s", refusal.Message)
 	}
+	if err := n.checkSecurity(); err != nil {
+		return err
+	}
 	if n.lock, err = lockFolder(n.cfg.FS, n.cfg.Dir); err != nil {
 		return err
 	}
@@ -130,6 +139,19 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	return n.become(identity)
+}
+
+func (n *Node) checkSecurity() error {
+	switch addr := n.cfg.Listener.Addr(); {
+	case n.cfg.Certs != nil && n.cfg.Insecure:
+		return errors.New("--certs and --insecure contradict each other: leave one out")
+	case n.cfg.Certs != nil:
+		return n.cfg.Certs.CheckNode(n.Addr())
+	case !n.cfg.Insecure && !trust.IsLoopback(addr):
+		return fmt.Errorf("anybody who can reach %s could read and change everything: "+
+			"give --certs a folder from `keelson certs init`, or accept that with --insecure", addr)
+	}
+	return nil
 }
 
 // ErrRemoved is why a node ends that is no longer part of its cluster.

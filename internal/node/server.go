@@ -33,13 +33,14 @@ const (
 var errEmpty = api.Errorf(api.Code_CODE_UNAVAILABLE,
 	"this node belongs to no cluster yet: found one with `keelson cluster init`, or start it with --join")
 
-// newServer puts everything on one port: HTTP/1.1, and HTTP/2 without TLS for gRPC.
+// newServer puts everything on one port: HTTP/1.1, and HTTP/2 for gRPC, with or without TLS.
 func (n *Node) newServer() *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: rpc.Explain(n.routes()), Protocols: &protocols,
+		Handler: n.refuseOtherSites(rpc.Explain(n.routes())), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),

@@ -100,7 +100,7 @@ func (n *Node) unconfirmed(ctx context.Context, layout *api.Layout) []string {
 		all.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, askTime)
 			defer cancel()
-			if _, err := nodepbconnect.NewGossipClient(n.client, "http://"+node.Addr).Confirm(ctx, version); err != nil {
+			if _, err := nodepbconnect.NewGossipClient(n.peers.At(node.Addr)).Confirm(ctx, version); err != nil {
 				addrs[i] = node.Addr
 			}
 			return nil

@@ -32,6 +32,7 @@ var floors = [][]string{
 	{"."},
 	{"internal/worker"},
 	{"internal/driver"},
+	{"internal/trust"},
 	{"internal/transport"},
 	{"api", "workloads", "internal/nap", "internal/latency"},
 }

@@ -79,7 +79,7 @@ type eagerSocket interface {
 	tryWrite([]byte) int
 }
 
-// lazySocket is one that may always wait, as a pipe or a TLS connection does.
+// lazySocket is one that may always wait, as a pipe does.
 type lazySocket struct{ net.Conn }
 
 func (lazySocket) tryWrite([]byte) int { return 0 }
@@ -92,7 +92,7 @@ func Pipe() (*Conn, *Conn) {
 
 // newConn wraps a socket from which the bytes in early were already read.
 func newConn(socket net.Conn, early []byte) *Conn {
-	return &Conn{socket: bare(socket), in: newReader(early), meter: func(int) {}}
+	return &Conn{socket: eager(socket), in: newReader(early), meter: func(int) {}}
 }
 
 // watch starts the pings, and the count of the peer's silence.

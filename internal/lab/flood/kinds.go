@@ -23,8 +23,8 @@ const (
 	large     = "large"
 	largeJobs = 512
 
-	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
-	postHead = "POST /keelson.v1.Keys/%s HTTP/1.1\r\nHost: x\r\nKeelson-Namespace: " + namespace +
+	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
+	postHead = "POST /keelson.v1.Keys/%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
 		"\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
 	getBody = `{"key":"` + large + `"}`
 )

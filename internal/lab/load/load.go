@@ -31,6 +31,8 @@ type Options struct {
 	// Addrs are shared out among the connections.
 	Addrs       []string
 	Connections int
+	// Credentials has what a secured cluster needs.
+	Credentials keelson.Options
 	// Callers each have one request under way.
 	Callers int
 	// Rate is requests a second, whose latency counts from when each was due. With 0, each caller
@@ -94,7 +96,8 @@ func Measure(ctx context.Context, workload Workload, opts Options) (Report, erro
 	}
 	run, namespace := &Run{Options: opts}, "bench-"+strings.ToLower(rand.Text()[:8])
 	for i := range opts.Connections {
-		client, err := keelson.Connect(ctx, keelson.Options{Addr: opts.Addrs[i%len(opts.Addrs)], Namespace: namespace})
+		opts.Credentials.Addr, opts.Credentials.Namespace = opts.Addrs[i%len(opts.Addrs)], namespace
+		client, err := keelson.Connect(ctx, opts.Credentials)
 		if err != nil {
 			return Report{}, err
 		}

@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -199,7 +200,7 @@ func (g *Gossip) call(ctx context.Context, addr string) {
 	defer cancel()
 	own := g.cfg.Layout()
 	version := &nodepb.Version{ClusterId: own.ClusterId, Version: own.Version, Addr: g.cfg.Addr}
-	theirs, err := nodepbconnect.NewGossipClient(g.cfg.Client, "http://"+addr).Compare(ctx, version)
+	theirs, err := nodepbconnect.NewGossipClient(g.cfg.Client, trust.URL(addr)).Compare(ctx, version)
 	if err == nil && theirs.ClusterId == own.ClusterId {
 		g.cfg.Learn(theirs)
 	}

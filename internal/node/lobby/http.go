@@ -23,7 +23,7 @@ type guestKey struct{}
 func (l *Lobby) Watch(server *http.Server) {
 	var guests sync.Map
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		g := l.Enter(func() { socket.Close() })
+		g := l.Enter(func() { go socket.Close() }) // TLS says goodbye, which may block
 		guests.Store(socket, g)
 		return context.WithValue(ctx, guestKey{}, g)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,12 +16,15 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/witness"
 )
 
 // Options size the cluster. The zero value is one node with one partition.
 type Options struct {
 	Nodes, Partitions, Replicas int
+	// Secure gives each node a certificate, and so turns on TLS and tokens.
+	Secure bool
 	// Configure changes node i's configuration, at each of its starts.
 	Configure func(i int, cfg *node.Config)
 }
@@ -31,12 +33,17 @@ type Options struct {
 type Cluster struct {
 	Addrs  []string
 	Layout *api.Layout // as it was founded
+	// Client is an operator's, if the cluster is secure. CertsDir is then the Authority's folder.
+	Client    trust.Client
+	Authority *trust.Authority
+	CertsDir  string
 
 	t               testing.TB
 	opts            Options
 	dir, witnessDir string
 	ports           []*port
 	nodes           []*node.Node
+	certs           []*trust.Certs
 	joins           [][]string
 }
 
@@ -47,6 +54,9 @@ func Start(t testing.TB, opts Options) *Cluster {
 	// Where there is no such folder, nodes do without.
 	c.witnessDir, _ = os.MkdirTemp(witness.Dir, "keelson-test-")
 	t.Cleanup(c.close)
+	if opts.Secure {
+		c.secure()
+	}
 	for range cmp.Or(opts.Nodes, 1) {
 		c.startNode(nil)
 	}
@@ -58,6 +68,29 @@ func Start(t testing.TB, opts Options) *Cluster {
 	return c
 }
 
+func (c *Cluster) secure() {
+	var err error
+	c.CertsDir = filepath.Join(c.dir, "certs")
+	if c.Authority, err = trust.NewAuthority(c.CertsDir); err != nil {
+		c.t.Fatal(err)
+	}
+	c.Client.Certs = c.Issue(trust.Operator, "operator")
+}
+
+// Issue makes a certificate of a secure cluster, in the folder of that name under CertsDir.
+func (c *Cluster) Issue(role trust.Role, name string) *trust.Certs {
+	c.t.Helper()
+	dir, err := c.Authority.Issue(trust.Holder{Role: role, Names: []string{name}}, trust.DefaultLifetime)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	certs, err := trust.Load(dir, nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return certs
+}
+
 func (c *Cluster) startNode(join []string) (i int) {
 	c.t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -67,6 +100,9 @@ func (c *Cluster) startNode(join []string) (i int) {
 	i = len(c.nodes)
 	c.Addrs, c.ports = append(c.Addrs, listener.Addr().String()), append(c.ports, hold(listener))
 	c.nodes, c.joins = append(c.nodes, nil), append(c.joins, join)
+	if c.certs = append(c.certs, nil); c.opts.Secure {
+		c.certs[i] = c.Issue(trust.Node, fmt.Sprint("node", i+1))
+	}
 	c.Restart(i)
 	return i
 }
@@ -95,8 +131,7 @@ func (c *Cluster) Await(what string, holds func() bool) {
 // Split halves a partition, and returns when that is over.
 func (c *Cluster) Split(partition uint32) {
 	c.t.Helper()
-	admin := apiconnect.NewClusterClient(http.DefaultClient, "http://"+c.Addrs[0])
-	defer http.DefaultClient.CloseIdleConnections()
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
 	p := c.nodes[0].Layout().Partition(partition)
 	if _, err := admin.Split(c.t.Context(), &api.Split{Partition: partition, At: (p.Slot + p.SlotEnd) / 2}); err != nil {
 		c.t.Fatal(err)
@@ -127,7 +162,8 @@ func (c *Cluster) Restart(i int) {
 	c.Stop(i)
 	logs := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})
 	cfg := node.Config{
-		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.witnessDir, Logger: slog.New(logs).With("node", i+1),
+		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.witnessDir,
+		Certs: c.certs[i], Logger: slog.New(logs).With("node", i+1),
 	}
 	if c.opts.Configure != nil {
 		c.opts.Configure(i, &cfg)

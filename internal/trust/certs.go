@@ -1,0 +1,189 @@
+// Package trust is how processes know each other: a cluster's certificates, what their holders are,
+// and the one value that says how to reach a node.
+package trust
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/internal/transport"
+)
+
+// The files in the folder of a node or an operator. A Kubernetes secret has the same names.
+const (
+	CAFile   = "ca.crt"
+	CertFile = "tls.crt"
+	KeyFile  = "tls.key"
+)
+
+// Certs are the CAs that a process trusts and, unless it is only a client with a token, its own certificate.
+//
+// The files are read again for each handshake, which costs far more than that. So there is no timer
+// and no file to watch, and it does not matter how they are replaced. They take effect together, and only
+// if they are whole and fit each other. Connections that are open stay as they are.
+type Certs struct {
+	paths  []string // the CAs, and perhaps the certificate and its key
+	logger *slog.Logger
+
+	mu        sync.Mutex
+	current   *contents
+	complaint string // the last that was logged
+}
+
+// contents are the files at one moment.
+type contents struct {
+	raw [][]byte
+	cas *x509.CertPool
+	own tls.Certificate // has no Leaf if there is none
+}
+
+// Load reads the folder of a node or an operator. logger hears of each later change, and may be nil.
+func Load(dir string, logger *slog.Logger) (*Certs, error) {
+	return load(logger, filepath.Join(dir, CAFile), filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+}
+
+func load(logger *slog.Logger, paths ...string) (*Certs, error) {
+	c := &Certs{paths: paths, logger: cmp.Or(logger, slog.New(slog.DiscardHandler))}
+	if err := c.reload(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// fresh gives the newest contents that were good.
+func (c *Certs) fresh() *contents {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.current
+	switch err := c.reload(); {
+	case err == nil:
+		c.complaint = ""
+	case err.Error() != c.complaint:
+		c.complaint = err.Error()
+		c.logger.Error("the certificates on disk cannot be used, so the earlier ones still are", "error", err)
+	}
+	if c.current != old {
+		c.logger.Info("new certificates are in use", "dir", filepath.Dir(c.paths[0]))
+	}
+	return c.current
+}
+
+func (c *Certs) reload() (err error) {
+	next := &contents{raw: make([][]byte, len(c.paths))}
+	for i, path := range c.paths {
+		if next.raw[i], err = os.ReadFile(path); err != nil {
+			return fmt.Errorf("read certificates: %w", err)
+		}
+	}
+	if c.current != nil && slices.EqualFunc(c.current.raw, next.raw, bytes.Equal) {
+		return nil
+	}
+	if next.cas, err = parsePool(next.raw[0]); err != nil {
+		return fmt.Errorf("%s: %w", c.paths[0], err)
+	}
+	if len(c.paths) > 1 {
+		if err := next.parseOwn(c.current); err != nil {
+			return fmt.Errorf("%s: %w", c.paths[1], err)
+		}
+	}
+	c.current = next
+	return nil
+}
+
+// parseOwn refuses a certificate that those who trust the same CAs would refuse.
+func (c *contents) parseOwn(old *contents) error {
+	chain, err := parsePool(c.raw[1])
+	if err != nil {
+		return err
+	}
+	if c.own, err = tls.X509KeyPair(c.raw[1], c.raw[2]); err != nil {
+		return fmt.Errorf("with its %s: %w", KeyFile, err)
+	}
+	leaf, uses := c.own.Leaf, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	switch role := roleIn(leaf); {
+	case role == Stranger:
+		return fmt.Errorf("its subject is %q, and must have either OU=%s or OU=%s", leaf.Subject, Node, Operator)
+	case old != nil && role != roleIn(old.own.Leaf):
+		return fmt.Errorf("it is for a %s, and the one in use for a %s", role, roleIn(old.own.Leaf))
+	case role == Node:
+		uses = append(uses, x509.ExtKeyUsageServerAuth)
+	}
+	if time.Now().After(leaf.NotAfter) {
+		return fmt.Errorf("it expired at %s: make a new one with `keelson certs add`", leaf.NotAfter.Format(time.RFC3339))
+	}
+	for _, use := range uses {
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: c.cas, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{use}}); err != nil {
+			return fmt.Errorf("the %s beside it does not vouch for it: %w", CAFile, err)
+		}
+	}
+	return nil
+}
+
+// parsePool is strict, since a bundle that is half written would lock out the holders of the rest.
+func parsePool(text []byte) (*x509.CertPool, error) {
+	pool, found := x509.NewCertPool(), 0
+	block, rest := pem.Decode(text)
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("a %s in it is not a certificate: %w", block.Type, err)
+		}
+		pool.AddCert(cert)
+		found++
+	}
+	if found == 0 || found != bytes.Count(text, []byte("-----BEGIN")) || len(bytes.TrimSpace(rest)) > 0 {
+		return nil, errors.New("it must hold whole certificates in PEM, at least one")
+	}
+	return pool, nil
+}
+
+// Own is the certificate that this process shows, or nil.
+func (c *Certs) Own() *x509.Certificate { return c.fresh().own.Leaf }
+
+// CheckNode says why these cannot be the certificates of the node at addr, if they cannot.
+func (c *Certs) CheckNode(addr string) error {
+	leaf := c.Own()
+	if role := roleIn(leaf); role != Node {
+		return fmt.Errorf("%s is for a %s: give the node a folder of its own from `keelson certs add`", c.paths[1], role)
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	if err := leaf.VerifyHostname(host); err != nil {
+		return fmt.Errorf("%s does not name the address that the node advertises: %w", c.paths[1], err)
+	}
+	return nil
+}
+
+// Listen makes a node's port speak TLS. Anybody may connect, but a certificate that is shown must be good.
+func (c *Certs) Listen(inner net.Listener) net.Listener {
+	return transport.ListenTLS(inner, func() *tls.Config {
+		now, config := c.fresh(), baseConfig()
+		config.Certificates, config.NextProtos = []tls.Certificate{now.own}, []string{"h2", "http/1.1"}
+		config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, now.cas
+		return config
+	})
+}
+
+func (c *Certs) dialing(host string) *tls.Config {
+	now, config := c.fresh(), baseConfig()
+	config.ServerName, config.RootCAs = host, now.cas
+	// Otherwise a certificate from a CA that the node does not trust would be left out without a word.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &now.own, nil }
+	return config
+}
+
+// baseConfig resumes no sessions, so that each connection is judged by the files as they are.
+func baseConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
+}

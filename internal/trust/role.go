@@ -1,0 +1,33 @@
+package trust
+
+import (
+	"crypto/x509"
+	"net/http"
+)
+
+// Role is what a certificate makes its holder. It is written in the subject, as its one organizational unit.
+type Role string
+
+const (
+	// Stranger has shown no certificate that means anything, and may still have a token.
+	Stranger Role = ""
+	// Operator may do whatever an admin's token allows in any namespace, but is no peer.
+	Operator Role = "keelson-operator"
+	// Node is a peer.
+	Node Role = "keelson-node"
+)
+
+// RoleOf is the role that a request's sender proved in its handshake. Without TLS, all are strangers.
+func RoleOf(r *http.Request) Role {
+	if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 {
+		return Stranger
+	}
+	return roleIn(r.TLS.VerifiedChains[0][0])
+}
+
+func roleIn(cert *x509.Certificate) Role {
+	if units := cert.Subject.OrganizationalUnit; len(units) == 1 && (Role(units[0]) == Node || Role(units[0]) == Operator) {
+		return Role(units[0])
+	}
+	return Stranger
+}
