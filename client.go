@@ -37,6 +37,8 @@ import (
 	"context"
 	"os"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/trust"
@@ -59,12 +61,16 @@ type Options struct {
 	// Certs is the path of an operator's folder of certificates, which takes the place of CA, and
 	// counts as admin unless there is a Token. The default is $KEELSON_CERTS, unless CA is set.
 	Certs string
+	// Tracing, if set, passes the span of a call's context on to the runs that the call starts or
+	// signals, and has this Client's workers make spans for their steps. docs/monitoring.md has more.
+	Tracing trace.TracerProvider
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	driver    *driver.Driver
 	namespace string
+	tracer    trace.Tracer    // nil without Options.Tracing
 	harness   *worker.Harness // nil outside keelsontest
 }
 
@@ -84,15 +90,26 @@ func Connect(ctx context.Context, opts Options) (*Client, error) {
 		return nil, publicError(err)
 	}
 	namespace := cmp.Or(opts.Namespace, os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace)
-	return &Client{driver: d, namespace: namespace, harness: harness}, nil
+	c := &Client{driver: d, namespace: namespace, harness: harness}
+	if opts.Tracing != nil {
+		c.tracer = opts.Tracing.Tracer("keelson.dev/keelson")
+	}
+	return c, nil
 }
 
 // Close ends the connection. Calls that are under way fail.
 func (c *Client) Close() error { return c.driver.Close() }
 
+// sign says whose a command is.
+func (c *Client) sign(ctx context.Context, cmd *api.Command) {
+	if cmd.Namespace = c.namespace; c.tracer != nil {
+		cmd.Trace = worker.TraceOf(ctx)
+	}
+}
+
 // do applies a command in the Client's namespace.
 func (c *Client) do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
-	cmd.Namespace = c.namespace
+	c.sign(ctx, cmd)
 	reply, err := c.driver.Do(ctx, cmd)
 	return reply, publicError(err)
 }

@@ -4,6 +4,7 @@ import (
 	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -30,6 +31,11 @@ type Run struct {
 
 // ID is the run's id.
 func (r *Run) ID() string { return r.branch.RunID() }
+
+// Logger is that of [WorkerOptions], with the workflow, the run's id and its trace's. It is silent while the
+// code is being replayed, so a line appears once, unless no step was recorded after it before the
+// run had to be replayed. Use it in this Run's branch and in its steps' code, and do not keep it.
+func (r *Run) Logger() *slog.Logger { return r.branch.Logger() }
 
 // Now is a step that records the cluster's time.
 func (r *Run) Now() time.Time {

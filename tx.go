@@ -59,7 +59,7 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
 			return failure
 		}
-		cmd.Namespace = c.namespace
+		c.sign(ctx, cmd)
 		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
 		if err == nil {
 			tx.committed.Results = reply.Results

@@ -23,10 +23,10 @@ type WorkerOptions struct {
 	// MaxCalls bounds the Calls in progress. Those of one step name get at most half, so a service
 	// that hangs holds up no other. A call that finds no room is put off. The default is 8192.
 	MaxCalls int
-	// Observe, if set, hears of every step, for metrics and tracing. It is called from many
+	// Observe, if set, hears of every step, for metrics. It is called from many
 	// goroutines, and the step's run waits for it.
 	Observe func(StepEvent)
-	// Logger hears of panics, paused runs and lost leases. The default is [slog.Default].
+	// Logger hears of panics, paused runs and lost leases, and is behind [Run.Logger]. The default is [slog.Default].
 	Logger *slog.Logger
 }
 
@@ -82,6 +82,7 @@ func (w *Worker) Run(ctx context.Context) error {
 		return fmt.Errorf("MaxRuns is %d and MaxCalls is %d, and neither may be negative", config.MaxRuns, config.MaxCalls)
 	}
 	config.Driver, config.Namespace, config.Harness = w.client.driver, w.client.namespace, w.client.harness
+	config.Tracer = w.client.tracer
 	return publicError(worker.Run(ctx, config))
 }
 

@@ -511,8 +511,9 @@ type Event struct {
 	Effects []*EffectRecord `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// The step is a compensation, which a fork never copies.
 	Compensating bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
-	// That of the signal which ended a wait.
+	// Only for a wait: the trace of the signal that ended it, and, in a run with a trace, when it began.
 	Trace         *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
+	BeganMs       int64  `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +609,13 @@ func (x *Event) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Event) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -1453,7 +1461,7 @@ const file_api_workers_proto_rawDesc = "" +
 	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
 	"\x05first\x18\v \x01(\bR\x05first\x12'\n" +
 	"\x05trace\x18\f \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x12\n" +
-	"\x04seen\x18\r \x01(\rR\x04seen\"\xcf\x02\n" +
+	"\x04seen\x18\r \x01(\rR\x04seen\"\xea\x02\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1463,7 +1471,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x13.keelson.v1.FailureR\afailure\x122\n" +
 	"\aeffects\x18\a \x03(\v2\x18.keelson.v1.EffectRecordR\aeffects\x12\"\n" +
 	"\fcompensating\x18\b \x01(\bR\fcompensating\x12'\n" +
-	"\x05trace\x18\t \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\xa3\x01\n" +
+	"\x05trace\x18\t \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x19\n" +
+	"\bbegan_ms\x18\n" +
+	" \x01(\x03R\abeganMs\"\xa3\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -82,6 +82,9 @@ func TestImportsPointDown(t *testing.T) {
 			t.Errorf("%s is on no floor", dir)
 		}
 		for _, imported := range imports {
+			if within(imported, "go.opentelemetry.io/otel/sdk") && !within(dir, "examples") {
+				t.Errorf("%s imports %s, which is for users to choose", name, imported)
+			}
 			if !within(imported, module) {
 				continue
 			}

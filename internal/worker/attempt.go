@@ -110,6 +110,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 
 // persist sends attempts until one is recorded, or is sure to be.
 func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Event {
+	defer s.endAttempt(nil) // The run may stop in the middle of one.
 	var outcome *api.StepOutcome
 	switch {
 	case s.open.GetRemote():
@@ -134,6 +135,7 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 			return event
 		}
 		outcome = s.send(cmd)
+		s.endAttempt(outcome.Refusal)
 	}
 }
 
@@ -145,7 +147,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		r.leave(nil)
 	}
 	s.observe(Starting, nil)
-	ctx := &lazyDeadline{parent: r.ctx, deadline: time.Now().Add(policy.Timeout)}
+	ctx := &lazyDeadline{parent: s.beginAttempt(), deadline: time.Now().Add(policy.Timeout)}
 	defer ctx.end()
 	// A workflow that recovered from this panic would go on past a step that has no record.
 	defer func() {
@@ -155,6 +157,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		}
 	}()
 	attempt := code(ctx)
+	s.attempted(attempt)
 	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
 	r.leaveIfStopped()
 	return attempt

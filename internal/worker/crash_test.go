@@ -31,6 +31,9 @@ func TestMain(m *testing.M) {
 	if order := os.Getenv(victimVariable); order != "" {
 		log.Fatal(beVictim(strings.Split(order, "|")))
 	}
+	if addr := os.Getenv(tracedVariable); addr != "" {
+		log.Fatal(beTracedVictim(addr))
+	}
 	goleak.VerifyTestMain(m)
 }
 

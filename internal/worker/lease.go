@@ -240,7 +240,8 @@ func (l *lease) release(r *run) {
 		return
 	}
 	if failure := r.failure(); failure != nil {
-		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "cause", failure.Message)
+		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
+		r.traceOutcome("halt", failure)
 	}
 	_, err := l.do(l.ctx, l.slot, r.parting, 0)
 	finish, refusal := r.parting.GetFinish(), driver.Refusal(err)
@@ -250,6 +251,8 @@ func (l *lease) release(r *run) {
 	}
 	if finish != nil && err != nil {
 		_, err = l.do(l.ctx, l.slot, r.handBack(), 0)
+	} else if finish != nil {
+		r.traceOutcome("end", finish.GetFailure())
 	}
 	if err != nil && !isGone(driver.Refusal(err)) {
 		l.end(err)

@@ -56,6 +56,9 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 	r.history.load(activation)
 	r.main = Branch{run: r, track: &r.history.main}
 	r.canceled.Store(activation.CancelRequested)
+	if w.Tracer != nil {
+		r.joinTrace()
+	}
 	return r
 }
 
@@ -69,6 +72,7 @@ func (r *run) play() {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
 	if r.main.catchUpAndFinish(finish) {
+		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)
 	} else {
 		r.finish(finish)

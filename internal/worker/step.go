@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -31,6 +33,8 @@ type step struct {
 	turn *driver.Turn
 	// readBusyKey is set if the last attempt has read a busy key without a turn.
 	readBusyKey bool
+	// span is that of the attempt in progress, if the worker traces.
+	span trace.Span
 }
 
 // Record does a step whose result is known at once: a value, or the start of a child.
@@ -46,7 +50,7 @@ func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*
 // Wait does a step that ends with a signal, a timer or a child.
 func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_WAIT, name}}
-	return b.take(s, func() *api.Event {
+	event := b.take(s, func() *api.Event {
 		if s.open != nil {
 			return s.settle(s.await(b.run.News, s.patienceUntil(s.open.WakeAtMs)))
 		}
@@ -54,6 +58,10 @@ func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 		cmd.Step.Wait = wait
 		return s.record(cmd)
 	})
+	if event.BeganMs != 0 {
+		s.traceWait(event)
+	}
+	return event
 }
 
 func (s *step) goLive() {
@@ -81,7 +89,7 @@ func (s *step) command() *api.Command {
 		step api.Step
 	})
 	cmd, step := &both.cmd, &both.step
-	cmd.Namespace, cmd.Step = s.run.worker.Namespace, step
+	cmd.Namespace, cmd.Step, cmd.Trace = s.run.worker.Namespace, step, s.run.Trace
 	step.Hold, step.Place, step.Name, step.Kind, step.Compensating = s.run.Hold, &s.place, s.name, s.kind, s.compensating
 	return cmd
 }

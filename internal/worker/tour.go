@@ -166,7 +166,7 @@ func (t *tour) serve(ctx context.Context, p *api.Partition, spare bool) error {
 		if code == api.Code_CODE_INVALID || code == api.Code_CODE_TOO_LARGE || code == api.Code_CODE_DENIED || errors.Is(err, driver.ErrClosed) {
 			return err
 		}
-		t.Logger.Warn("keelson: the worker's lease has ended, and its runs will be claimed anew", "partition", p.Id, "cause", err)
+		t.Logger.Warn("keelson: the worker's lease has ended, and its runs will be claimed anew", "partition", p.Id, "error", err)
 		if code != api.Code_CODE_LEASE_LOST {
 			sleep(ctx, renewEvery)
 		}

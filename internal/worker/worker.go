@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -36,7 +38,7 @@ const (
 // Handler is a workflow's code. The engine fills in the Hold of what it returns.
 type Handler func(main *Branch, input []byte) *api.Finish
 
-// Config has no defaults, and only Observe and Harness may be nil.
+// Config has no defaults, and only Observe, Tracer and Harness may be nil.
 type Config struct {
 	Driver    *driver.Driver
 	Namespace string
@@ -48,6 +50,7 @@ type Config struct {
 	// MaxCalls bounds the outside calls in progress.
 	MaxCalls int
 	Observe  func(Observation)
+	Tracer   trace.Tracer
 	Logger   *slog.Logger
 	Harness  *Harness
 }

@@ -5,6 +5,7 @@ package rpc
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -70,6 +71,7 @@ type caller struct {
 	namespace, idempotencyKey string
 	stale                     bool
 	session                   session
+	trace                     *api.Trace
 }
 
 type callerKey struct{}
@@ -87,6 +89,7 @@ func (f callers) enter(ctx context.Context, header http.Header) (_ context.Conte
 	if c.stale, c.session, err = readSession(header); err != nil {
 		return nil, err
 	}
+	c.trace = api.NewTrace(header.Get("Traceparent"), strings.Join(header.Values("Tracestate"), ","))
 	c.Driver, err = f()
 	return context.WithValue(ctx, callerKey{}, c), err
 }
@@ -142,7 +145,7 @@ func waitFor(ctx context.Context, ms uint32) time.Duration {
 
 func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Reply, error) {
 	c := callerOf(ctx)
-	cmd := &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects}
+	cmd := &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects, Trace: c.trace}
 	// The node's driver may do anything, and a transaction can hold any effect.
 	if refusal := cmd.Permitted(access.CallerOf(ctx).Grant()); refusal != nil {
 		return nil, refusal

@@ -16,7 +16,9 @@ func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline, doubt := r.deadline(wait)
 	o.Step.Signal, o.Step.ChildRunId, o.Step.WakeAtMs = wait.Signal, wait.ChildRunId, deadline
-	o.Doubt = doubt
+	if o.Doubt = doubt; r.Trace != nil {
+		o.BeganMs = r.tx.Now
+	}
 
 	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
 	key, signal := r.oldestSignal(wait.Signal)
@@ -52,7 +54,7 @@ func (r *run) resolve(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	event := state.Borrow[api.Event](r.tx)
 	*event = api.Event{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
-		Result: outcome.Result, Failure: outcome.Failure, Trace: outcome.Trace,
+		Result: outcome.Result, Failure: outcome.Failure, Trace: outcome.Trace, BeganMs: o.BeganMs,
 	}
 	r.record(event)
 	return event

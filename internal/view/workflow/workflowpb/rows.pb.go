@@ -524,7 +524,9 @@ type Open struct {
 	// What the site answered, until the place is tried again.
 	Refusal *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// About the step's wake_at_ms.
-	Doubt         *viewpb.Doubt `protobuf:"bytes,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt *viewpb.Doubt `protobuf:"bytes,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// For Event.began_ms.
+	BeganMs       int64 `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +594,13 @@ func (x *Open) GetDoubt() *viewpb.Doubt {
 		return x.Doubt
 	}
 	return nil
+}
+
+func (x *Open) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
 }
 
 type Ending struct {
@@ -1028,13 +1037,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xd3\x01\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xee\x01\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
 	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12+\n" +
 	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12)\n" +
-	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"~\n" +
+	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x19\n" +
+	"\bbegan_ms\x18\n" +
+	" \x01(\x03R\abeganMs\"~\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +

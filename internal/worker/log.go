@@ -1,0 +1,38 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+
+	"go.opentelemetry.io/otel/trace"
+)
+
+// Logger is the worker's, but is silent in code that the history shows an earlier activation to have run.
+func (b *Branch) Logger() *slog.Logger {
+	r := b.run
+	if r.lease == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	logger := slog.New(unlessReplaying{r.worker.Logger.Handler(), b}).With("workflow", r.Workflow, "run", b.RunID())
+	if span := trace.SpanContextFromContext(r.ctx); r.worker.Tracer != nil && span.IsValid() {
+		return logger.With("trace_id", span.TraceID().String())
+	}
+	return logger
+}
+
+type unlessReplaying struct {
+	slog.Handler
+	branch *Branch
+}
+
+func (h unlessReplaying) Enabled(ctx context.Context, level slog.Level) bool {
+	return !h.branch.passed() && h.Handler.Enabled(ctx, level)
+}
+
+func (h unlessReplaying) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return unlessReplaying{h.Handler.WithAttrs(attrs), h.branch}
+}
+
+func (h unlessReplaying) WithGroup(name string) slog.Handler {
+	return unlessReplaying{h.Handler.WithGroup(name), h.branch}
+}
