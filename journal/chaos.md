@@ -168,7 +168,67 @@ Planted bugs, in one run of 20 s each:
 | a scan includes the other half's keys | caught: 7 scans |
 | a new half forgets which messages it has had | caught: a run never ended |
 | a folder is never deleted | missed at first, since in the end every node hosted every group; caught now that we also look at one replica |
-| a stale read is answered by the wrong half | **missed** |
+| a stale read is answered by the wrong half | **missed**; caught since, see below |
 
 **Not checked:** the pause of a split. The slowest request beside the calm one took from 0.1 to 4.5 s, and over a second in 15 runs, but on
 machines that were overloaded. Nor that replicas end up spread by load and zone, splits by size, pops that do not wait, or a node that never returns.
+
+## 2027-01-05: the last code, and what the round before had left open
+
+By someone who wrote none of the system, with three clusters at a time on machines of 8 cores. On 0a260da, `chaosrun` made 57 runs of 60 s, 31 of them
+aimed: 36.8 million judged operations, 536 faults, 313 splits, 1,578 moves, 127 joins and 53 removals. 56 passed. The simulator passed 550 fresh
+seeds, and 500 with tight limits.
+
+| promise | verdict | checked |
+|---|---|---|
+| 1. an acknowledged write survives; a minority refuses | held | 3,844,336; 896 |
+| 2. keys are linearizable; stale reads never go back | held | 3,242,993; 3,404,743 |
+| 3. a stream has one order | held | 8,484,153 |
+| 4. a recorded step runs once | held | 15,464,359 |
+| 5. a job has one holder | held | 867,336 |
+| 6. a lost disk catches up first | held | 943 |
+| "not applied" is true; a retry applies once | held | 682,509; 4,428,571 |
+| watches, messages and timers carry over | held | 2,404,210; 1,038,396; 454,430 |
+| a split without faults causes no error | held | 1,246,057 |
+| a split or move finishes by itself after a crash | held | the end of each of the 56 |
+| a split pauses for under a second | not checked: the machines were overloaded, and in 16 runs some request took 1 to 3.6 s | |
+
+The checker's other verdicts held too. Also **not checked** here: the gap at SIGTERM, the spread by load and zone, splits by size, serving without the
+directory as such, and the figures for scale. Just before, 32 of 32 runs passed on 0c08902, and 38 of 39 on d0d1d1a.
+
+Two runs failed, and so were not judged:
+
+- **Seed 40144 is still open.** An ambush deafened one node and terminated another at the same instant. The order for the cut could not reach the
+  second, and timed out, and the lab does not undo a fault that it could not fully impose. The first node heard of no further layout. It was the
+  only new voter of a group on its way to one replica, which then had no leader. We take the lab for the cause, from the logs; we did not replay it.
+- **Seed 30920** aimed eight times at one node that had nothing to corrupt, since a miss marked it as corrupted. 0a260da ends that, and the seed passes.
+
+**Real power loss in a split**, on d2e01ad with this round's changes: three machines, 480,907 bookings at 2,000 a second, and five splits. The leader was frozen at its
+fork three times, once together with a follower, and once at the commit point while it was the controller too. Those machines then lost power and their witness
+folders. A fifth aim missed, and struck some seconds after its split. The audit passed, with a longest gap of 3.0 s. The third machine also ran the load, and kept its power.
+
+### Slow, and not stranded
+
+- **Seeds 322, 323 and 520**, with 15 minutes to heal and all three on two cores, drained in 136, 50 and 115 s, and kept all six promises. In two of them,
+  six requests beside the calm split failed; the five that were printed had waited out their 8 s. On three cores, two passed, and in 323 a learner caught up 4 s after its 90 s.
+- **`tidewell scale` on 8 cores** had left bookings unfinished. Its folders held all 594, of which 90 were ready to run. In four and a half minutes more
+  on the saturated machine 88 ended, and the last two within 20 s once workers renewed every 15 s. Two fresh runs with more patience passed their audit, in about a minute.
+  The cause is a standing cost: **two workers with nothing to do saturate 8 cores at 333 partitions**, since each partition gets a renewal every second. Half of a
+  profile was Go's scheduler and monitor thread. We did not change that.
+- We first opened those folders with newer code, and replicas disagreed: 1e16b04 adds a field to a stored reply, and each replays from its own flush. A restart with
+  one program showed no such thing. **Whatever changes a row or a reply will need a new entry format**, once there is a release.
+- **Seed 107** passed three times, but no longer goes down to one replica. With only that campaign it passed six times, through 11 such rounds.
+
+### Fault tests that their authors had changed
+
+| change | verdict |
+|---|---|
+| lost swaps left out of the search | As strict. Each that is dropped has a point in its own time at which the key must hold another value. |
+| HTTP's `moved` taken for `unavailable` | The test was right. The SDK hid that code, and HTTP and gRPC now do too. The check is restored. |
+| 90 s for each stage of an ambush | Looser for a whole campaign, and rightly so: each recovery has the same 90 s as any other fault's. No campaign of the 56 runs took over 57 s in all. |
+| the simulator revives a dead node | It was too lenient: any unproven replica was enough. Now some replica's table must also lack a quorum of live, proven voters. |
+| `TestARestingLeaderIsNotDisturbed` | Its first form was never committed, so we could not compare. It demands one leader in one term throughout, and now plays eight seeds. |
+
+**The wrong half.** A busy session soon has an index from the new half, which no replica from before the fork has reached. So a quiet one now writes, hears of the split,
+and asks a follower that was cut off just before the commit point. With only that campaign, the planted bug was caught both times that the split went ahead, of four.
+The 57 runs made 18 such reads, and all were refused.
