@@ -17,7 +17,7 @@ const (
 	// RunReady means that it needs a worker.
 	RunReady   RunStatus = "ready"
 	RunRunning RunStatus = "running"
-	// RunWaiting is for a signal, a timer, a retry, a child or a step in another partition.
+	// RunWaiting is for a signal, a timer, a retry, a child, a step in another partition, or a limit.
 	RunWaiting    RunStatus = "waiting"
 	RunPaused     RunStatus = "paused"
 	RunCompleted  RunStatus = "completed"
@@ -45,8 +45,11 @@ type RunInfo struct {
 	// Worker is the name of the one that holds it.
 	Worker string
 	// Served tells whether any live worker handles its workflow.
-	Served   bool
-	ParentID string
+	Served      bool
+	ParentID    string
+	FairnessKey string
+	// HeldBy is the limit that keeps it from beginning, or nil.
+	HeldBy *LimitInfo
 }
 
 // OpenStep is a step that has begun and has no outcome yet.
@@ -69,7 +72,10 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 		ID: r.RunId, Workflow: r.Workflow, Status: RunStatus(strings.ToLower(strings.TrimPrefix(r.Status.String(), runStatusPrefix))),
 		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
-		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId,
+		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey,
+	}
+	if r.HeldBy != nil {
+		info.HeldBy = new(limitInfoOf(r.HeldBy))
 	}
 	for _, s := range r.OpenSteps {
 		info.OpenSteps = append(info.OpenSteps, OpenStep{

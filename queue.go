@@ -146,12 +146,14 @@ type QueueInfo struct {
 	Waiting uint64
 	Leased  uint64
 	Dead    uint64
+	// Held jobs wait for a [Limit]. [Client.Usage] says whose they are.
+	Held uint64
 }
 
 // Describe adds up the counts of all partitions.
 func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 	info, err := c.driver.DescribeQueue(ctx, c.namespace, q.name)
-	return QueueInfo{info.GetReady(), info.GetWaiting(), info.GetLeased(), info.GetDead()}, publicError(err)
+	return QueueInfo{info.GetReady(), info.GetWaiting(), info.GetLeased(), info.GetDead(), info.GetHeld()}, publicError(err)
 }
 
 // Dead yields the jobs that have used up their attempts. They have no lease. One whose payload is

@@ -23,7 +23,7 @@ func (e *Effect) Needs() Right {
 		return Right_RIGHT_WRITE
 	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish:
 		return Right_RIGHT_WORKER
-	case *Effect_Retain, *Effect_Redrive, *Effect_Fork:
+	case *Effect_Retain, *Effect_Redrive, *Effect_Fork, *Effect_SetLimit:
 		return Right_RIGHT_ADMIN
 	case *Effect_Control:
 		if kind.Control.GetAction() == Control_ACTION_CANCEL { // the run's own code decides how it ends
@@ -39,7 +39,7 @@ func (q *Query) Needs() Right {
 	switch q.Kind.(type) {
 	case *Query_Get, *Query_Scan, *Query_Changes, *Query_Read, *Query_DescribeStream, *Query_DescribeGroup,
 		*Query_DescribeQueue, *Query_ListDead, *Query_DescribeRun, *Query_History, *Query_ListRuns, *Query_ListSchedules,
-		*Query_ListQueues, *Query_ListStreams, *Query_ListGroups:
+		*Query_ListQueues, *Query_ListStreams, *Query_ListGroups, *Query_ListLimits, *Query_ListUsage:
 		if q.Turn != Turn_TURN_UNSPECIFIED || q.EndsTurn != 0 { // a turn keeps writers waiting
 			return Right_RIGHT_WRITE
 		}

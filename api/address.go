@@ -45,6 +45,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "fork", k.Fork.GetRunId()
 	case *Effect_Schedule:
 		return "schedule", k.Schedule.GetName()
+	case *Effect_SetLimit:
+		return "set_limit", ""
 	}
 	return "", ""
 }

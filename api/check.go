@@ -54,6 +54,7 @@ func (c *Command) checkSlot() *Error {
 	if route == "" {
 		k.require(c.IdempotencyKey == "", "an idempotency key needs a route, so that its repeats meet in one partition")
 		k.require(c.Slot < Slots, "the slot is out of range")
+		k.require(c.Slot == 0 || len(c.Effects) != 1 || c.Effects[0].GetSetLimit() == nil, "a limit is set at slot 0")
 	} else {
 		k.require(c.Slot == RouteSlot(c.Namespace, route), "the command's slot is not that of its route")
 	}
@@ -101,6 +102,12 @@ func (q *Query) Check() *Error {
 		k.time("created_before", kind.ListRuns.CreatedBeforeMs)
 	case *Query_ListSchedules:
 		k.optionalName("after", kind.ListSchedules.After)
+	case *Query_ListLimits:
+		k.scope(kind.ListLimits.After)
+	case *Query_ListUsage:
+		k.scope(kind.ListUsage.After)
+		k.scope(&LimitScope{Queue: kind.ListUsage.Queue, Workflow: kind.ListUsage.Workflow})
+		k.require(kind.ListUsage.Queue == "" || kind.ListUsage.Workflow == "", "name a queue or a workflow, but not both")
 	}
 	return k.err
 }

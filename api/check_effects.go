@@ -113,6 +113,8 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.optionalName("workflow", kind.Schedule.Workflow)
 		k.require(kind.Schedule.Cron == "" || kind.Schedule.Workflow != "", "the schedule names no workflow")
 		k.value("input", kind.Schedule.Input)
+	case *Effect_SetLimit:
+		k.limit(kind.SetLimit)
 	default:
 		k.require(false, "an effect is empty, or of a kind that this node does not know")
 	}

@@ -452,6 +452,7 @@ type Effect struct {
 	//	*Effect_Control
 	//	*Effect_Fork
 	//	*Effect_Schedule
+	//	*Effect_SetLimit
 	Kind          isEffect_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -683,6 +684,15 @@ func (x *Effect) GetSchedule() *Schedule {
 	return nil
 }
 
+func (x *Effect) GetSetLimit() *Limit {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_SetLimit); ok {
+			return x.SetLimit
+		}
+	}
+	return nil
+}
+
 type isEffect_Kind interface {
 	isEffect_Kind()
 }
@@ -772,6 +782,11 @@ type Effect_Schedule struct {
 	Schedule *Schedule `protobuf:"bytes,21,opt,name=schedule,proto3,oneof"`
 }
 
+type Effect_SetLimit struct {
+	// Its command is for slot 0. See ListLimits.
+	SetLimit *Limit `protobuf:"bytes,22,opt,name=set_limit,json=setLimit,proto3,oneof"`
+}
+
 func (*Effect_Put) isEffect_Kind() {}
 
 func (*Effect_Delete) isEffect_Kind() {}
@@ -814,6 +829,8 @@ func (*Effect_Fork) isEffect_Kind() {}
 
 func (*Effect_Schedule) isEffect_Kind() {}
 
+func (*Effect_SetLimit) isEffect_Kind() {}
+
 // Result is empty for an effect that has nothing to tell.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -831,6 +848,7 @@ type Result struct {
 	//	*Result_Renew
 	//	*Result_SyncGroup
 	//	*Result_Redrive
+	//	*Result_SetLimit
 	Kind          isResult_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -981,6 +999,15 @@ func (x *Result) GetRedrive() *RedriveResult {
 	return nil
 }
 
+func (x *Result) GetSetLimit() *SetLimitResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Result_SetLimit); ok {
+			return x.SetLimit
+		}
+	}
+	return nil
+}
+
 type isResult_Kind interface {
 	isResult_Kind()
 }
@@ -1033,6 +1060,10 @@ type Result_Redrive struct {
 	Redrive *RedriveResult `protobuf:"bytes,18,opt,name=redrive,proto3,oneof"`
 }
 
+type Result_SetLimit struct {
+	SetLimit *SetLimitResult `protobuf:"bytes,22,opt,name=set_limit,json=setLimit,proto3,oneof"`
+}
+
 func (*Result_Put) isResult_Kind() {}
 
 func (*Result_Delete) isResult_Kind() {}
@@ -1056,6 +1087,8 @@ func (*Result_Renew) isResult_Kind() {}
 func (*Result_SyncGroup) isResult_Kind() {}
 
 func (*Result_Redrive) isResult_Kind() {}
+
+func (*Result_SetLimit) isResult_Kind() {}
 
 // Step records an outcome in a run's history, or with wait or retry leaves the step open.
 type Step struct {
@@ -1262,6 +1295,8 @@ type Query struct {
 	//	*Query_ListQueues
 	//	*Query_ListStreams
 	//	*Query_ListGroups
+	//	*Query_ListLimits
+	//	*Query_ListUsage
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1511,6 +1546,24 @@ func (x *Query) GetListGroups() *ListGroups {
 	return nil
 }
 
+func (x *Query) GetListLimits() *ListLimits {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListLimits); ok {
+			return x.ListLimits
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListUsage() *ListUsage {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListUsage); ok {
+			return x.ListUsage
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -1579,6 +1632,14 @@ type Query_ListGroups struct {
 	ListGroups *ListGroups `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
 }
 
+type Query_ListLimits struct {
+	ListLimits *ListLimits `protobuf:"bytes,23,opt,name=list_limits,json=listLimits,proto3,oneof"`
+}
+
+type Query_ListUsage struct {
+	ListUsage *ListUsage `protobuf:"bytes,24,opt,name=list_usage,json=listUsage,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_Scan) isQuery_Kind() {}
@@ -1611,6 +1672,10 @@ func (*Query_ListStreams) isQuery_Kind() {}
 
 func (*Query_ListGroups) isQuery_Kind() {}
 
+func (*Query_ListLimits) isQuery_Kind() {}
+
+func (*Query_ListUsage) isQuery_Kind() {}
+
 // Reply answers a Command or a Query.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1640,6 +1705,8 @@ type Reply struct {
 	//	*Reply_ListQueues
 	//	*Reply_ListStreams
 	//	*Reply_ListGroups
+	//	*Reply_ListLimits
+	//	*Reply_ListUsage
 	Kind          isReply_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1854,6 +1921,24 @@ func (x *Reply) GetListGroups() *ListGroupsResult {
 	return nil
 }
 
+func (x *Reply) GetListLimits() *ListLimitsResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListLimits); ok {
+			return x.ListLimits
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetListUsage() *ListUsageResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListUsage); ok {
+			return x.ListUsage
+		}
+	}
+	return nil
+}
+
 type isReply_Kind interface {
 	isReply_Kind()
 }
@@ -1923,6 +2008,14 @@ type Reply_ListGroups struct {
 	ListGroups *ListGroupsResult `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
 }
 
+type Reply_ListLimits struct {
+	ListLimits *ListLimitsResult `protobuf:"bytes,23,opt,name=list_limits,json=listLimits,proto3,oneof"`
+}
+
+type Reply_ListUsage struct {
+	ListUsage *ListUsageResult `protobuf:"bytes,24,opt,name=list_usage,json=listUsage,proto3,oneof"`
+}
+
 func (*Reply_Step) isReply_Kind() {}
 
 func (*Reply_Key) isReply_Kind() {}
@@ -1954,6 +2047,10 @@ func (*Reply_ListQueues) isReply_Kind() {}
 func (*Reply_ListStreams) isReply_Kind() {}
 
 func (*Reply_ListGroups) isReply_Kind() {}
+
+func (*Reply_ListLimits) isReply_Kind() {}
+
+func (*Reply_ListUsage) isReply_Kind() {}
 
 // Call is what a client sends on the batched connection. Its body stays encoded, so that nodes
 // forward and log it without encoding it again.
@@ -2170,7 +2267,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xf5\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xf5\x02\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2195,7 +2292,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\xb3\a\n" +
+	"\x04kind\"\xe5\a\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2219,8 +2316,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\aredrive\x18\x12 \x01(\v2\x13.keelson.v1.RedriveH\x00R\aredrive\x12/\n" +
 	"\acontrol\x18\x13 \x01(\v2\x13.keelson.v1.ControlH\x00R\acontrol\x12&\n" +
 	"\x04fork\x18\x14 \x01(\v2\x10.keelson.v1.ForkH\x00R\x04fork\x122\n" +
-	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bscheduleB\x06\n" +
-	"\x04kind\"\xe3\x04\n" +
+	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bschedule\x120\n" +
+	"\tset_limit\x18\x16 \x01(\v2\x11.keelson.v1.LimitH\x00R\bsetLimitB\x06\n" +
+	"\x04kind\"\x9e\x05\n" +
 	"\x06Result\x12)\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.keelson.v1.PutResultH\x00R\x03put\x122\n" +
 	"\x06delete\x18\x02 \x01(\v2\x18.keelson.v1.DeleteResultH\x00R\x06delete\x12)\n" +
@@ -2235,7 +2333,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05renew\x18\r \x01(\v2\x17.keelson.v1.RenewResultH\x00R\x05renew\x12<\n" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
-	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredriveB\x06\n" +
+	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
+	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimitB\x06\n" +
 	"\x04kind\"\x8e\x04\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
@@ -2253,7 +2352,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xac\t\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\x9f\n" +
+	"\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2283,8 +2383,12 @@ const file_api_command_proto_rawDesc = "" +
 	"listQueues\x12<\n" +
 	"\flist_streams\x18\x1f \x01(\v2\x17.keelson.v1.ListStreamsH\x00R\vlistStreams\x129\n" +
 	"\vlist_groups\x18  \x01(\v2\x16.keelson.v1.ListGroupsH\x00R\n" +
-	"listGroupsB\x06\n" +
-	"\x04kind\"\xf0\a\n" +
+	"listGroups\x129\n" +
+	"\vlist_limits\x18\x17 \x01(\v2\x16.keelson.v1.ListLimitsH\x00R\n" +
+	"listLimits\x126\n" +
+	"\n" +
+	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsageB\x06\n" +
+	"\x04kind\"\xef\b\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
@@ -2308,7 +2412,11 @@ const file_api_command_proto_rawDesc = "" +
 	"listQueues\x12B\n" +
 	"\flist_streams\x18\x1f \x01(\v2\x1d.keelson.v1.ListStreamsResultH\x00R\vlistStreams\x12?\n" +
 	"\vlist_groups\x18  \x01(\v2\x1c.keelson.v1.ListGroupsResultH\x00R\n" +
-	"listGroupsB\x06\n" +
+	"listGroups\x12?\n" +
+	"\vlist_limits\x18\x17 \x01(\v2\x1c.keelson.v1.ListLimitsResultH\x00R\n" +
+	"listLimits\x12<\n" +
+	"\n" +
+	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
 	"\x04kind\"\xb1\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
@@ -2389,59 +2497,65 @@ var file_api_command_proto_goTypes = []any{
 	(*Control)(nil),             // 34: keelson.v1.Control
 	(*Fork)(nil),                // 35: keelson.v1.Fork
 	(*Schedule)(nil),            // 36: keelson.v1.Schedule
-	(*PutResult)(nil),           // 37: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 38: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 39: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 40: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 41: keelson.v1.PushResult
-	(*PopResult)(nil),           // 42: keelson.v1.PopResult
-	(*StartResult)(nil),         // 43: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 44: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 45: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 46: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 47: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 48: keelson.v1.RedriveResult
-	(*Hold)(nil),                // 49: keelson.v1.Hold
-	(*Place)(nil),               // 50: keelson.v1.Place
-	(StepKind)(0),               // 51: keelson.v1.StepKind
-	(*Failure)(nil),             // 52: keelson.v1.Failure
-	(*Wait)(nil),                // 53: keelson.v1.Wait
-	(*Retry)(nil),               // 54: keelson.v1.Retry
-	(*Get)(nil),                 // 55: keelson.v1.Get
-	(*Scan)(nil),                // 56: keelson.v1.Scan
-	(*Changes)(nil),             // 57: keelson.v1.Changes
-	(*Read)(nil),                // 58: keelson.v1.Read
-	(*AwaitStep)(nil),           // 59: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 60: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 61: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 62: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 63: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 64: keelson.v1.ListDead
-	(*History)(nil),             // 65: keelson.v1.History
-	(*ListRuns)(nil),            // 66: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 67: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 68: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 69: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 70: keelson.v1.ListGroups
-	(*Error)(nil),               // 71: keelson.v1.Error
-	(*StepOutcome)(nil),         // 72: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 73: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 74: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 75: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 76: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 77: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 78: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 79: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 80: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 81: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 82: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 83: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 84: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 85: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 86: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 87: keelson.v1.ListGroupsResult
-	(*Grant)(nil),               // 88: keelson.v1.Grant
-	(*Layout)(nil),              // 89: keelson.v1.Layout
+	(*Limit)(nil),               // 37: keelson.v1.Limit
+	(*PutResult)(nil),           // 38: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 39: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 40: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 41: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 42: keelson.v1.PushResult
+	(*PopResult)(nil),           // 43: keelson.v1.PopResult
+	(*StartResult)(nil),         // 44: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 45: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 46: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 47: keelson.v1.RenewResult
+	(*SyncGroupResult)(nil),     // 48: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 49: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 50: keelson.v1.SetLimitResult
+	(*Hold)(nil),                // 51: keelson.v1.Hold
+	(*Place)(nil),               // 52: keelson.v1.Place
+	(StepKind)(0),               // 53: keelson.v1.StepKind
+	(*Failure)(nil),             // 54: keelson.v1.Failure
+	(*Wait)(nil),                // 55: keelson.v1.Wait
+	(*Retry)(nil),               // 56: keelson.v1.Retry
+	(*Get)(nil),                 // 57: keelson.v1.Get
+	(*Scan)(nil),                // 58: keelson.v1.Scan
+	(*Changes)(nil),             // 59: keelson.v1.Changes
+	(*Read)(nil),                // 60: keelson.v1.Read
+	(*AwaitStep)(nil),           // 61: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 62: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 63: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 64: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 65: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 66: keelson.v1.ListDead
+	(*History)(nil),             // 67: keelson.v1.History
+	(*ListRuns)(nil),            // 68: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 69: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 70: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 71: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 72: keelson.v1.ListGroups
+	(*ListLimits)(nil),          // 73: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 74: keelson.v1.ListUsage
+	(*Error)(nil),               // 75: keelson.v1.Error
+	(*StepOutcome)(nil),         // 76: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 77: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 78: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 79: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 80: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 81: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 82: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 83: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 84: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 85: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 86: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 87: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 88: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 89: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 90: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 91: keelson.v1.ListGroupsResult
+	(*ListLimitsResult)(nil),    // 92: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 93: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 94: keelson.v1.Grant
+	(*Layout)(nil),              // 95: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2473,69 +2587,75 @@ var file_api_command_proto_depIdxs = []int32{
 	34, // 26: keelson.v1.Effect.control:type_name -> keelson.v1.Control
 	35, // 27: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
 	36, // 28: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	37, // 29: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	38, // 30: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	39, // 31: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	40, // 32: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	41, // 33: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	42, // 34: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	43, // 35: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	44, // 36: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	45, // 37: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	46, // 38: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	47, // 39: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	48, // 40: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	49, // 41: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	50, // 42: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	51, // 43: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	52, // 44: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,  // 45: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	53, // 46: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	54, // 47: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30, // 48: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,  // 49: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 50: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	55, // 51: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	56, // 52: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	57, // 53: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	58, // 54: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	59, // 55: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	60, // 56: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	61, // 57: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	62, // 58: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	63, // 59: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	64, // 60: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	65, // 61: keelson.v1.Query.history:type_name -> keelson.v1.History
-	66, // 62: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	67, // 63: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	68, // 64: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	69, // 65: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	70, // 66: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	71, // 67: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 68: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	72, // 69: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	73, // 70: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	74, // 71: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	75, // 72: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	76, // 73: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	77, // 74: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	78, // 75: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	79, // 76: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	80, // 77: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	81, // 78: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	82, // 79: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	83, // 80: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	84, // 81: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	85, // 82: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	86, // 83: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	87, // 84: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	88, // 85: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	89, // 86: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	37, // 29: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	38, // 30: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	39, // 31: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	40, // 32: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	41, // 33: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	42, // 34: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	43, // 35: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	44, // 36: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	45, // 37: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	46, // 38: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	47, // 39: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	48, // 40: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	49, // 41: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	50, // 42: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	51, // 43: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	52, // 44: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	53, // 45: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	54, // 46: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,  // 47: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	55, // 48: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	56, // 49: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	30, // 50: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,  // 51: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,  // 52: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	57, // 53: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	58, // 54: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	59, // 55: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	60, // 56: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	61, // 57: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	62, // 58: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	63, // 59: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	64, // 60: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	65, // 61: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	66, // 62: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	67, // 63: keelson.v1.Query.history:type_name -> keelson.v1.History
+	68, // 64: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	69, // 65: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	70, // 66: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	71, // 67: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	72, // 68: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	73, // 69: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	74, // 70: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	75, // 71: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 72: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	76, // 73: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	77, // 74: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	78, // 75: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	79, // 76: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	80, // 77: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	81, // 78: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	82, // 79: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	83, // 80: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	84, // 81: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	85, // 82: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	86, // 83: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	87, // 84: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	88, // 85: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	89, // 86: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	90, // 87: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	91, // 88: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	92, // 89: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	93, // 90: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	94, // 91: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	95, // 92: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2546,6 +2666,7 @@ func file_api_command_proto_init() {
 	file_api_access_proto_init()
 	file_api_cluster_proto_init()
 	file_api_errors_proto_init()
+	file_api_fairness_proto_init()
 	file_api_keys_proto_init()
 	file_api_queues_proto_init()
 	file_api_runs_proto_init()
@@ -2578,6 +2699,7 @@ func file_api_command_proto_init() {
 		(*Effect_Control)(nil),
 		(*Effect_Fork)(nil),
 		(*Effect_Schedule)(nil),
+		(*Effect_SetLimit)(nil),
 	}
 	file_api_command_proto_msgTypes[4].OneofWrappers = []any{
 		(*Result_Put)(nil),
@@ -2592,6 +2714,7 @@ func file_api_command_proto_init() {
 		(*Result_Renew)(nil),
 		(*Result_SyncGroup)(nil),
 		(*Result_Redrive)(nil),
+		(*Result_SetLimit)(nil),
 	}
 	file_api_command_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_Get)(nil),
@@ -2610,6 +2733,8 @@ func file_api_command_proto_init() {
 		(*Query_ListQueues)(nil),
 		(*Query_ListStreams)(nil),
 		(*Query_ListGroups)(nil),
+		(*Query_ListLimits)(nil),
+		(*Query_ListUsage)(nil),
 	}
 	file_api_command_proto_msgTypes[7].OneofWrappers = []any{
 		(*Reply_Step)(nil),
@@ -2628,6 +2753,8 @@ func file_api_command_proto_init() {
 		(*Reply_ListQueues)(nil),
 		(*Reply_ListStreams)(nil),
 		(*Reply_ListGroups)(nil),
+		(*Reply_ListLimits)(nil),
+		(*Reply_ListUsage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

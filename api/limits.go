@@ -44,6 +44,9 @@ const (
 	FirstJobBackOff = time.Second
 	MaxJobBackOff   = 10 * time.Minute
 
+	// MaxRate bounds the rate of a limit, in jobs or runs a second.
+	MaxRate = 1_000_000
+
 	DefaultGroupLease = 10 * time.Second
 	MaxGroupStreams   = 4096
 	MaxGroupMembers   = 256

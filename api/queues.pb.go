@@ -799,7 +799,9 @@ type QueueInfo struct {
 	Leased  uint64 `protobuf:"varint,3,opt,name=leased,proto3" json:"leased,omitempty"`
 	Dead    uint64 `protobuf:"varint,4,opt,name=dead,proto3" json:"dead,omitempty"`
 	// The counts may include jobs of other slots, as they do for a while around a split. Ask again.
-	Overcounted   bool `protobuf:"varint,5,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
+	Overcounted bool `protobuf:"varint,5,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
+	// Held back by a limit. ListUsage says whose they are, and why.
+	Held          uint64 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +869,13 @@ func (x *QueueInfo) GetOvercounted() bool {
 		return x.Overcounted
 	}
 	return false
+}
+
+func (x *QueueInfo) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
 }
 
 // ListQueues lists by name the queues that have a job in one partition.
@@ -1238,13 +1247,14 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +
 	"\rDescribeQueue\x12\x14\n" +
-	"\x05queue\x18\x01 \x01(\tR\x05queue\"\x89\x01\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\"\x9d\x01\n" +
 	"\tQueueInfo\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x04R\x05ready\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\x04R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x04 \x01(\x04R\x04dead\x12 \n" +
-	"\vovercounted\x18\x05 \x01(\bR\vovercounted\"P\n" +
+	"\vovercounted\x18\x05 \x01(\bR\vovercounted\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\x04R\x04held\"P\n" +
 	"\n" +
 	"ListQueues\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +

@@ -29,7 +29,7 @@ const (
 	RunStatus_RUN_STATUS_READY RunStatus = 1
 	// A worker holds it.
 	RunStatus_RUN_STATUS_RUNNING RunStatus = 2
-	// For a signal, a timer, a retry, a child or a step in another partition.
+	// For a signal, a timer, a retry, a child, a step in another partition, or a limit.
 	RunStatus_RUN_STATUS_WAITING    RunStatus = 3
 	RunStatus_RUN_STATUS_PAUSED     RunStatus = 4
 	RunStatus_RUN_STATUS_COMPLETED  RunStatus = 5
@@ -1129,8 +1129,11 @@ type RunInfo struct {
 	Served      bool   `protobuf:"varint,13,opt,name=served,proto3" json:"served,omitempty"`
 	ParentRunId string `protobuf:"bytes,14,opt,name=parent_run_id,json=parentRunId,proto3" json:"parent_run_id,omitempty"`
 	// How often it has continued as new.
-	Generation    uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
-	Trace         *Trace `protobuf:"bytes,20,opt,name=trace,proto3" json:"trace,omitempty"`
+	Generation  uint32 `protobuf:"varint,15,opt,name=generation,proto3" json:"generation,omitempty"`
+	Trace       *Trace `protobuf:"bytes,20,opt,name=trace,proto3" json:"trace,omitempty"`
+	FairnessKey string `protobuf:"bytes,16,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
+	// The limit that keeps it from beginning. The scope names the key, also where the numbers are those for each key.
+	HeldBy        *Limit `protobuf:"bytes,17,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1276,20 @@ func (x *RunInfo) GetGeneration() uint32 {
 func (x *RunInfo) GetTrace() *Trace {
 	if x != nil {
 		return x.Trace
+	}
+	return nil
+}
+
+func (x *RunInfo) GetFairnessKey() string {
+	if x != nil {
+		return x.FairnessKey
+	}
+	return ""
+}
+
+func (x *RunInfo) GetHeldBy() *Limit {
+	if x != nil {
+		return x.HeldBy
 	}
 	return nil
 }
@@ -1544,7 +1561,7 @@ var File_api_runs_proto protoreflect.FileDescriptor
 const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/runs.proto\x12\n" +
-	"keelson.v1\"7\n" +
+	"keelson.v1\x1a\x12api/fairness.proto\"7\n" +
 	"\x05Place\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"\xf9\x01\n" +
@@ -1624,7 +1641,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\battempts\x18\a \x01(\rR\battempts\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
-	"\x06remote\x18\t \x01(\bR\x06remote\"\xa7\x04\n" +
+	"\x06remote\x18\t \x01(\bR\x06remote\"\xf6\x04\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1646,7 +1663,9 @@ const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x0f \x01(\rR\n" +
 	"generation\x12'\n" +
-	"\x05trace\x18\x14 \x01(\v2\x11.keelson.v1.TraceR\x05trace\"$\n" +
+	"\x05trace\x18\x14 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12!\n" +
+	"\ffairness_key\x18\x10 \x01(\tR\vfairnessKey\x12*\n" +
+	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\x90\x02\n" +
 	"\bListRuns\x12\x1a\n" +
@@ -1721,6 +1740,7 @@ var file_api_runs_proto_goTypes = []any{
 	(*ListRuns)(nil),                  // 19: keelson.v1.ListRuns
 	(*ListRunsResult)(nil),            // 20: keelson.v1.ListRunsResult
 	(*ListSchedulesResult_Entry)(nil), // 21: keelson.v1.ListSchedulesResult.Entry
+	(*Limit)(nil),                     // 22: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
@@ -1732,14 +1752,15 @@ var file_api_runs_proto_depIdxs = []int32{
 	5,  // 6: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
 	16, // 7: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
 	6,  // 8: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	0,  // 9: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	17, // 10: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	13, // 11: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 9: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	0,  // 10: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	17, // 11: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	13, // 12: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -1747,6 +1768,7 @@ func file_api_runs_proto_init() {
 	if File_api_runs_proto != nil {
 		return
 	}
+	file_api_fairness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -539,7 +539,7 @@ var File_api_service_proto protoreflect.FileDescriptor
 const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/service.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"i\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"i\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x16\n" +
@@ -624,7 +624,11 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06WhoAmI\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Rights\x127\n" +
 	"\x06Create\x12\x17.keelson.v1.CreateToken\x1a\x14.keelson.v1.NewToken\x120\n" +
 	"\x04List\x12\x11.keelson.v1.Empty\x1a\x15.keelson.v1.TokenList\x129\n" +
-	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.RevocationB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.Revocation2\xb0\x01\n" +
+	"\x06Limits\x12+\n" +
+	"\x03Set\x12\x11.keelson.v1.Limit\x1a\x11.keelson.v1.Empty\x12<\n" +
+	"\x04List\x12\x16.keelson.v1.ListLimits\x1a\x1c.keelson.v1.ListLimitsResult\x12;\n" +
+	"\x05Usage\x12\x15.keelson.v1.ListUsage\x1a\x1b.keelson.v1.ListUsageResultB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_service_proto_rawDescOnce sync.Once
@@ -683,34 +687,39 @@ var file_api_service_proto_goTypes = []any{
 	(*Empty)(nil),               // 40: keelson.v1.Empty
 	(*CreateToken)(nil),         // 41: keelson.v1.CreateToken
 	(*RevokeToken)(nil),         // 42: keelson.v1.RevokeToken
-	(*KeyValue)(nil),            // 43: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 44: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 45: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 46: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 47: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 48: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 49: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 50: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 51: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 52: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 53: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 54: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 55: keelson.v1.PushResult
-	(*PopResult)(nil),           // 56: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 57: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 58: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 59: keelson.v1.ListDeadResult
-	(*RedriveResult)(nil),       // 60: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 61: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 62: keelson.v1.SignalResult
-	(*RunInfo)(nil),             // 63: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 64: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 65: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 66: keelson.v1.ListSchedulesResult
-	(*Rights)(nil),              // 67: keelson.v1.Rights
-	(*NewToken)(nil),            // 68: keelson.v1.NewToken
-	(*TokenList)(nil),           // 69: keelson.v1.TokenList
-	(*Revocation)(nil),          // 70: keelson.v1.Revocation
+	(*Limit)(nil),               // 43: keelson.v1.Limit
+	(*ListLimits)(nil),          // 44: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 45: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 46: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 47: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 48: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 49: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 50: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 51: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 52: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 53: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 54: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 55: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 56: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 57: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 58: keelson.v1.PushResult
+	(*PopResult)(nil),           // 59: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 60: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 61: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 62: keelson.v1.ListDeadResult
+	(*RedriveResult)(nil),       // 63: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 64: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 65: keelson.v1.SignalResult
+	(*RunInfo)(nil),             // 66: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 67: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 68: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 69: keelson.v1.ListSchedulesResult
+	(*Rights)(nil),              // 70: keelson.v1.Rights
+	(*NewToken)(nil),            // 71: keelson.v1.NewToken
+	(*TokenList)(nil),           // 72: keelson.v1.TokenList
+	(*Revocation)(nil),          // 73: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 74: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 75: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	8,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -760,51 +769,57 @@ var file_api_service_proto_depIdxs = []int32{
 	41, // 44: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
 	40, // 45: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
 	42, // 46: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	43, // 47: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	44, // 48: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	45, // 49: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	46, // 50: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	47, // 51: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 52: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 53: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	48, // 54: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	49, // 55: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	49, // 56: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	50, // 57: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	51, // 58: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	52, // 59: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	40, // 60: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	53, // 61: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	54, // 62: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	55, // 63: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	56, // 64: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	40, // 65: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	40, // 66: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	40, // 67: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	57, // 68: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	58, // 69: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	59, // 70: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	60, // 71: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	5,  // 72: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	61, // 73: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	62, // 74: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	63, // 75: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	63, // 76: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	64, // 77: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	65, // 78: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	40, // 79: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	40, // 80: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	40, // 81: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	40, // 82: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	40, // 83: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	40, // 84: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	66, // 85: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	67, // 86: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	68, // 87: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	69, // 88: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	70, // 89: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	47, // [47:90] is the sub-list for method output_type
-	4,  // [4:47] is the sub-list for method input_type
+	43, // 47: keelson.v1.Limits.Set:input_type -> keelson.v1.Limit
+	44, // 48: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	45, // 49: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	46, // 50: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	47, // 51: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	48, // 52: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	49, // 53: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	50, // 54: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 55: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 56: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	51, // 57: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	52, // 58: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	52, // 59: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	53, // 60: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	54, // 61: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	55, // 62: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	40, // 63: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	56, // 64: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	57, // 65: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	58, // 66: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	59, // 67: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	40, // 68: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	40, // 69: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	40, // 70: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	60, // 71: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	61, // 72: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	62, // 73: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	63, // 74: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	5,  // 75: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	64, // 76: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	65, // 77: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	66, // 78: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	66, // 79: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	67, // 80: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	68, // 81: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	40, // 82: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	40, // 83: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	40, // 84: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	40, // 85: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	40, // 86: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	40, // 87: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	69, // 88: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	70, // 89: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	71, // 90: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	72, // 91: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	73, // 92: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	40, // 93: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	74, // 94: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	75, // 95: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	50, // [50:96] is the sub-list for method output_type
+	4,  // [4:50] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -818,6 +833,7 @@ func file_api_service_proto_init() {
 	file_api_access_proto_init()
 	file_api_cluster_proto_init()
 	file_api_command_proto_init()
+	file_api_fairness_proto_init()
 	file_api_keys_proto_init()
 	file_api_queues_proto_init()
 	file_api_runs_proto_init()
@@ -835,7 +851,7 @@ func file_api_service_proto_init() {
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   6,
+			NumServices:   7,
 		},
 		GoTypes:           file_api_service_proto_goTypes,
 		DependencyIndexes: file_api_service_proto_depIdxs,

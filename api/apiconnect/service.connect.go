@@ -33,6 +33,8 @@ const (
 	WorkflowsName = "keelson.v1.Workflows"
 	// TokensName is the fully-qualified name of the Tokens service.
 	TokensName = "keelson.v1.Tokens"
+	// LimitsName is the fully-qualified name of the Limits service.
+	LimitsName = "keelson.v1.Limits"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -129,6 +131,12 @@ const (
 	TokensListProcedure = "/keelson.v1.Tokens/List"
 	// TokensRevokeProcedure is the fully-qualified name of the Tokens's Revoke RPC.
 	TokensRevokeProcedure = "/keelson.v1.Tokens/Revoke"
+	// LimitsSetProcedure is the fully-qualified name of the Limits's Set RPC.
+	LimitsSetProcedure = "/keelson.v1.Limits/Set"
+	// LimitsListProcedure is the fully-qualified name of the Limits's List RPC.
+	LimitsListProcedure = "/keelson.v1.Limits/List"
+	// LimitsUsageProcedure is the fully-qualified name of the Limits's Usage RPC.
+	LimitsUsageProcedure = "/keelson.v1.Limits/Usage"
 )
 
 // KeysClient is a client for the keelson.v1.Keys service.
@@ -1703,4 +1711,142 @@ func (UnimplementedTokensHandler) List(context.Context, *api.Empty) (*api.TokenL
 
 func (UnimplementedTokensHandler) Revoke(context.Context, *api.RevokeToken) (*api.Revocation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Tokens.Revoke is not implemented"))
+}
+
+// LimitsClient is a client for the keelson.v1.Limits service.
+type LimitsClient interface {
+	// Set answers once the change is in force in every partition.
+	Set(context.Context, *api.Limit) (*api.Empty, error)
+	List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error)
+	// Usage merges all partitions.
+	Usage(context.Context, *api.ListUsage) (*api.ListUsageResult, error)
+}
+
+// NewLimitsClient constructs a client for the keelson.v1.Limits service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewLimitsClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) LimitsClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	limitsMethods := api.File_api_service_proto.Services().ByName("Limits").Methods()
+	return &limitsClient{
+		set: connect.NewClient[api.Limit, api.Empty](
+			httpClient,
+			baseURL+LimitsSetProcedure,
+			connect.WithSchema(limitsMethods.ByName("Set")),
+			connect.WithClientOptions(opts...),
+		),
+		list: connect.NewClient[api.ListLimits, api.ListLimitsResult](
+			httpClient,
+			baseURL+LimitsListProcedure,
+			connect.WithSchema(limitsMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		usage: connect.NewClient[api.ListUsage, api.ListUsageResult](
+			httpClient,
+			baseURL+LimitsUsageProcedure,
+			connect.WithSchema(limitsMethods.ByName("Usage")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// limitsClient implements LimitsClient.
+type limitsClient struct {
+	set   *connect.Client[api.Limit, api.Empty]
+	list  *connect.Client[api.ListLimits, api.ListLimitsResult]
+	usage *connect.Client[api.ListUsage, api.ListUsageResult]
+}
+
+// Set calls keelson.v1.Limits.Set.
+func (c *limitsClient) Set(ctx context.Context, req *api.Limit) (*api.Empty, error) {
+	response, err := c.set.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// List calls keelson.v1.Limits.List.
+func (c *limitsClient) List(ctx context.Context, req *api.ListLimits) (*api.ListLimitsResult, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Usage calls keelson.v1.Limits.Usage.
+func (c *limitsClient) Usage(ctx context.Context, req *api.ListUsage) (*api.ListUsageResult, error) {
+	response, err := c.usage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LimitsHandler is an implementation of the keelson.v1.Limits service.
+type LimitsHandler interface {
+	// Set answers once the change is in force in every partition.
+	Set(context.Context, *api.Limit) (*api.Empty, error)
+	List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error)
+	// Usage merges all partitions.
+	Usage(context.Context, *api.ListUsage) (*api.ListUsageResult, error)
+}
+
+// NewLimitsHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewLimitsHandler(svc LimitsHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	limitsMethods := api.File_api_service_proto.Services().ByName("Limits").Methods()
+	limitsSetHandler := connect.NewUnaryHandlerSimple(
+		LimitsSetProcedure,
+		svc.Set,
+		connect.WithSchema(limitsMethods.ByName("Set")),
+		connect.WithHandlerOptions(opts...),
+	)
+	limitsListHandler := connect.NewUnaryHandlerSimple(
+		LimitsListProcedure,
+		svc.List,
+		connect.WithSchema(limitsMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	limitsUsageHandler := connect.NewUnaryHandlerSimple(
+		LimitsUsageProcedure,
+		svc.Usage,
+		connect.WithSchema(limitsMethods.ByName("Usage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.v1.Limits/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case LimitsSetProcedure:
+			limitsSetHandler.ServeHTTP(w, r)
+		case LimitsListProcedure:
+			limitsListHandler.ServeHTTP(w, r)
+		case LimitsUsageProcedure:
+			limitsUsageHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedLimitsHandler returns CodeUnimplemented from all methods.
+type UnimplementedLimitsHandler struct{}
+
+func (UnimplementedLimitsHandler) Set(context.Context, *api.Limit) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Limits.Set is not implemented"))
+}
+
+func (UnimplementedLimitsHandler) List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Limits.List is not implemented"))
+}
+
+func (UnimplementedLimitsHandler) Usage(context.Context, *api.ListUsage) (*api.ListUsageResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Limits.Usage is not implemented"))
 }

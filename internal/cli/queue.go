@@ -102,9 +102,9 @@ func (g *globals) queueList() *cobra.Command {
 	cmd := g.listVerb("ls [PREFIX]", cobra.MaximumNArgs(1), "List the queues that have jobs", "  keelson queue ls",
 		func(s *session, args []string, limit int) error {
 			queues := s.Queues(s.ctx, s.namespace, &api.ListQueues{Prefix: optional(args, 0), Limit: pageFor(limit)})
-			return printList(s, queues, limit, []any{"QUEUE", "READY", "WAITING", "LEASED", "DEAD", "OLDEST READY"},
+			return printList(s, queues, limit, []any{"QUEUE", "READY", "WAITING", "HELD", "LEASED", "DEAD", "OLDEST READY"},
 				func(q *api.ListQueuesResult_Entry) []any {
-					return []any{q.Queue, q.Jobs.Ready, q.Jobs.Waiting, q.Jobs.Leased, q.Jobs.Dead, stamp(q.OldestPushedAtMs)}
+					return []any{q.Queue, q.Jobs.Ready, q.Jobs.Waiting, q.Jobs.Held, q.Jobs.Leased, q.Jobs.Dead, stamp(q.OldestPushedAtMs)}
 				})
 		})
 	cmd.Aliases = []string{"list"}
@@ -119,7 +119,8 @@ func (g *globals) queueInfo() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.printFields(info, field{"ready", info.Ready}, field{"waiting", info.Waiting}, field{"leased", info.Leased}, field{"dead", info.Dead})
+		return s.printFields(info, field{"ready", info.Ready}, field{"waiting", info.Waiting}, field{"held by a limit", unlessZero(info.Held)},
+			field{"leased", info.Leased}, field{"dead", info.Dead})
 	})
 }
 

@@ -90,7 +90,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(
 		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(),
-		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.benchCommand(),
+		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.limitCommand(), g.benchCommand(),
 	)
 	return root
 }

@@ -27,6 +27,7 @@ func (g *globals) workflowDescribe() *cobra.Command {
 			}
 			err = s.printFields(run, append(fields,
 				field{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
+				field{"held by", heldText(run)}, field{"fairness key", run.FairnessKey},
 				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
 				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
 				field{"steps done", run.Steps}, field{"generation", unlessZero(run.Generation)}, field{"parent", run.ParentRunId},
@@ -154,6 +155,8 @@ func note(run *api.RunInfo) string {
 		return failureText(run.Failure)
 	case unserved(run):
 		return "no worker"
+	case run.HeldBy != nil:
+		return "held by " + heldText(run)
 	case len(run.OpenSteps) > 0:
 		return run.OpenSteps[0].Name + " " + awaited(run.OpenSteps[0])
 	}

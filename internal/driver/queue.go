@@ -31,6 +31,7 @@ func (d *Driver) DescribeQueue(ctx context.Context, namespace, queue string) (*a
 func addJobs(sum, part *api.QueueInfo) {
 	sum.Ready += part.GetReady()
 	sum.Waiting += part.GetWaiting()
+	sum.Held += part.GetHeld()
 	sum.Leased += part.GetLeased()
 	sum.Dead += part.GetDead()
 	sum.Overcounted = sum.Overcounted || part.GetOvercounted()

@@ -23,6 +23,9 @@ func Arrivals(data []byte) (arrivals []Arrival) {
 		return nil
 	}
 	for _, message := range batch.Messages {
+		if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
+			continue
+		}
 		if outcome, topic := workflow.Arriving(message.Namespace, message.Body); outcome != nil {
 			arrivals = append(arrivals, Arrival{topic, outcome.Event, outcome.Step})
 		}

@@ -71,6 +71,8 @@ func goOn(q *api.Query, reply *api.Reply) {
 		q.GetListDead().After = kind.ListDead.After
 	case *api.Reply_ListRuns:
 		q.GetListRuns().Page = kind.ListRuns.NextPage
+	case *api.Reply_ListUsage:
+		q.GetListUsage().After = kind.ListUsage.After
 	case *api.Reply_ListQueues:
 		q.GetListQueues().After = kind.ListQueues.After
 	case *api.Reply_ListStreams:
@@ -93,6 +95,8 @@ func join(earlier, next *api.Reply) {
 		kind.ListDead.Jobs = append(earlier.GetListDead().Jobs, kind.ListDead.Jobs...)
 	case *api.Reply_ListRuns:
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
+	case *api.Reply_ListUsage:
+		kind.ListUsage.Usages = append(earlier.GetListUsage().Usages, kind.ListUsage.Usages...)
 	case *api.Reply_ListQueues:
 		kind.ListQueues.Queues = append(earlier.GetListQueues().Queues, kind.ListQueues.Queues...)
 	case *api.Reply_ListStreams:

@@ -3,6 +3,7 @@ package view
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/kv"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
@@ -140,6 +141,9 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 		return workflow.Fork(tx, kind.Fork)
 	case *api.Effect_Schedule:
 		return workflow.Schedule(tx, kind.Schedule)
+	case *api.Effect_SetLimit:
+		result.Kind = &api.Result_SetLimit{SetLimit: limit.Set(tx, kind.SetLimit)}
+		return nil
 	}
 	return errUnknown
 }
@@ -185,6 +189,11 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 		return &api.Reply{Kind: &api.Reply_ListRuns{ListRuns: workflow.ListRuns(tx, slots, kind.ListRuns)}}, 0, nil
 	case *api.Query_ListSchedules:
 		return &api.Reply{Kind: &api.Reply_ListSchedules{ListSchedules: workflow.ListSchedules(tx, slots, kind.ListSchedules)}}, 0, nil
+	case *api.Query_ListLimits:
+		limits, wait := limit.List(tx, kind.ListLimits)
+		return &api.Reply{Kind: &api.Reply_ListLimits{ListLimits: limits}}, wait, nil
+	case *api.Query_ListUsage:
+		return &api.Reply{Kind: &api.Reply_ListUsage{ListUsage: limit.ListUsage(tx, slots, kind.ListUsage)}}, 0, nil
 	}
 	return nil, 0, errUnknown
 }
@@ -192,9 +201,20 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 // deliver drops a message that meets a bug, or its channel would be stuck for good.
 func deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 	_ = guarded(tx, func() *api.Error {
-		workflow.Deliver(tx, message.Body, executeGuarded)
+		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
+			limit.Deliver(tx, message.Body, offer)
+		} else {
+			workflow.Deliver(tx, message.Body, executeGuarded)
+		}
 		return nil
 	})
+}
+
+func offer(tx *state.Tx, grant *limit.Grant) bool {
+	if grant.Asker.RunId != "" {
+		return workflow.Offer(tx, grant)
+	}
+	return queue.Offer(tx, grant)
 }
 
 // executeGuarded turns a bug in a remote step's effects into a refusal, which its home will hear of.
@@ -239,6 +259,8 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Sweep(tx, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
+	case limit.Gates, limit.Reviews:
+		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits:
 		return workflow.Due(tx, row, at, executeGuarded)
 	}
@@ -250,6 +272,7 @@ func uncount(tx *state.Tx, row state.Key) {
 	_ = guarded(tx, func() *api.Error {
 		queue.Uncount(tx, row)
 		workflow.Uncount(tx, row)
+		limit.Uncount(tx, row)
 		return nil
 	})
 }
@@ -262,7 +285,7 @@ func work(tx *state.Tx, poll *api.Command) int {
 }
 
 // Awaits gives the topic that a poll waits on, and how many jobs or runs it would take.
-func Awaits(poll *api.Command) (topic state.Topic, limit int) {
+func Awaits(poll *api.Command) (topic state.Topic, room int) {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
 		return queue.Topic(poll.Namespace, pop.Queue), int(max(pop.Limit, 1))
 	}

@@ -91,6 +91,7 @@ func FuzzQueries(f *testing.F) {
 		&api.DescribeStream{Stream: "r"}, &api.DescribeGroup{Group: "g"}, &api.DescribeQueue{Queue: "q"},
 		&api.ListDead{Queue: "q", After: api.JobID(math.MaxUint64, "r")}, &api.DescribeRun{RunId: "r"}, &api.History{RunId: "r"},
 		&api.AwaitStep{Hold: &api.Hold{RunId: "r", Epoch: 1}, Place: new(api.Place)}, &api.ListRuns{Workflow: "w", Page: []byte{1}},
+		&api.ListLimits{}, &api.ListUsage{Queue: "q"},
 		&api.ListSchedules{After: "a"}, &api.ListQueues{After: "a"}, &api.ListStreams{Prefix: "r"}, &api.ListGroups{Stream: "r"},
 	} {
 		f.Add(api.Encode(query(question)))

@@ -48,9 +48,11 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
+	mux.Service(access.Methods{"List": read, "Usage": read, "Set": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 
 	reflector := grpcreflect.NewStaticReflector(apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName,
-		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.ClusterName, apiconnect.TokensName, grpchealth.HealthV1ServiceName)
+		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName,
+		grpchealth.HealthV1ServiceName)
 	reflection := mux.Service(access.Methods{"ServerReflectionInfo": access.AnyToken})
 	reflection(grpcreflect.NewHandlerV1(reflector, Options()))
 	reflection(grpcreflect.NewHandlerV1Alpha(reflector, Options()))

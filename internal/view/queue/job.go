@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -14,6 +15,7 @@ const (
 	none    = viewpb.JobRow_STATE_NONE
 	behind  = viewpb.JobRow_STATE_BEHIND
 	delayed = viewpb.JobRow_STATE_DELAYED
+	isHeld  = viewpb.JobRow_STATE_HELD
 	isReady = viewpb.JobRow_STATE_READY
 	leased  = viewpb.JobRow_STATE_LEASED
 	dead    = viewpb.JobRow_STATE_DEAD
@@ -27,8 +29,8 @@ const inlineBytes = 512
 
 // job is a job's row while it is being changed.
 //
-//	push -> (behind) -> (delayed) -> ready -> leased -> acked, and gone
-//	                        ^----------^--------+-----> dead -> redriven, like a push
+//	push -> (behind) -> (delayed) -> (held) -> ready -> leased -> acked, and gone
+//	                        ^---------^----------^--------+-----> dead -> redriven, like a push
 //
 // Each state has its own indexes: the lines while ready, the agenda while delayed or leased, the
 // dead letters while dead, and a count. Only enter and leave touch them, so every change is leave,
@@ -78,8 +80,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		if j.ByRoute {
 			j.RouteTicket = line(j.Queue, j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
-		tx.Wake(Topic(tx.Namespace, j.Queue))
-		tx.Wake(state.WorkTopic(tx.Namespace))
+		wake(tx, j.Queue)
 		return
 	case delayed, leased:
 		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), 0, j.DueMs)
@@ -116,6 +117,8 @@ func (j *job) count(tx *state.Tx, delta int64) {
 	switch j.State {
 	case leased:
 		counts.Leased += delta
+	case isHeld:
+		counts.Held += delta
 	case dead:
 		if counts.Dead == 0 || j.number < counts.DeadFrom {
 			counts.DeadFrom = j.number
@@ -125,7 +128,7 @@ func (j *job) count(tx *state.Tx, delta int64) {
 		counts.Waiting += delta
 	}
 	switch {
-	case counts.Waiting+counts.Leased+counts.Dead == 0:
+	case counts.Waiting+counts.Held+counts.Leased+counts.Dead == 0:
 		tx.Delete(key)
 	case existed:
 		tx.Save(key, counts)
@@ -163,8 +166,17 @@ func (j *job) advance(tx *state.Tx) {
 		j.enter(tx, delayed)
 		return
 	}
-	j.DueMs, j.Doubt = 0, nil
-	j.enter(tx, isReady)
+	if j.DueMs, j.Doubt = 0, nil; j.permitted(tx) {
+		j.enter(tx, isReady)
+	} else {
+		j.enter(tx, isHeld)
+	}
+}
+
+// permitted tells whether the job has all the permits that it needs, and otherwise asks for the next.
+func (j *job) permitted(tx *state.Tx) bool {
+	j.Permits = limit.Ask(tx, j.Permits, limit.Work{Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot})
+	return !limit.Asking(j.Permits)
 }
 
 // stepAside lets the next job with the same order key go ahead.
@@ -184,6 +196,7 @@ func (j *job) stepAside(tx *state.Tx) {
 // fail ends a lease without an ack.
 func (j *job) fail(tx *state.Tx, delayMs int64) {
 	j.leave(tx)
+	j.Permits = limit.Return(tx, j.Permits)
 	if j.Attempts >= cmp.Or(j.MaxAttempts, api.DefaultAttempts) {
 		j.stepAside(tx)
 		j.enter(tx, dead)

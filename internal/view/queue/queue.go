@@ -8,8 +8,10 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -67,8 +69,7 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 // Pop leases ready jobs.
 func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 	result := new(api.PopResult)
-	for _, item := range next(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
-		j := taken(tx, item, pop.Route)
+	for j := range next(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
 		j.Attempts++
 		j.Token, j.LeaseEndMs = tx.Next(), leaseEnd(tx, pop.LeaseMs)
 		j.Secret, j.DueMs = secret(tx.Origin, j.Token), tx.FromSteady(j.LeaseEndMs)
@@ -95,15 +96,15 @@ type Taken struct {
 	// Origin is the Tx.Origin of the push, which all the pushes of one command share.
 	Origin []byte
 	Trace  *api.Trace
+	// Permits are now the taker's to return.
+	Permits []*viewpb.Permit
 }
 
-// Take pops and acks ready jobs in one go: up to limit, and as many as fit in tx.Room.
-func Take(tx *state.Tx, queue string, limit int) []Taken {
-	items := next(tx, queue, "", limit)
-	jobs := make([]Taken, len(items))
-	for i, item := range items {
-		j := taken(tx, item, "")
-		jobs[i] = Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin, j.Trace}
+// Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
+func Take(tx *state.Tx, queue string, n int) []Taken {
+	jobs := make([]Taken, 0, n)
+	for j := range next(tx, queue, "", n) {
+		jobs = append(jobs, Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin, j.Trace, j.Permits})
 		j.finish(tx)
 	}
 	return jobs
@@ -112,11 +113,47 @@ func Take(tx *state.Tx, queue string, limit int) []Taken {
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
 func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Len(tx) }
 
-func next(tx *state.Tx, queue, route string, limit int) []ready.Item {
-	return line(queue, route).TakeWhile(tx, limit, func(item ready.Item) bool {
+// next takes up to n ready jobs, and uses their permits. A job that was ready before a limit was set
+// is held back when it comes to the front, so a backlog needs no work at the moment of setting.
+func next(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
+	fits := func(item ready.Item) bool {
 		size := state.Parts(item.Subject[8:])
 		return tx.Room.Fits(int(size.Uint()))
-	})
+	}
+	return func(yield func(*job) bool) {
+		for n, heldBack := n, 0; n > 0 && heldBack < state.StepRows; heldBack += n {
+			items := line(queue, route).TakeWhile(tx, n, fits)
+			n = 0
+			for _, item := range items {
+				j := taken(tx, item, route)
+				if !j.permitted(tx) {
+					n++
+					j.enter(tx, isHeld)
+					j.save(tx)
+					wake(tx, queue) // The poll may be parked again with jobs still ready.
+				} else if limit.Use(tx, j.Permits); !yield(j) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func wake(tx *state.Tx, queue string) {
+	tx.Wake(Topic(tx.Namespace, queue))
+	tx.Wake(state.WorkTopic(tx.Namespace))
+}
+
+// Offer gives a held job the permit that it asked for, and tells whether it still wanted that.
+func Offer(tx *state.Tx, grant *limit.Grant) bool {
+	j, _ := load(tx, grant.Asker.Job, grant.Asker.Slot)
+	if !limit.Accept(j.Permits, grant) {
+		return false
+	}
+	j.leave(tx)
+	j.advance(tx)
+	j.save(tx)
+	return true
 }
 
 // taken loads a job that next has taken from one line, and takes it from the other.
@@ -145,6 +182,7 @@ func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
 		return err
 	}
 	j.leave(tx)
+	limit.Return(tx, j.Permits)
 	j.finish(tx)
 	return nil
 }
@@ -227,6 +265,7 @@ func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.
 	tx.Load(countsKey(tx, q.Queue), &counts)
 	info = &api.QueueInfo{
 		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
+		Held: uint64(counts.Held),
 	}
 	// All of a single-route namespace lies in any slots that it is asked about.
 	own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}

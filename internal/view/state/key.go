@@ -27,6 +27,7 @@ const (
 	StreamTables   Table = 0x20
 	QueueTables    Table = 0x30
 	WorkflowTables Table = 0x40
+	LimitTables    Table = 0x50
 )
 
 // WholePartition stands in for the slot in rows that belong to no one slot, such as counts.

@@ -133,6 +133,12 @@ func (tx *Tx) Owns(slot uint32) bool { return tx.config.Slot <= slot && slot < t
 // TermBegan is the steady time of the present leader's first entry.
 func (tx *Tx) TermBegan() int64 { return tx.head.TermBeganMs }
 
+// Limited is false until NoteLimit is first called. So where no limit has ever been set, work pays for no look-up.
+func (tx *Tx) Limited() bool { return tx.head.Limited }
+
+// NoteLimit says that a limit has been set.
+func (tx *Tx) NoteLimit() { tx.head.Limited = true }
+
 // Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
 func (tx *Tx) Next() uint64 {
 	tx.head.Counter++

@@ -22,6 +22,53 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Whose message the body is.
+type RelayMessage_View int32
+
+const (
+	RelayMessage_VIEW_WORKFLOW RelayMessage_View = 0
+	RelayMessage_VIEW_LIMIT    RelayMessage_View = 1
+)
+
+// Enum value maps for RelayMessage_View.
+var (
+	RelayMessage_View_name = map[int32]string{
+		0: "VIEW_WORKFLOW",
+		1: "VIEW_LIMIT",
+	}
+	RelayMessage_View_value = map[string]int32{
+		"VIEW_WORKFLOW": 0,
+		"VIEW_LIMIT":    1,
+	}
+)
+
+func (x RelayMessage_View) Enum() *RelayMessage_View {
+	p := new(RelayMessage_View)
+	*p = x
+	return p
+}
+
+func (x RelayMessage_View) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RelayMessage_View) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_view_viewpb_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (RelayMessage_View) Type() protoreflect.EnumType {
+	return &file_internal_view_viewpb_entry_proto_enumTypes[0]
+}
+
+func (x RelayMessage_View) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RelayMessage_View.Descriptor instead.
+func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7, 0}
+}
+
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
 // whatever is due between the commands and the polls. An empty entry only lets time pass.
 type Entry struct {
@@ -294,7 +341,9 @@ type Head struct {
 	NowMs    int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	SteadyMs int64 `protobuf:"varint,7,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
-	SweepFrom     []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
+	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
+	// Some namespace has had a limit. Until then, nothing looks for one.
+	Limited       bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +432,13 @@ func (x *Head) GetSweepFrom() []byte {
 		return x.SweepFrom
 	}
 	return nil
+}
+
+func (x *Head) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 // Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
@@ -568,7 +624,8 @@ type RelayMessage struct {
 	Slot      uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Body      []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// The partition that numbered it. After a split, both halves carry what the old one had not delivered.
-	From          uint32 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	From          uint32            `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	View          RelayMessage_View `protobuf:"varint,10,opt,name=view,proto3,enum=keelson.view.RelayMessage_View" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +693,13 @@ func (x *RelayMessage) GetFrom() uint32 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *RelayMessage) GetView() RelayMessage_View {
+	if x != nil {
+		return x.View
+	}
+	return RelayMessage_VIEW_WORKFLOW
 }
 
 // RelayBatch holds the next of a partition's messages for a range of slots.
@@ -740,7 +804,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x04 \x01(\rR\aslotEnd\x120\n" +
 	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12)\n" +
-	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\"\xfd\x01\n" +
+	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\"\x97\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -750,7 +814,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +
 	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x1d\n" +
 	"\n" +
-	"sweep_from\x18\b \x01(\fR\tsweepFrom\";\n" +
+	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
+	"\alimited\x18\n" +
+	" \x01(\bR\alimited\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
@@ -762,13 +828,19 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"K\n" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\x80\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xe0\x01\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\rR\x04from\"\xa8\x01\n" +
+	"\x04from\x18\x05 \x01(\rR\x04from\x123\n" +
+	"\x04view\x18\n" +
+	" \x01(\x0e2\x1f.keelson.view.RelayMessage.ViewR\x04view\")\n" +
+	"\x04View\x12\x11\n" +
+	"\rVIEW_WORKFLOW\x10\x00\x12\x0e\n" +
+	"\n" +
+	"VIEW_LIMIT\x10\x01\"\xa8\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -790,30 +862,33 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_entry_proto_rawDescData
 }
 
+var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
-	(*Entry)(nil),             // 0: keelson.view.Entry
-	(*Split)(nil),             // 1: keelson.view.Split
-	(*Config)(nil),            // 2: keelson.view.Config
-	(*Head)(nil),              // 3: keelson.view.Head
-	(*Doubt)(nil),             // 4: keelson.view.Doubt
-	(*Session)(nil),           // 5: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 6: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 7: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 8: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 9: keelson.v1.Settings
+	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
+	(*Entry)(nil),             // 1: keelson.view.Entry
+	(*Split)(nil),             // 2: keelson.view.Split
+	(*Config)(nil),            // 3: keelson.view.Config
+	(*Head)(nil),              // 4: keelson.view.Head
+	(*Doubt)(nil),             // 5: keelson.view.Doubt
+	(*Session)(nil),           // 6: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 7: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 8: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 9: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 10: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
-	2, // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
-	1, // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	9, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
-	1, // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	7, // 4: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
+	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
+	10, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
+	0,  // 4: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	8,  // 5: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -826,13 +901,14 @@ func file_internal_view_viewpb_entry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_view_viewpb_entry_proto_goTypes,
 		DependencyIndexes: file_internal_view_viewpb_entry_proto_depIdxs,
+		EnumInfos:         file_internal_view_viewpb_entry_proto_enumTypes,
 		MessageInfos:      file_internal_view_viewpb_entry_proto_msgTypes,
 	}.Build()
 	File_internal_view_viewpb_entry_proto = out.File

@@ -33,6 +33,8 @@ const (
 	JobRow_STATE_READY   JobRow_State = 3
 	JobRow_STATE_LEASED  JobRow_State = 4
 	JobRow_STATE_DEAD    JobRow_State = 5
+	// It has asked for a permit.
+	JobRow_STATE_HELD JobRow_State = 6
 )
 
 // Enum value maps for JobRow_State.
@@ -44,6 +46,7 @@ var (
 		3: "STATE_READY",
 		4: "STATE_LEASED",
 		5: "STATE_DEAD",
+		6: "STATE_HELD",
 	}
 	JobRow_State_value = map[string]int32{
 		"STATE_NONE":    0,
@@ -52,6 +55,7 @@ var (
 		"STATE_READY":   3,
 		"STATE_LEASED":  4,
 		"STATE_DEAD":    5,
+		"STATE_HELD":    6,
 	}
 )
 
@@ -116,6 +120,8 @@ type JobRow struct {
 	Doubt *Doubt `protobuf:"bytes,22,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// What the holder must show. Unlike the fencing token, it cannot be guessed.
 	Secret uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
+	// While held, ready or leased.
+	Permits []*Permit `protobuf:"bytes,24,rep,name=permits,proto3" json:"permits,omitempty"`
 	// For the run that it may become.
 	Trace         *api.Trace `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -313,6 +319,13 @@ func (x *JobRow) GetSecret() uint64 {
 	return 0
 }
 
+func (x *JobRow) GetPermits() []*Permit {
+	if x != nil {
+		return x.Permits
+	}
+	return nil
+}
+
 func (x *JobRow) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -328,6 +341,7 @@ type QueueCounts struct {
 	Dead    int64                  `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
 	// No dead letter has a lower number, so a scan need not walk over those that were redriven.
 	DeadFrom      uint64 `protobuf:"varint,4,opt,name=dead_from,json=deadFrom,proto3" json:"dead_from,omitempty"`
+	Held          int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,11 +404,18 @@ func (x *QueueCounts) GetDeadFrom() uint64 {
 	return 0
 }
 
+func (x *QueueCounts) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\xc6\x06\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x86\a\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -422,8 +443,9 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\torder_key\x18\x14 \x01(\tR\borderKey\x12\x12\n" +
 	"\x04next\x18\x15 \x01(\x04R\x04next\x12)\n" +
 	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
-	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12'\n" +
-	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\"o\n" +
+	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12.\n" +
+	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
+	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\x7f\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +
@@ -432,12 +454,15 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\vSTATE_READY\x10\x03\x12\x10\n" +
 	"\fSTATE_LEASED\x10\x04\x12\x0e\n" +
 	"\n" +
-	"STATE_DEAD\x10\x05\"p\n" +
+	"STATE_DEAD\x10\x05\x12\x0e\n" +
+	"\n" +
+	"STATE_HELD\x10\x06\"\x84\x01\n" +
 	"\vQueueCounts\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
-	"\tdead_from\x18\x04 \x01(\x04R\bdeadFromB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04heldB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once
@@ -458,17 +483,19 @@ var file_internal_view_viewpb_queues_proto_goTypes = []any{
 	(*JobRow)(nil),      // 1: keelson.view.JobRow
 	(*QueueCounts)(nil), // 2: keelson.view.QueueCounts
 	(*Doubt)(nil),       // 3: keelson.view.Doubt
-	(*api.Trace)(nil),   // 4: keelson.v1.Trace
+	(*Permit)(nil),      // 4: keelson.view.Permit
+	(*api.Trace)(nil),   // 5: keelson.v1.Trace
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
 	3, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
-	4, // 2: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
+	5, // 3: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }
@@ -477,6 +504,7 @@ func file_internal_view_viewpb_queues_proto_init() {
 		return
 	}
 	file_internal_view_viewpb_entry_proto_init()
+	file_internal_view_viewpb_limits_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -45,7 +46,7 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 func hear(tx *state.Tx, notice *pb.Notice, origin []byte) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
-		load(tx, notice.RunId).startFor(notice.Follower, kind.Start, origin)
+		load(tx, notice.RunId).startFor(notice, kind.Start, origin)
 	case *pb.Notice_Follow:
 		load(tx, notice.RunId).addFollower(notice.Follower)
 	case *pb.Notice_Cancel:
@@ -66,15 +67,16 @@ func (r *run) parent() *pb.Follower {
 	return r.Followers[0]
 }
 
-func (r *run) startFor(parent *pb.Follower, start *api.Start, origin []byte) {
+func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
+	parent := notice.Follower
 	if r.started() {
-		if parent != nil {
+		if limit.Return(r.tx, notice.Permits); parent != nil {
 			r.turnAway(parent, "the child could not start, since the run id %q is taken", r.id)
 		}
 		return
 	}
 	r.start(start, origin)
-	if parent != nil {
+	if r.Permits = notice.Permits; parent != nil {
 		r.IsChild, r.Followers = true, []*pb.Follower{parent}
 	}
 	r.save()

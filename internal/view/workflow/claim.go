@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
@@ -90,6 +91,8 @@ type claim struct {
 	tx     *state.Tx
 	lease  uint64
 	result api.ClaimResult
+	// passed counts what it has taken that gave it no run.
+	passed int
 }
 
 // Claim gives a worker runs to hold. Its result has only the holds, and Complete adds the rest.
@@ -99,38 +102,37 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
 	}
-	c, left := &claim{tx: tx, lease: req.Lease}, int(min(max(req.Limit, 1), api.MaxPage))
+	c, room := &claim{tx: tx, lease: req.Lease}, int(min(max(req.Limit, 1), api.MaxPage))
 	all := supplies(tx, req)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
 	all = slices.Concat(all[first:], all[:first])
-	for ; len(all) > 0 && left > 0; all = all[1:] {
-		s := all[0]
+	for ; len(all) > 0 && len(c.result.Runs) < room && c.passed < state.StepRows; all = all[1:] {
+		s, left := all[0], room-len(c.result.Runs)
 		share := min(s.size, (left+len(all)-1)/len(all))
 		taken := c.take(s, share)
-		left, s.size = left-taken, s.size-taken
-		if taken == share && s.size > 0 {
+		if s.size -= taken; taken == share && s.size > 0 {
 			all = append(all, s)
 		}
+	}
+	// A claim that got no run is parked, and must look again.
+	if c.passed > 0 && len(c.result.Runs) == 0 {
+		tx.Wake(state.WorkTopic(tx.Namespace))
 	}
 	return &c.result, nil
 }
 
-func (c *claim) take(s supply, limit int) int {
+func (c *claim) take(s supply, n int) int {
 	if s.lane == "" {
-		jobs := queue.Take(c.tx, s.source.Queue, limit)
+		jobs := queue.Take(c.tx, s.source.Queue, n)
 		for _, job := range jobs {
 			c.startJob(job, s.source.Workflow)
-		}
-		// A claim that has spent its limit on jobs which gave it no run is parked, and must look again.
-		if len(jobs) > 0 && len(c.result.Runs) == 0 {
-			c.tx.Wake(state.WorkTopic(c.tx.Namespace))
 		}
 		return len(jobs)
 	}
 	var taken []*run
-	line(s.source.Workflow, s.lane).TakeWhile(c.tx, limit, func(item ready.Item) bool {
+	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
 		r := load(c.tx, string(item.Subject))
 		if !c.tx.Room.Fits(r.activationBytes()) {
 			return false
@@ -152,17 +154,30 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 		if !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
-			sendStart(c.tx, start, job.Origin)
+			sendStart(c.tx, start, job.Origin, job.Permits)
+			c.passed++
 			return
 		}
 	}
-	if r := load(c.tx, start.RunId); !r.started() {
-		r.start(start, job.Origin)
-		c.hold(r)
+	r := load(c.tx, start.RunId)
+	if r.started() {
+		limit.Return(c.tx, job.Permits)
+		c.passed++
+		return
 	}
+	r.start(start, job.Origin)
+	r.Permits = job.Permits
+	c.hold(r)
 }
 
+// hold gives the claim a run, unless that has yet to begin and lacks a permit.
 func (c *claim) hold(r *run) {
+	if r.settlePermits(); limit.Asking(r.Permits) {
+		r.save()
+		c.passed++
+		return
+	}
+	limit.Use(c.tx, r.Permits)
 	activation := &api.Activation{First: !r.Begun}
 	if r.Trace != nil {
 		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0

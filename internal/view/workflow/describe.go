@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -28,7 +29,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
 		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
-		Trace: r.Trace,
+		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
 	}
 	if r.ended() {
 		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure

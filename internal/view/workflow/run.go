@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -16,7 +17,7 @@ const maxActivationBytes = api.MaxHistoryBytes + 4*api.MaxValueBytes
 // run is a run's row while one operation works on it: load, change, save.
 //
 // Operations change only the row. From it, save derives all the rest: whether the run ends now,
-// whether it is ready, its time on an agenda, its rows in the indexes, and whom to wake. Messages
+// its permits, whether it is ready, its time on an agenda, its rows in the indexes, and whom to wake. Messages
 // go out after the row is written, since one for this partition is handled at once, and may load
 // this run again.
 type run struct {
@@ -76,7 +77,9 @@ func (r *run) hasRemoteStep() bool {
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote })
 }
 
-func (r *run) claimable() bool {
+func (r *run) claimable() bool { return r.needsWorker() && !limit.Asking(r.Permits) }
+
+func (r *run) needsWorker() bool {
 	return r.Wanted && r.Lease == 0 && !r.Paused && r.WakeAtMs == 0 && r.Ending == nil && !r.hasRemoteStep()
 }
 
@@ -136,6 +139,7 @@ func (r *run) save() {
 		r.pause(failure(api.Failure_KIND_REFUSED, "the history has grown too large to replay: "+
 			"fork the run from an earlier step, or terminate it"))
 	}
+	r.settlePermits()
 	now := r.standing()
 	r.reindex(now)
 	r.reschedule(now, r.nextDue())

@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -75,7 +76,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		carrier = "{" + name + "}"
 	}
 	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
-	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil)
+	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, nil)
 }
 
 // usableID takes a run id that was made to carry a route. For the odd route that no id can carry,
@@ -88,8 +89,8 @@ func usableID(id, route string) string {
 }
 
 // sendStart starts a run in whichever partition is its home.
-func sendStart(tx *state.Tx, start *api.Start, origin []byte) {
-	notify(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}}, origin))
+func sendStart(tx *state.Tx, start *api.Start, origin []byte, permits []*viewpb.Permit) {
+	notify(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, Permits: permits}, origin))
 }
 
 // ListSchedules lists the schedules of some slots by name.

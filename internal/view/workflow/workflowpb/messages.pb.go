@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	api "keelson.dev/keelson/api"
+	viewpb "keelson.dev/keelson/internal/view/viewpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -382,7 +383,9 @@ type Notice struct {
 	//	*Notice_Follow
 	//	*Notice_Cancel
 	//	*Notice_Ended
-	Kind          isNotice_Kind `protobuf_oneof:"kind"`
+	Kind isNotice_Kind `protobuf_oneof:"kind"`
+	// With a start: those of the job that becomes the run.
+	Permits       []*viewpb.Permit `protobuf:"bytes,7,rep,name=permits,proto3" json:"permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +477,13 @@ func (x *Notice) GetEnded() *Arrival {
 	return nil
 }
 
+func (x *Notice) GetPermits() []*viewpb.Permit {
+	if x != nil {
+		return x.Permits
+	}
+	return nil
+}
+
 type isNotice_Kind interface {
 	isNotice_Kind()
 }
@@ -507,7 +517,7 @@ var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescr
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xad\x02\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xad\x02\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -533,14 +543,15 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\x90\x02\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\xc0\x02\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
 	"\x05start\x18\x03 \x01(\v2\x11.keelson.v1.StartH\x00R\x05start\x12\x18\n" +
 	"\x06follow\x18\x04 \x01(\bH\x00R\x06follow\x12-\n" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
-	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05endedB\x06\n" +
+	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12.\n" +
+	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermitsB\x06\n" +
 	"\x04kindB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
@@ -572,6 +583,7 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Start)(nil),     // 12: keelson.v1.Start
 	(*api.Failure)(nil),   // 13: keelson.v1.Failure
 	(*Arrival)(nil),       // 14: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil), // 15: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -590,11 +602,12 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	12, // 13: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
 	13, // 14: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
 	14, // 15: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 16: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }

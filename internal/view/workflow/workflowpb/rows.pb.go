@@ -81,8 +81,10 @@ type Run struct {
 	// The fork that has taken over its effects.
 	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
 	// A compensation has been open, so it may have had its effect even if the history never shows it.
-	Undoing bool       `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
-	Trace   *api.Trace `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
+	Undoing bool `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
+	// Those of the job that it came from, and then its own. It keeps them until it ends.
+	Permits []*viewpb.Permit `protobuf:"bytes,37,rep,name=permits,proto3" json:"permits,omitempty"`
+	Trace   *api.Trace       `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
 	// With a trace: the events that were recorded since a worker last held it.
 	Unseen        uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -369,6 +371,13 @@ func (x *Run) GetUndoing() bool {
 		return x.Undoing
 	}
 	return false
+}
+
+func (x *Run) GetPermits() []*viewpb.Permit {
+	if x != nil {
+		return x.Permits
+	}
+	return nil
 }
 
 func (x *Run) GetTrace() *api.Trace {
@@ -981,7 +990,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\"\xc7\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xf7\n" +
 	"\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
@@ -1025,7 +1034,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\x12\n" +
 	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
-	"\aundoing\x18$ \x01(\bR\aundoing\x12'\n" +
+	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
+	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
 	"\x05trace\x18( \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x16\n" +
 	"\x06unseen\x18) \x01(\rR\x06unseen\"{\n" +
 	"\x04Tape\x12\x12\n" +
@@ -1087,23 +1097,24 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 
 var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
-	(*Run)(nil),          // 0: keelson.view.workflow.Run
-	(*Tape)(nil),         // 1: keelson.view.workflow.Tape
-	(*Branch)(nil),       // 2: keelson.view.workflow.Branch
-	(*Open)(nil),         // 3: keelson.view.workflow.Open
-	(*Ending)(nil),       // 4: keelson.view.workflow.Ending
-	(*Arrival)(nil),      // 5: keelson.view.workflow.Arrival
-	(*Child)(nil),        // 6: keelson.view.workflow.Child
-	(*Follower)(nil),     // 7: keelson.view.workflow.Follower
-	(*Lease)(nil),        // 8: keelson.view.workflow.Lease
-	(*Schedule)(nil),     // 9: keelson.view.workflow.Schedule
-	(*viewpb.Doubt)(nil), // 10: keelson.view.Doubt
-	(*api.Failure)(nil),  // 11: keelson.v1.Failure
-	(*api.Trace)(nil),    // 12: keelson.v1.Trace
-	(*api.OpenStep)(nil), // 13: keelson.v1.OpenStep
-	(*api.Error)(nil),    // 14: keelson.v1.Error
-	(api.RunStatus)(0),   // 15: keelson.v1.RunStatus
-	(*api.Schedule)(nil), // 16: keelson.v1.Schedule
+	(*Run)(nil),           // 0: keelson.view.workflow.Run
+	(*Tape)(nil),          // 1: keelson.view.workflow.Tape
+	(*Branch)(nil),        // 2: keelson.view.workflow.Branch
+	(*Open)(nil),          // 3: keelson.view.workflow.Open
+	(*Ending)(nil),        // 4: keelson.view.workflow.Ending
+	(*Arrival)(nil),       // 5: keelson.view.workflow.Arrival
+	(*Child)(nil),         // 6: keelson.view.workflow.Child
+	(*Follower)(nil),      // 7: keelson.view.workflow.Follower
+	(*Lease)(nil),         // 8: keelson.view.workflow.Lease
+	(*Schedule)(nil),      // 9: keelson.view.workflow.Schedule
+	(*viewpb.Doubt)(nil),  // 10: keelson.view.Doubt
+	(*api.Failure)(nil),   // 11: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 12: keelson.view.Permit
+	(*api.Trace)(nil),     // 13: keelson.v1.Trace
+	(*api.OpenStep)(nil),  // 14: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 15: keelson.v1.Error
+	(api.RunStatus)(0),    // 16: keelson.v1.RunStatus
+	(*api.Schedule)(nil),  // 17: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -1116,21 +1127,22 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	11, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
 	11, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	12, // 10: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	13, // 11: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	14, // 12: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	10, // 13: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	15, // 14: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	11, // 15: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	11, // 16: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	12, // 17: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	5,  // 18: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	16, // 19: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	13, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	14, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	15, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	10, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	16, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	11, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	11, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	13, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	5,  // 19: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	17, // 20: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

@@ -1,0 +1,200 @@
+package limit
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// gate is a gate's row while one message works on it: load, change, save. From the counts, save
+// derives the rest: whom to grant a permit, when to look again, and whether the row is still needed.
+//
+// The rate is a bucket of burst tokens. A grant sets one aside, and only word of its use lets the
+// bucket make up for it. So permits cannot pile up while nobody takes work, and the rate holds of the
+// moments at which work is handed out, with no two partitions' clocks ever compared.
+type gate struct {
+	viewpb.Gate
+	tx     *state.Tx
+	key    state.Key
+	stored bool
+
+	concurrency, burst int64
+	// interval is in nanoseconds, and 0 if there is no rate.
+	interval int64
+}
+
+const nsPerMs = int64(time.Millisecond)
+
+func gateSlot(tx *state.Tx, scope *api.LimitScope) uint32 {
+	return api.RouteSlot(tx.Namespace, scope.Queue+scope.Workflow+scope.Key)
+}
+
+// loadGate gives an empty gate if there is no row.
+func loadGate(tx *state.Tx, scope *api.LimitScope) *gate {
+	g := state.Borrow[gate](tx)
+	g.tx, g.key = tx, scopeKey(tx, Gates, scope).In(gateSlot(tx, scope))
+	if g.stored = tx.Load(g.key, &g.Gate); !g.stored {
+		g.Scope = scope
+	}
+	g.catchUp()
+	return g
+}
+
+// gateAt is loadGate for the key of a row that may have gone, in which case the gate has no scope.
+func gateAt(tx *state.Tx, key state.Key) *gate {
+	g := state.Borrow[gate](tx)
+	g.tx, g.key = tx, key
+	if g.stored = tx.Load(key, &g.Gate); g.stored {
+		g.catchUp()
+	}
+	return g
+}
+
+// catchUp reads the rule, and takes off the debt what time has made up for.
+func (g *gate) catchUp() {
+	l := ruleFor(g.tx, g.Scope).Limit
+	interval, burst := l.Pace()
+	g.concurrency, g.interval, g.burst = int64(l.GetConcurrency()), int64(interval), burst
+	passed := min(g.tx.Steady-g.AsOfMs, g.OwedNs/nsPerMs+1) * nsPerMs
+	// A debt from a slower rate would keep the gate shut for longer than this one ever can.
+	g.OwedNs, g.AsOfMs = min(max(g.OwedNs-passed, 0), g.burst*g.interval), g.tx.Steady
+}
+
+func (g *gate) line() ready.Line {
+	if g.Scope.Queue != "" {
+		return ready.Line{Base: lines, Name: "q" + g.Scope.Queue, Lane: g.Scope.Key}
+	}
+	return ready.Line{Base: lines, Name: "w" + g.Scope.Workflow, Lane: g.Scope.Key}
+}
+
+func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
+	g.Version = max(g.Version, ask.Version)
+	g.line().Add(g.tx, uint8(ask.Priority), ask.FairnessKey, ready.Item{Subject: g.tx.Encode(ask.Asker), Slot: g.key.Slot()})
+	g.save()
+}
+
+func (g *gate) used() {
+	g.Unused--
+	g.OwedNs += g.interval
+	g.save()
+}
+
+func (g *gate) returned(p *viewpb.Permit) {
+	if g.Out--; p.Unused {
+		g.Unused--
+	}
+	g.save()
+}
+
+// places is how many more permits the concurrency allows.
+func (g *gate) places() int64 {
+	switch {
+	case g.Version > versionOf(g.tx):
+		return 0
+	case g.concurrency == 0:
+		return math.MaxInt64
+	}
+	return g.concurrency - g.Out
+}
+
+// tokens is how many more permits the rate allows.
+func (g *gate) tokens() int64 {
+	if g.interval == 0 {
+		return math.MaxInt64
+	}
+	return g.burst - g.Unused - (g.OwedNs+g.interval-1)/g.interval
+}
+
+func (g *gate) save() (rows int) {
+	tx, line := g.tx, g.line()
+	held := line.Len(tx)
+	granted := g.grant(line, int(min(g.places(), g.tokens(), int64(held), state.StepRows)))
+	held -= granted
+	due := g.nextDue(held)
+	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
+	switch g.DueMs = due; {
+	case held == 0 && g.Out == 0 && g.OwedNs == 0:
+		if g.stored {
+			tx.Delete(g.key)
+		}
+	case g.stored:
+		tx.Save(g.key, &g.Gate)
+	default:
+		tx.Create(g.key, &g.Gate)
+	}
+	return 1 + granted
+}
+
+func (g *gate) grant(line ready.Line, n int) int {
+	if n <= 0 {
+		return 0
+	}
+	items := line.TakeWhile(g.tx, n, func(ready.Item) bool { return true })
+	for _, item := range items {
+		grant := &Grant{Permit: &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0}, Asker: new(viewpb.Asker)}
+		state.Decode(item.Subject, grant.Asker)
+		send(g.tx, grant.Asker.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Grant_{Grant: grant}})
+		if g.Out++; grant.Permit.Unused {
+			g.Unused++
+		}
+	}
+	return len(items)
+}
+
+// nextDue is when the gate can next grant, or be forgotten, with no message coming. 0 is never.
+func (g *gate) nextDue(held int) int64 {
+	var wait int64
+	switch {
+	case held == 0 && g.Out == 0 && g.OwedNs > 0:
+		wait = g.OwedNs
+	case held == 0 || g.places() <= 0:
+		return 0
+	case g.tokens() > 0:
+	case g.Unused < g.burst:
+		wait = g.OwedNs - (g.burst-g.Unused-1)*g.interval
+	default:
+		return 0
+	}
+	return g.tx.Now + (wait+nsPerMs-1)/nsPerMs
+}
+
+// ListUsage lists the gates of some slots.
+func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsageResult {
+	prefix := state.Key((&api.LimitScope{Queue: q.Queue, Workflow: q.Workflow}).AppendPrefix(tx.Key(Gates)))
+	from := scopeKey(tx, Gates, q.After).End()
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	result, page := &api.ListUsageResult{After: q.After}, tx.Page(q.Limit)
+	for key := range tx.Browse(from, prefix.End()) {
+		usage := gateAt(tx, key).usage()
+		wanted := slots.Has(key.Slot()) && (usage.Held > 0 || usage.Active > 0 && !q.Held)
+		if !page.Visit(wanted, usage.SizeVT()) {
+			break
+		}
+		if result.After = usage.Limit.Scope; wanted {
+			result.Usages = append(result.Usages, usage)
+		}
+	}
+	if result.More = page.Cut(); !result.More {
+		result.After = nil
+	}
+	return result
+}
+
+func (g *gate) usage() *api.Usage {
+	usage := &api.Usage{Limit: applying(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(g.line().Len(g.tx))}
+	switch {
+	case usage.Held == 0:
+	case g.concurrency > 0 && g.Out >= g.concurrency:
+		usage.Cause = api.Usage_CAUSE_CONCURRENCY
+	case g.tokens() <= 0:
+		usage.Cause = api.Usage_CAUSE_RATE
+	}
+	return usage
+}

@@ -1,0 +1,85 @@
+// Package limit bounds how many jobs or runs go at once, and how fast, across all partitions.
+//
+// Every partition has all the rules. Each scope that has work has one gate, in the slot that its name
+// hashes to, and only that gate counts. Work that a rule applies to asks the gate for a permit, and is
+// not ready until it has one:
+//
+//	work                       gate
+//	would be ready -- ask ---> waits in a fair line
+//	is ready       <- grant -- there is room
+//	is handed out  -- used --> the rate begins to make up for it
+//	ends           -- return > there is room for the next
+//
+// Its invariants:
+//
+//   - A gate counts a permit from before its work has it until after its work is done. So the gate may
+//     overcount, and never undercounts, however late a message is.
+//   - Permits are asked for one at a time and in one order: a queue's before a workflow's, and a key's
+//     before the one that all keys share. So no two pieces of work wait for each other.
+//   - Gates and permits lie in rows of one slot, and the relay delivers each message once. So a split
+//     or a new leader changes nothing.
+//
+// Messages go through the relay even within a partition, so nothing here changes a row that its
+// caller has loaded. journal/limits.md has the other designs.
+package limit
+
+import (
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/relay"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// The tables, and their keys' parts between the namespace and the slot. The exported ones are on an agenda.
+const (
+	rules    = state.LimitTables + iota // scope
+	versions                            // none
+	Gates                               // scope
+	Reviews                             // version, the last gate that was looked at; only ever on the agenda
+	lines                               // and the rest of ready.Tables
+)
+
+// Grant is a permit on its way to the work that asked for it.
+type Grant = viewpb.LimitMessage_Grant
+
+// Deliver handles a message. offer passes a grant to its job or run, and tells whether that has accepted it.
+func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
+	message := state.Borrow[viewpb.LimitMessage](tx)
+	if err := message.UnmarshalVTUnsafe(body); err != nil {
+		panic(err)
+	}
+	switch kind := message.Kind.(type) {
+	case *viewpb.LimitMessage_Change:
+		Set(tx, kind.Change)
+	case *viewpb.LimitMessage_Ask_:
+		loadGate(tx, kind.Ask.Scope).ask(kind.Ask)
+	case *viewpb.LimitMessage_Grant_:
+		if !offer(tx, kind.Grant) {
+			giveBack(tx, kind.Grant.Permit)
+		}
+	case *viewpb.LimitMessage_Used:
+		loadGate(tx, kind.Used.Scope).used()
+	case *viewpb.LimitMessage_Returned:
+		loadGate(tx, kind.Returned.Scope).returned(kind.Returned)
+	}
+}
+
+func send(tx *state.Tx, slot uint32, message *viewpb.LimitMessage) {
+	relay.SendTo(tx, viewpb.RelayMessage_VIEW_LIMIT, slot, tx.Encode(message))
+}
+
+// Due is the state.Due of this view's tables.
+func Due(tx *state.Tx, row state.Key, at int64) (rows int) {
+	if row.Table() == Reviews {
+		return review(tx, row)
+	}
+	g := gateAt(tx, row)
+	if g.DueMs != at {
+		return 1
+	}
+	g.DueMs = 0 // It is already off the agenda.
+	return g.save()
+}
+
+// Uncount takes a row that a split has given away out of its gate's line, if it is in one.
+func Uncount(tx *state.Tx, row state.Key) { ready.Uncount(tx, lines, row) }

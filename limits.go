@@ -1,0 +1,95 @@
+package keelson
+
+import (
+	"context"
+	"iter"
+
+	"keelson.dev/keelson/api"
+)
+
+// Limit bounds the work of a queue or a workflow across the whole cluster. Work that it holds back
+// waits, and takes turns by its FairnessKey. A job or run must pass both the limit of its key and
+// the one for all keys together.
+type Limit struct {
+	// Key makes it the limit of one fairness key. EachKey makes it that of every key that has none of
+	// its own, each counted for itself. With neither, it is for all work together.
+	Key     string
+	EachKey bool
+	// Concurrency is how many jobs may be leased, or runs may have begun and not ended, at once. A job
+	// that becomes a run counts until that run ends. 0 is any number.
+	Concurrency uint32
+	// Rate is how many may be leased, or may begin, in a second. 0 is any number.
+	Rate float64
+	// Burst is how many may go at once in spite of Rate. The default is one, plus what Rate allows in 100 ms.
+	Burst uint32
+}
+
+// SetLimit replaces the queue's limit with the same Key and EachKey, or with neither Concurrency nor Rate
+// removes it. It returns once that holds everywhere, also for the jobs that were already waiting.
+func (q Queue[T]) SetLimit(ctx context.Context, c *Client, limit Limit) error {
+	return c.setLimit(ctx, LimitInfo{Queue: q.name, Limit: limit})
+}
+
+// SetLimit is [Queue.SetLimit] for the workflow's runs, however they are started.
+func (wf Workflow[In, Out]) SetLimit(ctx context.Context, c *Client, limit Limit) error {
+	return c.setLimit(ctx, LimitInfo{Workflow: wf.name, Limit: limit})
+}
+
+func (c *Client) setLimit(ctx context.Context, l LimitInfo) error {
+	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.Limit{
+		Scope:       &api.LimitScope{Queue: l.Queue, Workflow: l.Workflow, Key: l.Key, EachKey: l.EachKey},
+		Concurrency: l.Concurrency, Rate: l.Rate, Burst: l.Burst,
+	}))
+}
+
+// LimitInfo is a limit, and the queue or else the workflow that it is for.
+type LimitInfo struct {
+	Queue, Workflow string
+	Limit
+}
+
+func limitInfoOf(l *api.Limit) LimitInfo {
+	s := l.GetScope()
+	return LimitInfo{s.GetQueue(), s.GetWorkflow(), Limit{s.GetKey(), s.GetEachKey(), l.GetConcurrency(), l.GetRate(), l.GetBurst()}}
+}
+
+// Limits yields the namespace's limits, by name and key. An error is the last thing yielded.
+func (c *Client) Limits(ctx context.Context) iter.Seq2[LimitInfo, error] {
+	return func(yield func(LimitInfo, error) bool) {
+		for limit, err := range c.driver.Limits(ctx, c.namespace) {
+			if !yield(limitInfoOf(limit), publicError(err)) {
+				return
+			}
+		}
+	}
+}
+
+// Usage counts the work under one limit, or for a limit on each key that of one Key.
+type Usage struct {
+	LimitInfo
+	// Active work has been let through and has not ended. Held work waits to be let through.
+	Active, Held uint64
+	// AtConcurrency or AtRate says which bound holds it back.
+	AtConcurrency, AtRate bool
+}
+
+// UsageFilter chooses one queue or workflow, and whether only limits that hold work back are wanted.
+// The zero value is all that have work.
+type UsageFilter struct {
+	Queue, Workflow string
+	Held            bool
+}
+
+// Usage yields in the order of [Client.Limits]. An error is the last thing yielded.
+func (c *Client) Usage(ctx context.Context, filter UsageFilter) iter.Seq2[Usage, error] {
+	return func(yield func(Usage, error) bool) {
+		list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
+		for u, err := range c.driver.Usages(ctx, c.namespace, list) {
+			usage := Usage{LimitInfo: limitInfoOf(u.GetLimit()), Active: u.GetActive(), Held: u.GetHeld(),
+				AtConcurrency: u.GetCause() == api.Usage_CAUSE_CONCURRENCY, AtRate: u.GetCause() == api.Usage_CAUSE_RATE}
+			if !yield(usage, publicError(err)) {
+				return
+			}
+		}
+	}
+}

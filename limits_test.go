@@ -1,0 +1,76 @@
+package keelson_test
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+)
+
+// awaitUsage returns once these are the limits that hold work back.
+func (f fixture) awaitUsage(want ...keelson.Usage) {
+	f.Helper()
+	for {
+		got, err := gathered(f.client.Usage(f.ctx, keelson.UsageFilter{Held: true}), func(u keelson.Usage) keelson.Usage { return u })
+		if f.ok(err); reflect.DeepEqual(got, want) {
+			return
+		}
+	}
+}
+
+func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	const jobs = 30
+	for i := range jobs {
+		f.ok(chores.Push(f.now, i, keelson.PushOptions{Route: fmt.Sprint(i)}).Err())
+	}
+	one := keelson.LimitInfo{Queue: "chores", Limit: keelson.Limit{Concurrency: 1}}
+	f.ok(chores.SetLimit(f.ctx, f.client, one.Limit))
+	f.gives([]keelson.LimitInfo{one})(gathered(f.client.Limits(f.ctx), func(l keelson.LimitInfo) keelson.LimitInfo { return l }))
+
+	popped := make(chan keelson.Job[int], jobs)
+	f.background(func(ctx context.Context) error {
+		for {
+			job, err := chores.Pop(ctx, f.client, keelson.PopOptions{Lease: time.Hour})
+			if err != nil {
+				return nil
+			}
+			popped <- job
+		}
+	})
+	for left := uint64(jobs); left > jobs-3; left-- {
+		job := received(f, popped)
+		f.awaitCounts(keelson.QueueInfo{Leased: 1, Held: left - 1})
+		f.awaitUsage(keelson.Usage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
+		f.ok(job.Ack(f.now))
+	}
+	f.ok(chores.SetLimit(f.ctx, f.client, keelson.Limit{}))
+	f.awaitCounts(keelson.QueueInfo{Leased: jobs - 3})
+	f.fails(chores.SetLimit(f.ctx, f.client, keelson.Limit{Rate: -1}), keelson.ErrInvalid)
+}
+
+func TestARunSaysWhichLimitHoldsItAndOtherKeysGoAhead(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	errand := keelson.NewWorkflow[int, int]("errand")
+	f.ok(errand.SetLimit(f.ctx, f.client, keelson.Limit{EachKey: true, Rate: 0.0001}))
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{})
+	errand.Handle(worker, func(_ *keelson.Run, n int) (int, error) { return n, nil })
+	f.background(worker.Run)
+	start := func(id, key string) { f.ok(errand.Start(f.now, id, 7, keelson.StartOptions{FairnessKey: key}).Err()) }
+
+	start("first", "acme")
+	f.gives(7)(errand.Await(f.ctx, f.client, "first"))
+	start("second", "acme")
+	start("other", "zenith")
+	f.gives(7)(errand.Await(f.ctx, f.client, "other"))
+	limit := keelson.LimitInfo{Workflow: "errand", Limit: keelson.Limit{Key: "acme", Rate: 0.0001}}
+	f.awaitUsage(keelson.Usage{LimitInfo: limit, Held: 1, AtRate: true})
+	info, err := f.client.DescribeRun(f.ctx, "second")
+	f.gives([]any{keelson.RunWaiting, &limit})([]any{info.Status, info.HeldBy}, err)
+
+	f.ok(errand.SetLimit(f.ctx, f.client, keelson.Limit{Key: "acme", Rate: 1000}))
+	f.gives(7)(errand.Await(f.ctx, f.client, "second"))
+}
