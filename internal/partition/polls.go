@@ -74,7 +74,12 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 	slices.Sort(topics)
 	l.stirred = nil
 
-	left, size := map[uint64]int{}, 0
+	// Hashes can be made to collide, and one namespace's lack of work must not be taken for another's.
+	type supply struct {
+		namespace string
+		wants     uint64
+	}
+	left, size := map[supply]int{}, 0
 	for _, topic := range slices.Compact(topics) {
 		clear(left)
 		b.polls = l.polls.take(b.polls, topic, func(r *Request) bool {
@@ -83,11 +88,12 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 				return false
 			}
 			if !l.served[r.sum] {
-				work, known := left[r.wants]
+				from := supply{r.command.Namespace, r.wants}
+				work, known := left[from]
 				if !known {
 					work = l.views.Work(r.command) + coming[topic]
 				}
-				if left[r.wants] = work - r.limit; work <= 0 {
+				if left[from] = work - r.limit; work <= 0 {
 					return false
 				}
 			}

@@ -43,7 +43,7 @@ func (p *Partition) admitReads() {
 	for _, r := range rs.arrived {
 		r.deadline = now
 		if p.leader != nil {
-			p.leader.turns.end(r.query.EndsTurn)
+			p.leader.turns.end(r.query.Namespace, r.query.EndsTurn)
 		}
 		switch consistency := r.query.Consistency; {
 		case rs.confirming+len(linearizable)+len(rs.early)+rs.browsing.len() >= parkedRequests,

@@ -28,7 +28,8 @@ type turns struct {
 type keyName struct{ namespace, key string }
 
 type busyKey struct {
-	line []*Request
+	namespace string
+	line      []*Request
 	// writes are queued or in flight, in the order of the log.
 	writes []*api.Command
 	// turn is the one that is out, or 0.
@@ -46,9 +47,9 @@ func (t *turns) join(r *Request) bool {
 	name, lost := keyName{r.query.Namespace, r.query.GetGet().Key}, r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
 	k := t.busy[name]
 	if k == nil && lost && len(t.busy) < busyKeys {
-		k = new(busyKey)
 		// The names lie in a buffer that should not be kept for long.
-		t.busy[keyName{strings.Clone(name.namespace), strings.Clone(name.key)}] = k
+		k = &busyKey{namespace: strings.Clone(name.namespace)}
+		t.busy[keyName{k.namespace, strings.Clone(name.key)}] = k
 	}
 	if k == nil || len(k.line) >= turnsInLine {
 		return false
@@ -76,7 +77,7 @@ func (t *turns) grant() {
 			t.answerFirst(k, 0)
 		}
 		if len(k.line) > 0 && (k.turn == 0 || now >= k.turnUntil) {
-			t.end(k.turn)
+			t.end(k.namespace, k.turn)
 			t.last++
 			k.turn, k.turnUntil, t.held[t.last] = t.last, now+api.TurnTime, k
 			t.answerFirst(k, k.turn)
@@ -87,7 +88,7 @@ func (t *turns) grant() {
 		t.sweptAt = now
 		for name, k := range t.busy {
 			if now >= k.busyUntil && len(k.line) == 0 {
-				t.end(k.turn)
+				t.end(k.namespace, k.turn)
 				delete(t.busy, name)
 			}
 		}
@@ -107,8 +108,9 @@ func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	t.out.add(r, &api.Answer{Reply: api.Encode(reply), Index: t.Applied()})
 }
 
-func (t *turns) end(turn uint64) {
-	if k := t.held[turn]; k != nil {
+// end ignores the turn of another namespace, whose number is easy to guess.
+func (t *turns) end(namespace string, turn uint64) {
+	if k := t.held[turn]; k != nil && k.namespace == namespace {
 		delete(t.held, turn)
 		k.turn = 0
 	}
@@ -116,7 +118,7 @@ func (t *turns) end(turn uint64) {
 
 // queued takes note of a command that is on its way into the log.
 func (t *turns) queued(cmd *api.Command) {
-	t.end(cmd.GetEndsTurn())
+	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
 	t.eachWritten(cmd, func(k *busyKey) {
 		if n := len(k.writes); n == 0 || k.writes[n-1] != cmd {
 			k.writes = append(k.writes, cmd)
