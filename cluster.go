@@ -105,13 +105,15 @@ func administer[Request, Response any](
 	ctx context.Context, c *Client, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
 	var pause driver.Backoff
-	for {
+	for doubt := false; ; {
 		attempt, cancel := context.WithTimeout(ctx, adminPatience)
 		response, err := call(apiconnect.NewClusterClient(c.driver.At()), attempt, request)
 		if cancel(); err == nil {
 			return response, nil
 		}
-		if refusal := driver.WireRefusal(err); refusal != nil && !refusal.Code.Retryable() {
+		refusal := driver.WireRefusal(err)
+		if doubt = doubt || refusal == nil || refusal.OutcomeUnknown; refusal != nil && !refusal.Code.Retryable() {
+			refusal.OutcomeUnknown = doubt
 			return response, publicError(refusal)
 		}
 		if stop := errors.Join(pause.Wait(ctx), c.driver.Err()); stop != nil {

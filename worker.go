@@ -69,7 +69,7 @@ func (w *Worker) handle(workflow, queue string, handler worker.Handler) {
 
 // Run executes workflows until ctx ends, and rides out any failure of the cluster. It then gives
 // steps in progress a second to finish, hands its runs to other workers, and returns nil. It returns
-// an error if the worker can never work, or if its Client is closed.
+// an error if the worker can never work, as with too low a right, or if its Client is closed or its token ends.
 func (w *Worker) Run(ctx context.Context) error {
 	w.started.Store(true)
 	config := w.config

@@ -77,7 +77,7 @@ func (c *Command) Permitted(g *Grant) *Error {
 			}
 		}
 	}
-	// A command without an id is from the unary API, and goes into a session of the node's own.
+	// A command has no id until a driver sends it, and a leader has checked that it has one.
 	if id := c.GetId().GetSession(); len(id) == SessionBytes && binary.BigEndian.Uint32(id) != uint32(g.Token) {
 		return Errorf(Code_CODE_DENIED, "the session is not this token's: its id must begin with the session_prefix of the connection's greeting")
 	}

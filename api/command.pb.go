@@ -2172,6 +2172,8 @@ type Answer struct {
 	// With the first layout: what the id of each session must begin with. That ties it to the connection's
 	// token, so that no other token can read its replies or disturb it. Empty without a token.
 	SessionPrefix []byte `protobuf:"bytes,8,opt,name=session_prefix,json=sessionPrefix,proto3" json:"session_prefix,omitempty"`
+	// With the first layout: what the connection's token allows. Not set without a token.
+	Grant         *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2260,13 @@ func (x *Answer) GetBehind() bool {
 func (x *Answer) GetSessionPrefix() []byte {
 	if x != nil {
 		return x.SessionPrefix
+	}
+	return nil
+}
+
+func (x *Answer) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -2425,7 +2434,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xe7\x01\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\x90\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2434,7 +2443,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06layout\x18\x04 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
 	"\x06behind\x18\x06 \x01(\bR\x06behind\x12%\n" +
-	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix*X\n" +
+	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix\x12'\n" +
+	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
@@ -2651,11 +2661,12 @@ var file_api_command_proto_depIdxs = []int32{
 	93, // 90: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
 	94, // 91: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
 	95, // 92: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	94, // 93: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
@@ -27,11 +28,19 @@ func (g *globals) clusterCommand() *cobra.Command {
 // leastShare lets a node wait 2 s for a silent one, and still answer.
 const leastShare = 3 * time.Second
 
-// administer makes a call of the Cluster service on one node after the other, until one can answer.
-// Each gets an equal share of the time-out, so that a frozen one cannot use it up. The one that
-// answers is asked first from then on.
+// administer is callAny for the Cluster service.
 func administer[Request, Response any](
 	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return callAny(s, apiconnect.NewClusterClient, call, request)
+}
+
+// callAny makes a call on one node after the other, until one can answer.
+// Each gets an equal share of the time-out, so that a frozen one cannot use it up. The one that
+// answers is asked first from then on.
+func callAny[Service, Request, Response any](
+	s *session, service func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	call func(Service, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
 	addrs := driver.ParseAddrs(s.addr)
 	if err := driver.CheckAddrs(addrs); err != nil {
@@ -45,7 +54,7 @@ func administer[Request, Response any](
 	var unable *api.Error
 	for i, addr := range addrs {
 		ctx, cancel := context.WithTimeout(s.ctx, max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare)))
-		response, err = call(apiconnect.NewClusterClient(client.At(addr)), ctx, request)
+		response, err = call(service(client.At(addr)), ctx, request)
 		if cancel(); err == nil {
 			s.addr = strings.Join(slices.Concat(addrs[i:], addrs[:i]), ",")
 			return response, nil

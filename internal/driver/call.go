@@ -200,8 +200,8 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		case <-l.replaced:
 		case <-ctx.Done():
 		}
-		if d.life.Err() != nil {
-			return ErrClosed
+		if err := d.Err(); err != nil {
+			return err
 		}
 	}
 }

@@ -43,7 +43,8 @@ type Driver struct {
 	opts   Options
 	routes atomic.Pointer[routes]
 	link   atomic.Pointer[link]
-	// sessionPrefix ties its sessions to its token. Every node names the same.
+	// grant is what its token allows, and sessionPrefix ties its sessions to that. Every node names the same.
+	grant         *api.Grant
 	sessionPrefix []byte
 	// barred is why the last dialing was refused, if that is something for a person to mend.
 	barred atomic.Pointer[api.Error]
@@ -59,7 +60,7 @@ type Driver struct {
 	seats    seats
 
 	life     context.Context // ends at Close
-	end      context.CancelFunc
+	end      context.CancelCauseFunc
 	running  sync.WaitGroup
 	learning sync.Mutex // orders changes to routes
 }
@@ -102,8 +103,8 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	} else if err != nil {
 		return nil, &stopped{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}
 	}
-	d.life, d.end = context.WithCancel(context.Background())
-	d.sessionPrefix = first.greeting.SessionPrefix
+	d.life, d.end = context.WithCancelCause(context.Background())
+	d.grant, d.sessionPrefix = first.greeting.Grant, first.greeting.SessionPrefix
 	d.use(first)
 	d.running.Go(func() { d.tend(first) })
 	return d, nil
@@ -135,7 +136,7 @@ func (d *Driver) Indexes() map[uint32]uint64 {
 
 // Close ends the connection, and with it every request that is outstanding.
 func (d *Driver) Close() error {
-	d.end()
+	d.end(ErrClosed)
 	d.running.Wait()
 	return nil
 }
@@ -190,7 +191,9 @@ func (s *stopped) Unwrap() []error { return []error{s.known, s.cause} }
 // giveUp explains a request that cause has ended. last is its latest refusal, if it had one.
 func giveUp(cause error, last *api.Error, unknown bool) error {
 	known := &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: cause.Error(), OutcomeUnknown: unknown}
-	if last != nil {
+	if isBadToken(cause) {
+		known.Code, known.Message = Refusal(cause).Code, Refusal(cause).Message
+	} else if last != nil {
 		known.Code, known.Message = last.Code, fmt.Sprintf("%v, after: %s", cause, last.Message)
 	}
 	return &stopped{known, cause}
@@ -217,13 +220,8 @@ func CheckAddrs(addrs []string) error {
 	return nil
 }
 
-// Err is ErrClosed after Close, and nil before.
-func (d *Driver) Err() error {
-	if d.life.Err() != nil {
-		return ErrClosed
-	}
-	return nil
-}
+// Err is nil until the Driver is closed. It then matches ErrClosed, and has a Refusal if that was for its token.
+func (d *Driver) Err() error { return context.Cause(d.life) }
 
 // withCause adds the reason that ctx was given when it was canceled, if there is one.
 func withCause(ctx context.Context, err error) error {

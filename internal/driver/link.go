@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,13 +40,15 @@ type link struct {
 	replaced chan struct{} // closed when the Driver has another link, or is closed
 }
 
-// tend keeps the Driver connected until it is closed.
+// tend keeps the Driver connected until it is closed, and closes it if its token has ended.
 func (d *Driver) tend(current *link) {
 	for patience := nodePatience; current != nil; {
 		patience = d.watch(current, patience)
-		next, _ := d.dial(d.life, d.candidates(current.addr)) // fails only at Close
+		next, err := d.dial(d.life, d.candidates(current.addr))
 		if next != nil {
 			d.use(next)
+		} else if isBadToken(err) { // or else the Driver has been closed
+			d.end(&stopped{Refusal(err), ErrClosed})
 		}
 		for _, lane := range d.routes.Load().lanes {
 			lane.trouble.end()
@@ -178,8 +181,9 @@ func (d *Driver) candidates(failed string) []string {
 	return slices.Concat(first, last, []string{failed})
 }
 
-// dial goes through addrs again and again, until one answers or ctx ends. Only the first dialing also
-// ends when all have refused for good: later, a service should outlast a mistake with certificates.
+// dial goes through addrs again and again, until one answers, ctx ends, or the token is refused, which
+// nothing can mend. Only the first dialing also ends when all have refused for any other lasting
+// reason: later, a service should outlast a mistake with certificates.
 func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	var pause Backoff
 	reason := ctx.Err()
@@ -188,6 +192,10 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 		if l != nil {
 			d.barred.Store(nil)
 			return l, nil
+		}
+		if i := slices.IndexFunc(errs, isBadToken); i >= 0 {
+			d.barred.Store(Refusal(errs[i]))
+			return nil, errs[i]
 		}
 		err := errors.Join(errs[len(errs)-1], ctx.Err())
 		if i := slices.IndexFunc(errs, isFinal); i >= 0 {
@@ -209,7 +217,10 @@ func isFinal(err error) bool {
 	return refusal != nil && !refusal.Code.Retryable()
 }
 
-// race tries each address once, and does not wait for a slow one to fail before it tries the next.
+func isBadToken(err error) bool { return Refusal(err).GetCode() == api.Code_CODE_UNAUTHENTICATED }
+
+// race tries each address once, and does not wait for a slow one to fail before it tries the next. It
+// takes the word of two nodes that the token is bad. One might have a wrong clock, and think it expired.
 func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, errs []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -233,6 +244,9 @@ func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, errs [
 			running--
 			switch {
 			case r.err != nil:
+				if isBadToken(r.err) && slices.ContainsFunc(errs, isBadToken) {
+					cancel()
+				}
 				errs = append(errs, r.err)
 			case winner == nil:
 				winner = r.link
@@ -251,6 +265,9 @@ func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, errs [
 // open connects to one node, and reads its greeting.
 func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 	conn, err := d.opts.Dial(ctx, addr)
+	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Status == http.StatusUnauthorized {
+		err = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "%s", refusal.Message)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,11 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 		}
 	}
 	// Nothing is sent until a job is ready, and a mistake should show before that.
-	if _, err := prepare(popCommand(namespace, all.slot, pop, 0)); err != nil {
+	cmd := popCommand(namespace, all.slot, pop, 0)
+	if err := cmd.Permitted(d.grant); err != nil {
+		return nil, err
+	}
+	if _, err := prepare(cmd); err != nil {
 		return nil, err
 	}
 	if wait > 0 {
@@ -169,7 +173,7 @@ func (l *lookout) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.Du
 		case <-ctx.Done():
 			return nil, giveUp(ctx.Err(), nil, false)
 		case <-d.life.Done():
-			return nil, giveUp(ErrClosed, nil, false)
+			return nil, giveUp(d.Err(), nil, false)
 		}
 	}
 }

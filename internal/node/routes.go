@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // routes is all that a node serves, and what each needs.
@@ -46,7 +47,21 @@ func (n *Node) routes() *access.Mux {
 	return mux
 }
 
-// identify says who a request is from.
-func (n *Node) identify(*http.Request) (access.Caller, *api.Error) {
-	return access.Caller{Peer: true, Standing: context.Background()}, nil
+// identify says who a request is from. One with a token has that token's rights, whatever its certificate.
+func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
+	role, m := trust.RoleOf(r), n.member.Load()
+	switch secret := access.SecretOf(r); {
+	case n.cfg.Certs == nil:
+		return access.Caller{Peer: true, Standing: context.Background()}, nil
+	case secret == "" && role == trust.Stranger:
+		return access.Caller{}, errNoToken
+	case secret == "":
+		return access.Caller{Peer: role == trust.Node, Standing: context.Background()}, nil
+	case m == nil:
+		return access.Caller{}, errEmpty
+	default:
+		return m.keyring.Identify(r.Context(), secret)
+	}
 }
+
+var errNoToken = api.Errorf(api.Code_CODE_UNAUTHENTICATED, `this needs a token: set $KEELSON_TOKEN, or send "Authorization: Bearer TOKEN"`)

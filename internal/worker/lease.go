@@ -266,5 +266,6 @@ func isGone(refusal *api.Error) bool {
 
 // isFinal tells whether a request was not applied, for a reason that lies in the request itself.
 func isFinal(refusal *api.Error) bool {
-	return !refusal.OutcomeUnknown && !refusal.Code.Retryable() && refusal.Code != api.Code_CODE_TOO_OLD
+	return !refusal.OutcomeUnknown && !refusal.Code.Retryable() && refusal.Code != api.Code_CODE_TOO_OLD &&
+		refusal.Code != api.Code_CODE_UNAUTHENTICATED
 }

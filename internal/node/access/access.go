@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 
 	"keelson.dev/keelson/api"
 )
@@ -19,6 +20,14 @@ const NamespaceHeader = "Keelson-Namespace"
 // Namespace is the one that a request is about.
 func Namespace(header http.Header) string {
 	return cmp.Or(header.Get(NamespaceHeader), api.DefaultNamespace)
+}
+
+// SecretOf is the token that a request shows, or "".
+func SecretOf(r *http.Request) string {
+	if scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(secret)
+	}
+	return ""
 }
 
 // Need is who may use a route. The zero value is nobody.

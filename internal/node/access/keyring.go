@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -68,17 +66,13 @@ func (k *Keyring) token(id uint64) *api.Token {
 	return k.layout.Tokens[i]
 }
 
-// Identify finds the holder of a request's token.
-func (k *Keyring) Identify(r *http.Request) (Caller, *api.Error) {
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return Caller{}, errNoToken
-	}
+// Identify finds the holder of a secret.
+func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Error) {
 	id, ok := idOf(secret)
 	if !ok {
 		return Caller{}, errUnknown
 	}
-	if !k.hasHeardOf(id) && !k.catchUp(r.Context()) && !k.hasHeardOf(id) {
+	if !k.hasHeardOf(id) && !k.catchUp(ctx) && !k.hasHeardOf(id) {
 		return Caller{}, errUnheard
 	}
 	return k.admit(id, hash(secret))

@@ -96,13 +96,8 @@ func ended(t *api.Token, now time.Time) *api.Error {
 
 // No error repeats what the caller sent.
 var (
-	errNoToken = unauthenticated(`this needs a token: set $KEELSON_TOKEN, or send "Authorization: Bearer TOKEN"`)
-	errUnknown = unauthenticated("this cluster has no such token")
-	errRevoked = unauthenticated("the token has been revoked")
-	errExpired = unauthenticated("the token has expired")
+	errUnknown = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "this cluster has no such token")
+	errRevoked = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has been revoked")
+	errExpired = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "the token has expired")
 	errUnheard = api.Errorf(api.Code_CODE_UNAVAILABLE, "the token may be newer than all that this node has heard, and the directory does not answer")
 )
-
-func unauthenticated(message string) *api.Error {
-	return &api.Error{Code: api.Code_CODE_UNAUTHENTICATED, Message: message}
-}

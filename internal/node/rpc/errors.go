@@ -59,10 +59,22 @@ func wireError(err error) error {
 
 var refuser = connect.NewErrorWriter()
 
-// Refuse answers a request that no handler has seen: in its own protocol if it is gRPC, and else in JSON.
+// upgradeStatuses are those with which an upgrade is refused for want of rights.
+var upgradeStatuses = map[api.Code]int{
+	api.Code_CODE_UNAUTHENTICATED: http.StatusUnauthorized,
+	api.Code_CODE_DENIED:          http.StatusForbidden,
+	api.Code_CODE_UNAVAILABLE:     http.StatusServiceUnavailable,
+}
+
+// Refuse answers a request that no handler has seen: in plain text if it is an upgrade, in its own
+// protocol if it is gRPC, and else in JSON.
 func Refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
 	if refusal.Code == api.Code_CODE_UNAUTHENTICATED {
 		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if status := upgradeStatuses[refusal.Code]; status != 0 && r.Header.Get("Upgrade") != "" {
+		http.Error(w, refusal.Message, status)
+		return
 	}
 	_ = refuser.Write(w, r, wireError(refusal)) // fails only if the caller has gone
 }

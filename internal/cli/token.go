@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+)
+
+func (g *globals) tokenCommand() *cobra.Command {
+	return noun("token", "Give out and take back rights in a secured cluster", g.tokenCreate(), g.tokenList(), g.tokenRevoke(), g.tokenWhoAmI())
+}
+
+func (g *globals) tokenCreate() *cobra.Command {
+	var right string
+	var all bool
+	var ttl time.Duration
+	cmd := g.bareVerb("create NAME", cobra.ExactArgs(1), "Make a token, and print it this once",
+		"  keelson token create bookings --right worker --namespace tidewell\n  keelson token create ada --right admin --all-namespaces --ttl 720h",
+		func(s *session, args []string) error {
+			wish := &api.CreateToken{
+				Name: args[0], Right: api.Right(api.Right_value["RIGHT_"+strings.ToUpper(right)]),
+				Namespace: choose(all, api.AllNamespaces, s.namespace), TtlMs: api.Millis(ttl),
+			}
+			if all && s.cmd.Flags().Changed("namespace") {
+				return errors.New("--namespace and --all-namespaces contradict each other: leave one out")
+			}
+			created, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Create, wish)
+			if err != nil {
+				return err
+			}
+			if !s.json {
+				s.cmd.PrintErrf("This token has %s. Keep it now, since it cannot be shown again.\n", wish.Right.On(wish.Namespace))
+			}
+			return s.print(created, "%s", created.Secret)
+		})
+	cmd.Long = `Make a token, and print it this once. Each right includes those before it:
+
+  monitor  metrics and the cluster's status, but no data; only with --all-namespaces
+  read     keys, streams, queues and runs
+  write    change keys, streams and queues; start, signal, cancel and schedule runs
+  worker   execute workflows
+  admin    pause, resume, terminate and fork runs; redrive; set retention.
+           With --all-namespaces, also the cluster and its tokens`
+	cmd.Flags().StringVar(&right, "right", "", "monitor, read, write, worker or admin")
+	cmd.Flags().BoolVar(&all, "all-namespaces", false, "make it good in every namespace, and for the cluster itself")
+	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long until it expires (default: never)")
+	_ = cmd.MarkFlagRequired("right") // fails only for an unknown flag
+	return cmd
+}
+
+func (g *globals) tokenList() *cobra.Command {
+	return g.bareVerb("ls", cobra.NoArgs, "List the tokens, without their secrets", "  keelson token ls",
+		func(s *session, _ []string) error {
+			list, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.List, &api.Empty{})
+			if err != nil {
+				return err
+			}
+			return printList(s, listOf(list.Tokens), 0, []any{"NAME", "RIGHT", "NAMESPACE", "CREATED", "STATE"}, func(t *api.Token) []any {
+				return []any{printable([]byte(t.Name)), t.Right.Name(), printable([]byte(t.Namespace)), stamp(t.CreatedAtMs), tokenState(t)}
+			})
+		})
+}
+
+func tokenState(t *api.Token) string {
+	switch {
+	case t.RevokedAtMs != 0:
+		return "revoked " + stamp(t.RevokedAtMs)
+	case t.ExpiresAtMs == 0:
+		return "good"
+	case t.ExpiresAtMs <= time.Now().UnixMilli():
+		return "expired " + stamp(t.ExpiresAtMs)
+	}
+	return "good until " + stamp(t.ExpiresAtMs)
+}
+
+func (g *globals) tokenRevoke() *cobra.Command {
+	cmd := g.bareVerb("revoke NAME", cobra.ExactArgs(1), "End a token, and all of its connections", "  keelson token revoke bookings",
+		func(s *session, args []string) error {
+			revocation, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Revoke, &api.RevokeToken{Name: args[0]})
+			if err != nil {
+				return err
+			}
+			silent := revocation.Unconfirmed
+			if len(silent) == 0 {
+				return s.print(revocation, "revoked, and every node has confirmed it")
+			}
+			return errors.Join(s.print(revocation, ""), &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true, Message: fmt.Sprintf(
+				"revoked, but %s did not confirm it, and may accept the token until in touch with another node: %s. Repeat this to ask again",
+				counted(len(silent), "node"), strings.Join(silent, ", "))})
+		})
+	cmd.Long = `End a token, and all of its connections, streams and waiting requests.
+The exit code is 0 once every node has confirmed that. It is 3 if some have not, and the command can then be repeated.`
+	return cmd
+}
+
+func (g *globals) tokenWhoAmI() *cobra.Command {
+	return g.bareVerb("whoami", cobra.NoArgs, "Show what your token or certificate allows", "  keelson token whoami",
+		func(s *session, _ []string) error {
+			rights, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.WhoAmI, &api.Empty{})
+			if err != nil {
+				return err
+			}
+			by := "without a token"
+			if t := rights.Token; t != nil {
+				by = fmt.Sprintf("by the token %q, which is %s", t.Name, tokenState(t))
+			}
+			return s.print(rights, "%s, %s", rights.Right.On(rights.Namespace), by)
+		})
+}
