@@ -150,3 +150,37 @@ func ExampleClient_Transact() {
 	fmt.Println(capacity.Get(client.With(ctx), "{truck-7}"))
 	// Output: 20 <nil>
 }
+
+func ExampleKeys_AddWithin() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	seats := keelson.NewKeys[int64]("seats/")
+	exitOn(seats.Put(client.With(ctx), "flight-1", 3))
+
+	for range 2 {
+		left, err := seats.AddWithin(client.With(ctx), "flight-1", -2, 0, 180).Get()
+		if errors.Is(err, keelson.ErrOutOfBounds) {
+			fmt.Println("sold out")
+			continue
+		}
+		fmt.Println(left, err)
+	}
+	// Output:
+	// 1 <nil>
+	// sold out
+}
+
+func ExampleDirect_Once() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	points := keelson.NewKeys[int64]("points/")
+
+	for range 2 { // as a webhook that is delivered twice
+		fmt.Println(points.Add(client.With(ctx).Once("delivery-17"), "ada", 10).Get())
+	}
+	// Output:
+	// 10 <nil>
+	// 10 <nil>
+}

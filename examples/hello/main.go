@@ -39,10 +39,5 @@ func main() {
 	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 	Hello.Handle(worker, hello)
 	go func() { log.Fatal(worker.Run(ctx)) }()
-
-	greeting, err := Hello.Execute(ctx, client, "hello-1", "world")
-	if err != nil {
-		log.Fatal(err)
-	}
-	fmt.Println(greeting)
+	fmt.Println(Hello.Execute(ctx, client, "hello-1", "world"))
 }

@@ -1,0 +1,235 @@
+package keelson_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelson.dev/keelson"
+)
+
+// exampleWorker is a client and a running worker, to which handle has given its workflows.
+func exampleWorker(handle func(*keelson.Worker)) (ctx context.Context, client *keelson.Client, stop func()) {
+	client, closeClient := exampleClient()
+	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	handle(worker)
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- worker.Run(ctx) }()
+	return ctx, client, func() { cancel(); exitOn(<-ended); closeClient() }
+}
+
+func ExampleCommit() {
+	load := keelson.NewWorkflow[int64, int64]("load")
+	pallets, manifests := keelson.NewKeys[int64]("pallets/"), keelson.NewStreams[string]("manifest/")
+	notices := keelson.NewStreams[string]("notices/")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		load.Handle(w, func(run *keelson.Run, count int64) (int64, error) {
+			total, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (keelson.Result[int64], error) {
+				manifests.Append(tx, "{truck-7}", run.ID())
+				notices.Append(tx.Outbox(), "{acme}", "your load is on truck-7") // another route
+				return pallets.Add(tx, "{truck-7}", count), nil
+			})
+			if err != nil {
+				return 0, err
+			}
+			return total.Get()
+		})
+	})
+	defer stop()
+
+	fmt.Println(load.Execute(ctx, client, "load-1", 4))
+	for notice, err := range notices.Follow(ctx, client, "{acme}", keelson.ReadOptions{}) {
+		fmt.Println(notice.Value, err)
+		break
+	}
+	// Output:
+	// 4 <nil>
+	// your load is on truck-7 <nil>
+}
+
+var errDeclined = errors.New("the card was declined")
+
+// bank takes the money at the first attempt, but its answer is lost.
+type bank struct{ receipts map[string]string }
+
+func (b bank) Charge(_ context.Context, idempotencyKey string, cents int) (string, error) {
+	if receipt, repeated := b.receipts[idempotencyKey]; repeated {
+		return receipt, nil
+	}
+	b.receipts[idempotencyKey] = fmt.Sprint("paid ", cents)
+	return "", errors.New("connection reset")
+}
+
+func ExampleCall() {
+	pay, bank := keelson.NewWorkflow[int, string]("pay"), bank{map[string]string{}}
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		pay.Handle(w, func(run *keelson.Run, cents int) (string, error) {
+			return keelson.Call(run, "charge", func(ctx context.Context, key string) (string, error) {
+				receipt, err := bank.Charge(ctx, key, cents)
+				if errors.Is(err, errDeclined) {
+					return "", keelson.Permanent(err)
+				}
+				return receipt, err
+			}, keelson.StepOptions{Timeout: 5 * time.Second, MaxDelay: 30 * time.Second})
+		})
+	})
+	defer stop()
+
+	fmt.Println(pay.Execute(ctx, client, "pay-1", 1200))
+	fmt.Println(len(bank.receipts), "charge")
+	// Output:
+	// paid 1200 <nil>
+	// 1 charge
+}
+
+func ExampleSignal_Wait() {
+	offer, accepted := keelson.NewWorkflow[time.Duration, string]("offer"), keelson.NewSignal[string]("accepted")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		offer.Handle(w, func(run *keelson.Run, patience time.Duration) (string, error) {
+			carrier, err := accepted.Wait(run, patience)
+			if errors.Is(err, keelson.ErrTimeout) {
+				return "nobody", nil
+			}
+			return carrier, err
+		})
+	})
+	defer stop()
+
+	exitOn(offer.Start(client.With(ctx), "offer-1", time.Hour, keelson.StartOptions{}).Err())
+	exitOn(accepted.Send(client.With(ctx), "offer-1", "Northway", keelson.SignalOptions{}).Err())
+	fmt.Println(offer.Await(ctx, client, "offer-1"))
+	fmt.Println(offer.Execute(ctx, client, "offer-2", time.Millisecond))
+	// Output:
+	// Northway <nil>
+	// nobody <nil>
+}
+
+func ExampleParallel() {
+	cheapest := keelson.NewWorkflow[string, int]("cheapest")
+	quote := func(price *int, answer int) func(*keelson.Run) error {
+		return func(run *keelson.Run) (err error) {
+			*price, err = keelson.Call(run, "quote", func(context.Context, string) (int, error) { return answer, nil })
+			return err
+		}
+	}
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		cheapest.Handle(w, func(run *keelson.Run, _ string) (int, error) {
+			var road, rail int
+			err := keelson.Parallel(run, "quotes", quote(&road, 900), quote(&rail, 700))
+			return min(road, rail), err
+		})
+	})
+	defer stop()
+
+	fmt.Println(cheapest.Execute(ctx, client, "trip-1", "Leeds"))
+	// Output: 700 <nil>
+}
+
+func ExampleWorkflow_StartChild() {
+	trip, leg := keelson.NewWorkflow[string, string]("trip"), keelson.NewWorkflow[string, string]("leg")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		leg.Handle(w, func(_ *keelson.Run, town string) (string, error) { return "arrived in " + town, nil })
+		trip.Handle(w, func(run *keelson.Run, town string) (string, error) {
+			child, err := leg.StartChild(run, "first leg", run.ID()+"/1", town, keelson.StartOptions{})
+			if err != nil {
+				return "", err
+			}
+			return child.Wait(run)
+		})
+	})
+	defer stop()
+
+	fmt.Println(trip.Execute(ctx, client, "trip-1", "Leeds"))
+	// Output: arrived in Leeds <nil>
+}
+
+func ExampleRun_Compensate() {
+	transfer, balances := keelson.NewWorkflow[int64, bool]("transfer"), keelson.NewKeys[int64]("balance/")
+	add := func(run *keelson.Run, step, account string, amount int64) error {
+		_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (bool, error) {
+			return true, balances.AddWithin(tx, account, amount, 0, 100).Err()
+		})
+		return err
+	}
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		transfer.Handle(w, func(run *keelson.Run, amount int64) (bool, error) {
+			if err := add(run, "withdraw", "{ada}", -amount); err != nil {
+				return false, err
+			}
+			run.Compensate(func(run *keelson.Run) error { return add(run, "refund", "{ada}", amount) })
+			return true, add(run, "deposit", "{bob}", amount)
+		})
+	})
+	defer stop()
+
+	exitOn(balances.Put(client.With(ctx), "{ada}", 50))
+	exitOn(balances.Put(client.With(ctx), "{bob}", 90))
+	_, err := transfer.Execute(ctx, client, "transfer-1", 20)
+	fmt.Println(errors.Is(err, keelson.ErrOutOfBounds))
+	fmt.Println(balances.Get(client.With(ctx), "{ada}"))
+	// Output:
+	// true
+	// 50 <nil>
+}
+
+func ExampleRun_Version() {
+	ship := keelson.NewWorkflow[string, string]("ship")
+	insure := func(context.Context, string) (string, error) { return "policy-1", nil }
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		ship.Handle(w, func(run *keelson.Run, _ string) (policy string, err error) {
+			if run.Version("insurance", 1) >= 1 {
+				if policy, err = keelson.Call(run, "insure", insure); err != nil {
+					return "", err
+				}
+			}
+			return policy, keelson.Sleep(run, "drive", time.Millisecond)
+		})
+	})
+	defer stop()
+
+	fmt.Println(ship.Execute(ctx, client, "ship-1", "lamps"))
+	// Output: policy-1 <nil>
+}
+
+func ExampleWorkflow_HandleQueue() {
+	deliver, parcels := keelson.NewWorkflow[string, string]("deliver"), keelson.NewQueue[string]("parcels")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		deliver.HandleQueue(w, parcels, func(_ *keelson.Run, parcel string) (string, error) { return "delivered " + parcel, nil })
+	})
+	defer stop()
+
+	exitOn(parcels.Push(client.With(ctx), "a lamp", keelson.PushOptions{RunID: "parcel-1"}).Err())
+	fmt.Println(deliver.Await(ctx, client, "parcel-1"))
+	// Output: delivered a lamp <nil>
+}
+
+func ExampleWorkflow_ContinueAsNew() {
+	countdown := keelson.NewWorkflow[int, string]("countdown")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		countdown.Handle(w, func(_ *keelson.Run, left int) (string, error) {
+			if left > 0 {
+				return "", countdown.ContinueAsNew(left - 1)
+			}
+			return "lift-off", nil
+		})
+	})
+	defer stop()
+
+	fmt.Println(countdown.Execute(ctx, client, "countdown-1", 3))
+	// Output: lift-off <nil>
+}
+
+func ExampleWorkflow_Schedule() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+
+	report := keelson.NewWorkflow[string, string]("report")
+	exitOn(report.Schedule(ctx, client, "weekday mornings", "0 6 * * 1-5", "north"))
+	for schedule, err := range client.Schedules(ctx) {
+		fmt.Println(schedule.Name, schedule.NextAt.UTC().Hour(), err)
+	}
+	// Output: weekday mornings 6 <nil>
+}
