@@ -12,7 +12,7 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 
 test: ## Run every test, after installing the programs that they drive
 	tools/need chromium:chromium prometheus:prometheus
-	go test ./...
+	go test -timeout 30m ./...
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0

@@ -9,6 +9,7 @@ import (
 // StepKind is what sort of step something is.
 type StepKind string
 
+// The kinds of step.
 const (
 	// StepTake is a worker's claim of a run. It is in no history.
 	StepTake    StepKind = "take"

@@ -13,6 +13,7 @@ import (
 // RunStatus is where a run stands.
 type RunStatus string
 
+// A run is in one of the first four until it ends.
 const (
 	// RunReady means that it needs a worker.
 	RunReady   RunStatus = "ready"

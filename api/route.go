@@ -17,6 +17,7 @@ const (
 	// DirectorySlot lies above them all. Clients cannot reach it.
 	DirectorySlot = Slots
 
+	// DefaultNamespace is that of a client which names none.
 	DefaultNamespace = "default"
 	// DirectoryNamespace is the only one in DirectorySlot.
 	DirectoryNamespace = "keelson.directory"

@@ -198,9 +198,10 @@ directory as such, and the figures for scale. Just before, 32 of 32 runs passed 
 
 Two runs failed, and so were not judged:
 
-- **Seed 40144 is still open.** An ambush deafened one node and terminated another at the same instant. The order for the cut could not reach the
+- **Seed 40144 failed in the lab.** An ambush deafened one node and terminated another at the same instant. The order for the cut could not reach the
   second, and timed out, and the lab does not undo a fault that it could not fully impose. The first node heard of no further layout. It was the
-  only new voter of a group on its way to one replica, which then had no leader. We take the lab for the cause, from the logs; we did not replay it.
+  only new voter of a group on its way to one replica, which then had no leader. We take the lab for the cause, from the logs; the run itself failed with that order's error. An order for
+  conditions now ends once its node is down, since the node gets them when it starts.
 - **Seed 30920** aimed eight times at one node that had nothing to corrupt, since a miss marked it as corrupted. 0a260da ends that, and the seed passes.
 
 **Real power loss in a split**, on d2e01ad with this round's changes: three machines, 480,907 bookings at 2,000 a second, and five splits. The leader was frozen at its

@@ -93,6 +93,9 @@ every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent t
 Two more were not caught in a minute and a half, and were left to tests of their own: a leader with an old layout that turns a move back, and a fork
 that is not finished after a crash. We believe that both mostly heal by themselves. `make mutants` still plants them, and demands that those tests fail.
 
+Three more joined them when splits and moves had thinned out the other faults. An old disk that answers, a lease renewed in one half and a stale read in the
+wrong half were last caught at seeds 252, 406 and 274. That took four minutes, and any change to the code might have pushed them past the 500 that are tried.
+
 ## What it cannot see
 
 - The gateway, hosting, transport, driver, worker and SDK, which are goroutines. The simulated ones keep the same rules by hand, so it tests the

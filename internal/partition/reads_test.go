@@ -81,3 +81,15 @@ func TestAPauseEarnsReadersNoLongSlice(t *testing.T) {
 	d.turn()
 	want(t, "answered in two turns", d.reply(readers[0]) != nil, false)
 }
+
+// Its index counts in the log of the partition that it names, so here it would protect nothing.
+func TestAStaleReadForTheOtherHalfOfASplitIsSentBack(t *testing.T) {
+	d := newDesk(t)
+	q := &api.Query{Namespace: "test", Partition: 2, Consistency: api.Consistency_CONSISTENCY_STALE, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
+	q.Address()
+	tag, reply := d.submit(&api.Call{Query: api.Encode(q)}), new(api.Reply)
+	if err := reply.UnmarshalVT(d.answers[tag].GetReply()); err != nil {
+		t.Fatal(err)
+	}
+	want(t, "the code", reply.Error.GetCode(), api.Code_CODE_MOVED)
+}

@@ -169,13 +169,17 @@ func (n *Node) order(ctx context.Context, path string, order, answer any) error 
 		return err
 	}
 	defer body.Close()
-	if err := json.NewDecoder(body).Decode(answer); !n.Outside() {
+	if err := json.NewDecoder(body).Decode(answer); !n.excused(path) {
 		return err
 	}
 	return nil
 }
 
-// post gives an empty answer for a node that is Outside.
+// excused tells whether an order need not reach the node. One that another fault has just stopped
+// is given its conditions when it starts.
+func (n *Node) excused(path string) bool { return n.Outside() || path == fault.SetPath && !n.Up() }
+
+// post gives an empty answer for a node that is excused.
 func (n *Node) post(ctx context.Context, path string, order any) (io.ReadCloser, error) {
 	if n.control == nil {
 		return nil, fmt.Errorf("%s takes no orders: start the cluster with Options.Faulty", n.Name)
@@ -184,7 +188,7 @@ func (n *Node) post(ctx context.Context, path string, order any) (io.ReadCloser,
 	var response *http.Response
 	// The node may be just starting.
 	err := n.cluster.await(ctx, func() error {
-		if n.Outside() {
+		if n.excused(path) {
 			response = &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
 			return nil
 		}

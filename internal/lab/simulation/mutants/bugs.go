@@ -121,8 +121,14 @@ var bugs = []bug{
 	}},
 }
 
-// stories names the test of package replica that must catch a bug which no seed is known to.
-var stories = map[string]string{
-	"move-turns-back":     "TestLeaderWithAnOldPlacementDoesNotTurnBack",
-	"fork-is-not-resumed": "TestACrashAtAnyStepOfAForkLeavesItToBeFinished",
+// A story is a pointed test.
+type story struct{ pkg, test string }
+
+// stories must catch the bugs that no seed is known to, or only one in hundreds.
+var stories = map[string]story{
+	"move-turns-back":              {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
+	"fork-is-not-resumed":          {"./internal/replica", "TestACrashAtAnyStepOfAForkLeavesItToBeFinished"},
+	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
+	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
+	"stale-read-in-the-wrong-half": {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
 }

@@ -23,7 +23,6 @@ import (
 
 const (
 	simulator = "./internal/lab/simulation"
-	replica   = "./internal/replica"
 	// A bug has survived if this many seeds pass.
 	seeds = 500
 	// coresPerBug is how many seeds of one bug are played at once.
@@ -81,7 +80,7 @@ func huntAll(dir string, names []string) error {
 var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
 
 func hunt(dir string, b bug, sound string) (verdict string, err error) {
-	if story := stories[b.name]; story != "" {
+	if story, told := stories[b.name]; told {
 		return tell(dir, b, story)
 	}
 	mutant, err := build(dir, simulator, b)
@@ -104,15 +103,15 @@ func hunt(dir string, b bug, sound string) (verdict string, err error) {
 	return fmt.Sprintf("seed %3s  %s", found[1], found[2]), nil
 }
 
-func tell(dir string, b bug, story string) (verdict string, err error) {
-	mutant, err := build(dir, replica, b)
+func tell(dir string, b bug, s story) (verdict string, err error) {
+	mutant, err := build(dir, s.pkg, b)
 	if err != nil {
 		return "", err
 	}
-	if exec.Command(mutant, "-test.run=^"+story+"$").Run() == nil {
-		return "", fmt.Errorf("it survived %s", story)
+	if exec.Command(mutant, "-test.run=^"+s.test+"$").Run() == nil {
+		return "", fmt.Errorf("it survived %s", s.test)
 	}
-	return story, nil
+	return s.test, nil
 }
 
 // build makes a package's test program with a bug in it.
