@@ -10,12 +10,15 @@ import (
 // Keeping rows in order costs several times as much as finding them by hash, and most tables are
 // never scanned, or only where their old rows are. So a layer has no order until a scan comes to its
 // rows. That scan has to sort them, and the table's later layers keep their order from the start.
+// An order that was made ahead of a scan, as for a query, goes with its layer: one look at a table
+// must not make its writes cost more for ever.
 type layer struct {
 	hashed
 	order *sorted // has no deleted rows, so that a scan never steps over them
 	least []byte  // without an order: no row but a deleted one has a lower key
 	// unsorted are the rows that it had when the order was begun, and that are not in it yet.
 	unsorted []*row
+	lasting  bool // later layers keep an order too
 }
 
 func (l *layer) empty() bool { return l.count == 0 }
@@ -70,13 +73,14 @@ type visitor = func(key, value []byte) bool
 
 // next is the layer that takes this one's place.
 func (l *layer) next() *layer {
-	if l.order == nil {
+	if !l.lasting {
 		return new(layer)
 	}
-	return &layer{order: new(sorted)}
+	return &layer{order: new(sorted), lasting: true}
 }
 
 func (l *layer) seek(key []byte) cursor {
+	l.lasting = l.lasting || l.order == nil
 	l.sort(math.MaxInt)
 	at, _ := l.order.find(key)
 	return at

@@ -214,6 +214,21 @@ func TestScanOfOldRowsSortsNoLayer(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOrderThatAScanHadToMakeOutlivesItsLayer(t *testing.T) {
+	for _, ahead := range []bool{false, true} {
+		s := memory(t)
+		if s.Put(numbered(1), nil); ahead {
+			s.SortSome(numbered(0), 10)
+		}
+		for range s.Scan(numbered(0), numbered(2)) {
+		}
+		mustFlush(t, s)
+		if sorted := s.tables[1].active.order != nil; sorted == ahead {
+			t.Errorf("sorted ahead of the scan: %v; the next layer is sorted: %v", ahead, sorted)
+		}
+	}
+}
+
 func TestKeptRowIsNotReadFromDisk(t *testing.T) {
 	s, value := memory(t), make([]byte, 2*maxReadRow)
 	s.Put(numbered(1), value)

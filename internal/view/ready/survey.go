@@ -22,3 +22,8 @@ func (l Line) Oldest(tx *state.Tx, depth int) (oldest Item, ok bool) {
 	}
 	return oldest, ok
 }
+
+// Glance is Tx.Glance for what waits in all the lines of some tables.
+func Glance(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
+	return tx.Glance(base+items, limit, func(key state.Key, value []byte) { visit(row{key, value}.item()) })
+}

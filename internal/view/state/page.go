@@ -116,6 +116,18 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 	}
 }
 
+// Glance visits up to limit of the namespace's rows in a table, and reports whether those were all.
+// It gives up sooner than sort many rows, or step over many deleted ones.
+func (tx *Tx) Glance(table Table, limit int, visit func(key Key, value []byte)) (all bool) {
+	from := tx.Key(table)
+	return tx.store.SortSome(from, unseenRows) && tx.store.ScanSome(from, from.End(), unseenRows, func(key, value []byte) bool {
+		if limit--; limit >= 0 {
+			visit(key, value)
+		}
+		return limit >= 0
+	}) == nil && limit >= 0
+}
+
 // Named bounds the rows of a table whose first part begins with prefix, and is above after.
 func (tx *Tx) Named(table Table, prefix, after string) (from, to Key) {
 	from = tx.Key(table).Prefix(prefix)

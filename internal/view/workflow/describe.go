@@ -1,9 +1,6 @@
 package workflow
 
 import (
-	"bytes"
-	"math"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
@@ -59,47 +56,4 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
 	return &api.HistoryResult{Run: r.info(liveWorkers(tx)), Incarnation: r.Incarnation, Input: r.read(r.Input), Events: r.events()}, nil
-}
-
-// ListRuns lists the runs of some slots, newest first. A page token is the part of a key
-// in the index that follows the namespace.
-func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
-	table := Listed
-	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
-		table = troubled
-	}
-	from, to, prefix := listKey(tx, table, math.MaxInt64), listKey(tx, table, q.CreatedAfterMs), len(tx.Key(table))
-	if len(q.Page) > 0 {
-		from = tx.Key(table).Bytes(q.Page...)
-	} else if q.CreatedBeforeMs != 0 {
-		from = listKey(tx, table, q.CreatedBeforeMs-1)
-	}
-
-	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
-	next, text := bytes.Clone(from[prefix:]), []byte(q.IdContains)
-	for key, workflow := range tx.Browse(from, to) {
-		var info *api.RunInfo
-		parts := key.Parts()
-		parts.Uint()
-		if slots.Has(key.Slot()) && (q.Workflow == "" || q.Workflow == string(workflow)) && bytes.Contains(parts, text) {
-			if r := load(tx, parts.Name()); r.matches(q) {
-				info = r.info(w)
-			}
-		}
-		if !page.Visit(info != nil, info.SizeVT()) {
-			break
-		}
-		if next = append(append(next[:0], key[prefix:]...), 0); info != nil {
-			result.Runs = append(result.Runs, info)
-		}
-	}
-	if page.Cut() {
-		at := state.Parts(next)
-		result.NextPage, result.ReachedMs = next, math.MaxInt64-int64(at.Uint())
-	}
-	return result
-}
-
-func (r *run) matches(q *api.ListRuns) bool {
-	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing())
 }

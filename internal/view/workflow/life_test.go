@@ -195,6 +195,8 @@ func TestListRuns(t *testing.T) {
 	}
 	want(t, "all", list(&api.ListRuns{}), "other failed retrying paused done b1")
 	want(t, "by workflow", list(&api.ListRuns{Workflow: "unserved"}), "other")
+	want(t, "ended, by workflow", list(&api.ListRuns{Workflow: flow, Status: completed}), "done")
+	want(t, "running, by time", list(&api.ListRuns{Status: running, CreatedAfterMs: dawn + second}), "")
 	want(t, "by id", list(&api.ListRuns{IdContains: "ed"}), "failed paused")
 	want(t, "by time", list(&api.ListRuns{CreatedAfterMs: dawn + second, CreatedBeforeMs: dawn + 4*second}), "retrying paused")
 	want(t, "failing", list(&api.ListRuns{Failing: true}), "retrying")
@@ -206,14 +208,17 @@ func TestListRuns(t *testing.T) {
 	want(t, "served", c.describe(in(home, "other")).Served, false)
 }
 
-func TestTroubledRunsAreFoundInOneCallAmongMany(t *testing.T) {
-	c, _, h := story(t)
+func TestRareRunsAreFoundInOneCallAmongMany(t *testing.T) {
+	c, w, h := story(t)
 	c.control(h.id(), pause)
+	w.begin("held")
 	c.pass(1)
 	for i := range 9 * api.MaxPage { // more than one answer passes over
 		c.do(&api.Start{RunId: in(home, fmt.Sprint(i)), Workflow: flow})
 	}
 	want(t, "paused runs", len(c.ask(&api.ListRuns{Status: paused}).GetListRuns().Runs), 1)
+	want(t, "running runs", len(c.ask(&api.ListRuns{Status: running}).GetListRuns().Runs), 1)
+	want(t, "ready runs", len(c.ask(&api.ListRuns{Status: ready}).GetListRuns().Runs), api.DefaultPage)
 	none := c.ask(&api.ListRuns{Status: completed}).GetListRuns()
 	want(t, "a search of the rest stops early", len(none.Runs) == 0 && len(none.NextPage) > 0, true)
 }

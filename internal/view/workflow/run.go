@@ -35,11 +35,11 @@ type run struct {
 
 // standing is what other rows say about a run.
 type standing struct {
-	stored, started, troubled bool
-	agenda                    state.Table
-	byListing                 bool // its row in the list stands on the agenda in place of its own
-	lease, news               uint64
-	columns                   state.Columns
+	stored, started, ended, troubled bool
+	agenda                           state.Table
+	byListing                        bool // its row in the list stands on the agenda in place of its own
+	lease, news                      uint64
+	columns                          state.Columns
 }
 
 // load gives an empty run if there is no row.
@@ -122,7 +122,7 @@ func (r *run) release(wanted bool) {
 }
 
 func (r *run) standing() standing {
-	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+	s := standing{stored: true, started: r.started(), ended: r.ended(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
 	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
@@ -170,21 +170,22 @@ func (r *run) reindex(now standing) {
 		}
 	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
-	r.relist(Listed, r.was.started, now.started)
-	r.relist(troubled, r.was.troubled, now.troubled)
+	ends := now.ended && !r.was.ended
+	r.relist(Listed, r.was.started, now.started, ends)
+	r.relist(troubled, r.was.troubled, now.troubled, ends)
 }
 
 func (r *run) heldKey(lease uint64) state.Key {
 	return r.tx.Key(held).Uint(lease).Name(r.id).In(r.slot)
 }
 
-func (r *run) relist(table state.Table, was, is bool) {
-	if was == is {
-		return
-	}
-	if is {
-		r.tx.Insert(r.listing(table), []byte(r.Workflow))
-	} else {
+func (r *run) relist(table state.Table, was, is, ends bool) {
+	switch {
+	case is && !was:
+		r.tx.Insert(r.listing(table), r.label())
+	case is && ends:
+		r.tx.Put(r.listing(table), r.label())
+	case was && !is:
 		r.tx.Delete(r.listing(table))
 	}
 }

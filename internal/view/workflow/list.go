@@ -1,0 +1,115 @@
+package workflow
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// To load a run may take a read from disk, which costs a hundred times as much as to pass its row in
+// a list. So a search judges what it can from that row: the id, the workflow, and whether the run has
+// ended. And it walks the shortest list that has all that it could find.
+
+// endedMark follows the workflow's name in the listing of a run that has ended.
+const endedMark = "\x00"
+
+// fewRuns is how many a search will load and sort, in each of its goes, to spare itself the long list.
+const fewRuns = 64
+
+func (r *run) label() []byte {
+	label := append(r.tx.Scratch(len(r.Workflow)+len(endedMark)), r.Workflow...)
+	if r.ended() {
+		label = append(label, endedMark...)
+	}
+	return label
+}
+
+// ListRuns lists the runs of some slots, newest first. A page token is the part of a key
+// in the index that follows the namespace.
+func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
+	table := Listed
+	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
+		table = troubled
+	}
+	from, to, prefix := listKey(tx, table, math.MaxInt64), listKey(tx, table, q.CreatedAfterMs), len(tx.Key(table))
+	if len(q.Page) > 0 {
+		from = tx.Key(table).Bytes(q.Page...)
+	} else if q.CreatedBeforeMs != 0 {
+		from = listKey(tx, table, q.CreatedBeforeMs-1)
+	}
+
+	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
+	next, text := bytes.Clone(from[prefix:]), []byte(q.IdContains)
+	for key, label := range listings(tx, q.Status, from, to) {
+		var info *api.RunInfo
+		parts := key.Parts()
+		parts.Uint()
+		if slots.Has(key.Slot()) && mayMatch(label, q) && bytes.Contains(parts, text) {
+			if r := load(tx, parts.Name()); r.matches(q) {
+				info = r.info(w)
+			}
+		}
+		if !page.Visit(info != nil, info.SizeVT()) {
+			break
+		}
+		if next = append(append(next[:0], key[prefix:]...), 0); info != nil {
+			result.Runs = append(result.Runs, info)
+		}
+	}
+	if page.Cut() {
+		at := state.Parts(next)
+		result.NextPage, result.ReachedMs = next, math.MaxInt64-int64(at.Uint())
+	}
+	return result
+}
+
+func mayMatch(label []byte, q *api.ListRuns) bool {
+	workflow, ended := bytes.CutSuffix(label, []byte(endedMark))
+	return (q.Workflow == "" || q.Workflow == string(workflow)) && !(q.Failing && ended) &&
+		(q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status.Ended() == ended)
+}
+
+func (r *run) matches(q *api.ListRuns) bool {
+	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing())
+}
+
+// listings yields the rows of a list in [from, to), or at least those whose runs have the status.
+func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[state.Key, []byte] {
+	ids, few := fewWith(tx, status)
+	if !few {
+		return tx.Browse(from, to)
+	}
+	return func(yield func(state.Key, []byte) bool) {
+		var runs []*run
+		for _, id := range ids {
+			runs = append(runs, load(tx, id))
+		}
+		table := from.Table()
+		slices.SortFunc(runs, func(a, b *run) int { return bytes.Compare(a.listing(table), b.listing(table)) })
+		for _, r := range runs {
+			if key := r.listing(table); bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0 && !yield(key, r.label()) {
+				return
+			}
+		}
+	}
+}
+
+// fewWith names the runs that are ready, or those that are running, if a glance shows them all.
+func fewWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
+	switch status {
+	case api.RunStatus_RUN_STATUS_READY:
+		all = ready.Glance(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
+	case api.RunStatus_RUN_STATUS_RUNNING:
+		all = tx.Glance(held, fewRuns, func(key state.Key, _ []byte) {
+			parts := key.Parts()
+			parts.Uint()
+			ids = append(ids, parts.Name())
+		})
+	}
+	return ids, all
+}
