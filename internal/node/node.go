@@ -51,6 +51,7 @@ type Config struct {
 	FS   vfs.FS
 	Now  func() time.Time
 	Dial transport.Network
+	Wrap func(http.Handler) http.Handler
 	// Tune changes each replica's configuration, to make snapshots frequent, say.
 	Tune func(*replica.Config)
 }

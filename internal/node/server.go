@@ -45,6 +45,9 @@ func (n *Node) newServer() *http.Server {
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
+	if n.cfg.Wrap != nil {
+		server.Handler = n.cfg.Wrap(server.Handler)
+	}
 	n.lobby = lobby.New(cmp.Or(n.cfg.ClientBytes, defaultClientBytes), func(guests int) {
 		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
 	})

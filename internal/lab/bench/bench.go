@@ -24,6 +24,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -39,6 +40,8 @@ type Options struct {
 	// Addr is a running cluster. Without it, one of Nodes and Partitions is started.
 	Addr              string
 	Nodes, Partitions int
+	// Secure gives that one TLS and tokens. For a running cluster, they are in the environment.
+	Secure bool
 	// Listen is where to wait for parts that are started by hand. Without it, they are started here.
 	Listen string
 	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.
@@ -56,11 +59,13 @@ type run struct {
 	folder   string
 	abort    context.CancelCauseFunc
 
-	cluster *cluster.Cluster // nil if it is somebody else's
-	source  audit.Source
-	homes   []uint32 // each truck's partition
-	crew    *crew
-	audit   *audit.Audit
+	cluster     *cluster.Cluster // nil if it is somebody else's
+	credentials cluster.Credentials
+	reach       trust.Client
+	source      audit.Source
+	homes       []uint32 // each truck's partition
+	crew        *crew
+	audit       *audit.Audit
 
 	costs      []figures.Cost
 	footprints []figures.Footprint
@@ -123,16 +128,20 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 		r.say("Using the namespace %s of the cluster at %s.", src.Namespace, addr)
 	} else {
 		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
-		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Faulty: needsFaultyNodes(r.Workload)}
+		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
+		opts.Faulty = needsFaultyNodes(r.Workload)
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}
-		addr = strings.Join(r.cluster.Addrs(), ",")
+		addr, r.credentials = strings.Join(r.cluster.Addrs(), ","), r.cluster.Credentials
 	}
-	if src.Driver, err = driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(addr)}); err != nil {
+	if r.reach, err = r.credentials.Client(); err != nil {
 		return err
 	}
-	if src.Client, err = keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: src.Namespace}); err != nil || r.Workload.Retention == 0 {
+	if src.Driver, err = driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(addr), Client: r.reach}); err != nil {
+		return err
+	}
+	if src.Client, err = keelson.Connect(ctx, r.credentials.Options(addr, src.Namespace)); err != nil || r.Workload.Retention == 0 {
 		return err
 	}
 	keep := r.Workload.Retention.Duration()
@@ -143,7 +152,7 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 }
 
 func (r *run) admin() apiconnect.ClusterClient {
-	return apiconnect.NewClusterClient(oneShot, "http://"+r.source.Driver.Addr())
+	return apiconnect.NewClusterClient(r.source.Driver.At())
 }
 
 func (r *run) conclude(ctx context.Context) (*figures.Result, error) {

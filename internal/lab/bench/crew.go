@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -90,6 +91,9 @@ func (r *run) hire(ctx context.Context) (c *crew, err error) {
 	}
 	newLocal := func(role part.Role, name string, args ...string) *local {
 		p := &process.Process{Name: name, Log: filepath.Join(r.folder, name+".log")}
+		if r.Secure {
+			p.Env = append(os.Environ(), r.credentials.Environment()...)
+		}
 		return &local{p, append([]string{string(role), "--bench", listener.Addr().String()}, args...)}
 	}
 	c.generator = newLocal(part.Generator, "generator")

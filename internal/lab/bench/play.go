@@ -17,6 +17,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/process"
 	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -31,9 +32,6 @@ const (
 	// maxProfile bounds the length of a CPU profile.
 	maxProfile = 30 * time.Second
 )
-
-// oneShot is for the few requests that go to a node directly.
-var oneShot = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // play goes through the phases and the drain.
 func (r *run) play(ctx context.Context) error {
@@ -236,7 +234,7 @@ func (r *run) profile(ctx context.Context) error {
 	length := max(min(r.Workload.Phases[phase].Seconds.Duration()-time.Second, maxProfile), time.Second).Truncate(time.Second)
 	r.crew.order(part.Order{Profile: length})
 	err := process.Each(r.source.Driver.Layout().Nodes, func(n *api.Node) error {
-		url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", n.Addr, length/time.Second)
+		url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", trust.URL(n.Addr), length/time.Second)
 		return r.download(ctx, url, "node"+fmt.Sprint(n.Id))
 	})
 	if err != nil {
@@ -250,7 +248,7 @@ func (r *run) download(ctx context.Context, url, name string) error {
 	if err != nil {
 		return err
 	}
-	response, err := oneShot.Do(request)
+	response, err := r.reach.HTTP(0).Do(request)
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 	defer cancel()
 	_, err := c.AddSpare("")
 	check(err)
-	load, err := StartLoad(ctx, c.Addrs(), 1, Keys, Counters, Queues, Scans, Stock)
+	load, err := StartLoad(ctx, c, 1, Keys, Counters, Queues, Scans, Stock)
 	check(err)
 	defer load.Close()
 

@@ -56,16 +56,17 @@ type Options struct {
 func Run(ctx context.Context, opts Options) error {
 	shape := shapes[opts.Seed%uint64(len(shapes))]
 	shape.Dir, shape.Faulty, shape.ShortLog = opts.Dir, true, opts.Seed%2 == 1
+	shape.Secure = opts.Seed%5 < 2
 	if opts.Seed%4 >= 2 {
 		shape.Zones = []string{"a", "b", "c"}
 	}
-	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, faults for %s\n",
-		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, opts.Duration)
+	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, secure %t, faults for %s\n",
+		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, shape.Secure, opts.Duration)
 	c, err := cluster.Start(ctx, shape)
 	if err != nil {
 		return err
 	}
-	workers := &crew{dir: opts.Dir}
+	workers := &crew{dir: opts.Dir, credentials: c.Credentials}
 	var ops []history.Op
 	if workers.addrs, err = addSpares(c, shape.Zones); err == nil {
 		err = workers.start(opts.Seed)
@@ -126,7 +127,7 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 	if !opts.Aimed { // moves are then quick, so that there are more of them
 		workloads = append(workloads, Ballast)
 	}
-	load, err := StartLoad(ctx, c.Addrs(), opts.Seed, workloads...)
+	load, err := StartLoad(ctx, c, opts.Seed, workloads...)
 	if err != nil {
 		return nil, err
 	}

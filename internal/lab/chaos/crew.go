@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/process"
 )
 
@@ -22,6 +23,7 @@ const workerProgram = "internal/lab/chaosrun"
 // crew is the worker processes, and the payment gateway that they call.
 type crew struct {
 	dir         string
+	credentials cluster.Credentials
 	addrs       []string
 	gateway     *gateway.Server
 	gatewayAddr string
@@ -43,7 +45,8 @@ func (c *crew) start(seed uint64) (err error) {
 	go func() { _ = c.gateway.Serve(listener) }() // if it fails, bookings do not end
 	for i := range 3 {
 		name := fmt.Sprint("worker", i+1)
-		c.workers = append(c.workers, &process.Process{Name: name, Log: filepath.Join(c.dir, name+".log")})
+		env := append(os.Environ(), c.credentials.Environment()...)
+		c.workers = append(c.workers, &process.Process{Name: name, Env: env, Log: filepath.Join(c.dir, name+".log")})
 		err = errors.Join(err, c.spawn(c.workers[i]))
 	}
 	return err

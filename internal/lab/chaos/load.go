@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +14,9 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // pollEvery is how often a wait looks again.
@@ -25,6 +28,8 @@ type Workload func(ctx context.Context, l *Load) (finish func(context.Context) e
 
 // Load is clients at work, and the record of all that they send and get back. All but the wanderer use only the public SDK and HTTP.
 type Load struct {
+	reach    trust.Client
+	web      *http.Client
 	gateways atomic.Pointer[[]string] // for plain HTTP
 	sessions []*keelson.Client        // two begin at each node
 	finishes []func(context.Context) error
@@ -47,12 +52,16 @@ type Load struct {
 }
 
 // StartLoad returns once the workloads are running. The caller must Close the Load.
-func StartLoad(ctx context.Context, addrs []string, seed uint64, workloads ...Workload) (*Load, error) {
-	l := &Load{seed: seed}
+func StartLoad(ctx context.Context, c *cluster.Cluster, seed uint64, workloads ...Workload) (*Load, error) {
+	reach, err := c.Credentials.Client()
+	if err != nil {
+		return nil, err
+	}
+	l, addrs := &Load{reach: reach, web: reach.HTTP(webSessions), seed: seed}, c.Addrs()
 	l.gateways.Store(&addrs)
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	for _, addr := range slices.Concat(addrs, addrs) {
-		session, err := keelson.Connect(ctx, keelson.Options{Addr: addr + "," + strings.Join(addrs, ",")})
+		session, err := keelson.Connect(ctx, c.Credentials.Options(addr+","+strings.Join(addrs, ","), ""))
 		if err != nil {
 			l.Close()
 			return nil, err

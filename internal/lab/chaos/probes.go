@@ -3,7 +3,6 @@ package chaos
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -57,7 +56,7 @@ func (l *Load) ProbeComeback(ctx context.Context, node *cluster.Node, canaries [
 	defer cancel()
 	_ = process.Each(canaries, func(key string) error {
 		op := history.Op{Kind: history.Comeback, Name: node.Name, Expect: key, Call: history.Now()}
-		read, err := keysOf(node).Get(ctx, &api.Get{Key: key})
+		read, err := l.keysOf(node).Get(ctx, &api.Get{Key: key})
 		op.Value = string(read.GetValue())
 		l.record(probed(op, err))
 		return nil
@@ -71,9 +70,9 @@ func (l *Load) ProbeIsolated(ctx context.Context, node *cluster.Node, patience t
 	_ = process.Each(slices.Repeat([]string{"put", "get"}, 8), func(verb string) (err error) {
 		op := history.Op{Kind: history.Isolated, Name: node.Name, Value: verb, Call: history.Now()}
 		if key := "probe/" + l.token(); verb == "put" {
-			_, err = keysOf(node).Put(ctx, &api.Put{Key: key})
+			_, err = l.keysOf(node).Put(ctx, &api.Put{Key: key})
 		} else {
-			_, err = keysOf(node).Get(ctx, &api.Get{Key: key})
+			_, err = l.keysOf(node).Get(ctx, &api.Get{Key: key})
 		}
 		l.record(probed(op, err))
 		return nil
@@ -82,12 +81,10 @@ func (l *Load) ProbeIsolated(ctx context.Context, node *cluster.Node, patience t
 
 var plainKeys = keelson.NewKeys[string]("")
 
-func keysOf(node *cluster.Node) apiconnect.KeysClient {
-	return apiconnect.NewKeysClient(probeClient, "http://"+node.Addr)
+// keysOf keeps no connections, which a restart of their node would leave dead.
+func (l *Load) keysOf(node *cluster.Node) apiconnect.KeysClient {
+	return apiconnect.NewKeysClient(l.reach.At(node.Addr))
 }
-
-// probeClient keeps no connections, which a restart of their node would leave dead.
-var probeClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // probed takes "not found" for an answer like any other.
 func probed(op history.Op, err error) history.Op {

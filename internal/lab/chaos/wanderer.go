@@ -72,7 +72,7 @@ func (w *wanderer) connect(ctx context.Context) (err error) {
 	dial := func(ctx context.Context, _ string) (*transport.Conn, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		conn, err := transport.Dial(ctx, w.addr, api.CallsPath, nil)
+		conn, err := w.reach.Dial(ctx, w.addr, api.CallsPath, nil)
 		if err == nil {
 			w.conn = conn
 		}

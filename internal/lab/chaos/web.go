@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 
 	"connectrpc.com/connect"
 
@@ -13,12 +12,11 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/node/rpc"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // webSessions is how many callers use the keys over plain HTTP.
 const webSessions = 4
-
-var webClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: webSessions}}
 
 // webSession calls another node each time, and carries its position in a header.
 type webSession struct {
@@ -39,7 +37,7 @@ func (w *webSession) useKey(key string) {
 }
 
 func (w *webSession) send(ctx context.Context, op *history.Op) (err error) {
-	keys := apiconnect.NewKeysClient(webClient, "http://"+w.pick(*w.gateways.Load()))
+	keys := apiconnect.NewKeysClient(w.web, trust.URL(w.pick(*w.gateways.Load())))
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(rpc.SessionHeader, w.header)
 	if op.Kind == history.StaleGet {

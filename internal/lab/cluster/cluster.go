@@ -20,6 +20,7 @@ import (
 	"keelson.dev/keelson/internal/dev"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -43,17 +44,21 @@ type Options struct {
 	ShortLog bool
 	// Zones are given to the founders in turn.
 	Zones []string
+	// Secure turns on TLS and tokens.
+	Secure bool
 }
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
 	// Nodes and Layout are those of the founding, and never change. Members and NewestLayout do.
-	Nodes  []*Node
-	Layout *api.Layout
+	Nodes       []*Node
+	Layout      *api.Layout
+	Credentials Credentials
 
-	opts    Options
-	program string
-	http    *http.Client
+	opts      Options
+	program   string
+	http      *http.Client     // the operator's
+	authority *trust.Authority // nil unless it is secure
 
 	mu     sync.Mutex
 	all    []*Node     // every node that there has been
@@ -62,7 +67,7 @@ type Cluster struct {
 
 // Start returns once the new cluster is healthy. The caller must Close it.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{opts: opts, http: &http.Client{Transport: &http.Transport{}}}
+	c := &Cluster{opts: opts, http: new(http.Client)}
 	if err := c.start(ctx, opts); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -80,6 +85,13 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return err
 	}
+	var operator trust.Client
+	if opts.Secure {
+		if operator.Certs, err = c.makeAuthority(); err != nil {
+			return err
+		}
+	}
+	c.http = operator.HTTP(http.DefaultMaxIdleConnsPerHost)
 	for i := range cmp.Or(opts.Nodes, 3) {
 		zone := ""
 		if len(opts.Zones) > 0 {
@@ -99,7 +111,10 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	c.learn(c.Layout)
-	return c.AwaitHealthy(ctx)
+	if err := c.AwaitHealthy(ctx); err != nil || !opts.Secure {
+		return err
+	}
+	return c.makeToken(ctx)
 }
 
 func (c *Cluster) newNode(zone string) (*Node, error) {
@@ -116,12 +131,17 @@ func (c *Cluster) newNode(zone string) (*Node, error) {
 		},
 		Addr:    port.Addr,
 		Dir:     filepath.Join(c.opts.Dir, name),
-		Admin:   apiconnect.NewClusterClient(c.http, "http://"+port.Addr),
+		Admin:   apiconnect.NewClusterClient(c.http, trust.URL(port.Addr)),
 		cluster: c,
 		zone:    zone,
 		port:    port,
 	}
 	c.all = append(c.all, n)
+	if c.opts.Secure {
+		if n.certs, err = c.authority.Issue(trust.Holder{Role: trust.Node, Names: []string{name}}, trust.DefaultLifetime); err != nil {
+			return nil, err
+		}
+	}
 	if c.opts.Faulty {
 		n.control, err = process.ReservePort()
 	}

@@ -25,6 +25,7 @@ type Node struct {
 
 	cluster *Cluster
 	zone    string
+	certs   string // a folder, if the cluster is secure
 	port    *process.Port
 	control *process.Port // nil unless the node is faulty
 
@@ -70,7 +71,7 @@ func (n *Node) start(ctx context.Context) error {
 func (n *Node) spawn() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	args := []string{"--dir", n.Dir, "--listen", n.Addr, "--witness-dir", n.witnessDir()}
+	args := []string{"--dir", n.Dir, "--listen", n.Addr, "--witness-dir", n.witnessDir(), "--certs", n.certs}
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}

@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"net"
+	"net/http"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func (c *peerConn) Read(b []byte) (int, error) {
 	}
 }
 
-// Listen wraps a node's listener, so that replies can be dropped.
+// Listen wraps a node's listener, so that replies can be dropped. It needs Watch too.
 func (in *Injector) Listen(inner net.Listener) net.Listener { return listener{inner, in} }
 
 type listener struct {
@@ -89,28 +90,33 @@ func (l listener) Accept() (net.Conn, error) {
 	return &acceptedConn{Conn: conn, in: l.in}, nil
 }
 
-// carriesCalls matches the request that opens a connection for clients' calls, be they from an SDK
-// or forwarded by a peer.
-var carriesCalls = regexp.MustCompile(`^GET (` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower)) `)
+// carriesCalls matches the paths of connections for clients' calls, be they from an SDK or forwarded by a peer.
+var carriesCalls = regexp.MustCompile(`^(` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower))$`)
 
-const maxOpeningBytes = 64
+// Watch wraps a node's handler, to learn what each connection is for. TLS hides that from the listener.
+func Watch(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if carriesCalls.MatchString(r.URL.Path) {
+			r.Context().Value(http.LocalAddrContextKey).(localAddr).conn.calls.Store(true)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 type acceptedConn struct {
 	net.Conn
-	in      *Injector
-	opening []byte // the first bytes received, up to maxOpeningBytes
-	calls   atomic.Bool
-	sent    gap
+	in    *Injector
+	calls atomic.Bool
+	sent  gap
 }
 
-func (c *acceptedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	if room := maxOpeningBytes - len(c.opening); room > 0 {
-		c.opening = append(c.opening, b[:min(n, room)]...)
-		c.calls.Store(carriesCalls.Match(c.opening))
-	}
-	return n, err
+// localAddr is the one thing of a connection's that reaches its handlers through every layer.
+type localAddr struct {
+	net.Addr
+	conn *acceptedConn
 }
+
+func (c *acceptedConn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
 func (c *acceptedConn) Write(b []byte) (int, error) {
 	return c.sent.write(c.Conn, b, c.in.hit(droppedReply, c.calls.Load() && c.in.present().DropReplies))

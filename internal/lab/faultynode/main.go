@@ -60,7 +60,7 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 		return err
 	}
 	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
-	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener = disk, in.Now, in.Dial, in.Listen(cfg.Listener)
+	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener, cfg.Wrap = disk, in.Now, in.Dial, in.Listen(cfg.Listener), fault.Watch
 	cfg.Logger = slog.New(slog.NewTextHandler(tappedLog{in}, nil))
 	return nil
 }

@@ -72,6 +72,7 @@ func benchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Nodes, "nodes", 15, "node processes to start")
 	flags.IntVar(&opts.Partitions, "partitions", 5, "partitions to found, each with three replicas")
+	flags.BoolVar(&opts.Secure, "secure", false, "start the nodes with TLS and tokens; for a running cluster, set $KEELSON_CA and $KEELSON_TOKEN")
 	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")
 	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")
 	flags.StringVar(&opts.Dir, "dir", "", "a folder on the disk that the nodes should use (default: the one for temporary files)")
@@ -80,6 +81,7 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	cmd.MarkFlagsMutuallyExclusive("addr", "partitions")
 	return cmd
 }

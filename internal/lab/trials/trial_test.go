@@ -107,7 +107,7 @@ func (t *trial) connect(first *cluster.Node) *keelson.Client {
 
 func (t *trial) startLoad(workloads ...chaos.Workload) *chaos.Load {
 	t.Helper()
-	load, err := chaos.StartLoad(t.ctx, t.Addrs(), 1, workloads...)
+	load, err := chaos.StartLoad(t.ctx, t.Cluster, 1, workloads...)
 	t.check(err)
 	t.Cleanup(load.Close)
 	t.progress(load)
