@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/grpchealth"
@@ -26,6 +28,8 @@ const (
 	bodyTime    = time.Minute
 	idleTime    = 2 * time.Minute
 	headerBytes = 64 << 10
+	// handshakeLogGap is the least time between two failed handshakes in the log.
+	handshakeLogGap = 10 * time.Second
 	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
 	defaultClientBytes = 384 << 20
 )
@@ -43,7 +47,7 @@ func (n *Node) newServer() *http.Server {
 		Handler: n.refuseOtherSites(rpc.Explain(n.routes())), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
-		ErrorLog:    slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		ErrorLog:    log.New(&serverLog{logger: n.logger}, "", 0),
 	}
 	if n.cfg.Wrap != nil {
 		server.Handler = n.cfg.Wrap(server.Handler)
@@ -53,6 +57,24 @@ func (n *Node) newServer() *http.Server {
 	})
 	n.lobby.Watch(server)
 	return server
+}
+
+// serverLog takes net/http's complaints. Any stranger can fail a handshake, so those must not fill the log.
+type serverLog struct {
+	logger     *slog.Logger
+	quietUntil time.Time
+}
+
+func (l *serverLog) Write(line []byte) (int, error) {
+	text := strings.TrimSpace(string(line))
+	switch {
+	case !strings.Contains(text, "TLS handshake error"):
+		l.logger.Warn(text)
+	case !strings.HasSuffix(text, "EOF") && time.Now().After(l.quietUntil): // EOF is somebody's look at the port
+		l.quietUntil = time.Now().Add(handshakeLogGap)
+		l.logger.Warn(text)
+	}
+	return len(line), nil
 }
 
 func (n *Node) driver() (*driver.Driver, error) {
@@ -74,6 +96,9 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	}
 	if conn, err := transport.Accept(w, r); err == nil {
 		guest := n.lobby.Enter(func() { go conn.Close() })
+		if r.TLS != nil {
+			guest.Hold(lobby.TLSBytes)
+		}
 		conn.Meter(guest.Hold)
 		caller := access.CallerOf(r.Context())
 		go func() {

@@ -81,7 +81,7 @@ func numbered(sender byte, number uint32) blob {
 }
 
 func TestEachSendersMessagesArriveWholeAndInOrder(t *testing.T) {
-	for name, connect := range map[string]func(testing.TB) (*Conn, *Conn){"tcp": overTCP, "pipe": overPipe} {
+	for name, connect := range map[string]func(testing.TB) (*Conn, *Conn){"tcp": overTCP, "tls": overTLS, "pipe": overPipe} {
 		t.Run(name, func(t *testing.T) {
 			const senders, count = 12, 500
 			a, b := connect(t)

@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,8 @@ const (
 	requestBytes = 16 << 10
 	// copies is how often a body is in memory at once: as it is on the wire, decoded, and as a call or reply.
 	copies = 3
+	// TLSBytes is about what TLS adds to a connection, be it in the handshake or after.
+	TLSBytes = 48 << 10
 )
 
 type guestKey struct{}
@@ -24,6 +27,9 @@ func (l *Lobby) Watch(server *http.Server) {
 	var guests sync.Map
 	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
 		g := l.Enter(func() { go socket.Close() }) // TLS says goodbye, which may block
+		if _, secure := socket.(*tls.Conn); secure {
+			g.Hold(TLSBytes)
+		}
 		guests.Store(socket, g)
 		return context.WithValue(ctx, guestKey{}, g)
 	}
