@@ -1,4 +1,4 @@
-.PHONY: build chaos demo sim sim-replay mutants test lint generate help
+.PHONY: build chaos demo sim sim-replay mutants test lint vuln generate help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -34,6 +34,9 @@ mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 
 lint: ## Run the linter
 	go tool -modfile=tools/lint/go.mod golangci-lint run
+
+vuln: ## Look for known vulnerabilities in the code that is called; it fetches their database
+	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
 
 generate: ## Rebuild the code that comes from .proto files
 	go tool -modfile=tools/buf/go.mod buf generate

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	connectrpc "connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -60,7 +61,7 @@ func TestOnlyANodesCertificateMakesAPeer(t *testing.T) {
 	addr, ca, ctx := cluster.Addrs[0], filepath.Join(cluster.CertsDir, trust.CAFile), t.Context()
 	token := adminSecret(t, cluster)
 	founder, joiner := startWith(t, node.Config{Certs: cluster.Issue(trust.Node, "a")}), startWith(t, node.Config{Certs: cluster.Issue(trust.Node, "b")})
-	alone := &nodepb.Identity{Node: 1, Layout: cluster.Layout.CloneVT()}
+	alone := &nodepb.Identity{Node: 1, Layout: proto.CloneOf(cluster.Layout)}
 	alone.Layout.ClusterId, alone.Layout.Nodes[0].Addr = "another", founder.Addr()
 	link := func(purpose string) func(trust.Client) error {
 		return func(c trust.Client) error {
@@ -103,7 +104,7 @@ func TestOnlyANodesCertificateMakesAPeer(t *testing.T) {
 	} {
 		for _, deed := range deeds {
 			if deed.do(c) == nil {
-				t.Errorf("%s could %s", who, deed.name)
+				t.Fatalf("%s could %s", who, deed.name)
 			}
 		}
 	}

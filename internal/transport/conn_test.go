@@ -144,12 +144,14 @@ func each(c *Conn, handle func([]byte)) {
 }
 
 func TestSendNowFinishesWhatTheSocketWouldNotTake(t *testing.T) {
-	a, b := overTCP(t)
 	largest := bytes.Repeat([]byte("0123456789abcdeX"), MaxMessageBytes/16)
-	wantErr(t, a.SendNow(blob(largest)), nil)
-	wantErr(t, a.SendNow(blob("after")), nil)
-	if got := receiveN(t, b, 2); !bytes.Equal(got[0], largest) || string(got[1]) != "after" {
-		t.Fatal("the messages changed on the way")
+	for name, connect := range map[string]func(testing.TB) (*Conn, *Conn){"tcp": overTCP, "tls": overTLS} {
+		a, b := connect(t)
+		wantErr(t, a.SendNow(blob(largest)), nil)
+		wantErr(t, a.SendNow(blob("after")), nil)
+		if got := receiveN(t, b, 2); !bytes.Equal(got[0], largest) || string(got[1]) != "after" {
+			t.Fatalf("the messages changed on the way over %s", name)
+		}
 	}
 }
 
