@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -217,7 +218,9 @@ func isFinal(err error) bool {
 	return refusal != nil && !refusal.Code.Retryable()
 }
 
-func isBadToken(err error) bool { return Refusal(err).GetCode() == api.Code_CODE_UNAUTHENTICATED }
+func isBadToken(err error) bool {
+	return Refusal(err).GetCode() == api.Code_CODE_UNAUTHENTICATED && !errors.As(err, new(trust.Mismatch))
+}
 
 // race tries each address once, and does not wait for a slow one to fail before it tries the next. It
 // takes the word of two nodes that the token is bad. One might have a wrong clock, and think it expired.

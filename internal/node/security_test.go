@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	connectrpc "connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -162,6 +164,25 @@ func TestEveryProtocolWorksOverTLS(t *testing.T) {
 			t.Errorf("with HTTP/2 %t: %v, %v", h2, got, err)
 		}
 	}
+}
+
+func TestAClientSaysWhyItIsKeptOutAndOutlastsIt(t *testing.T) {
+	t.Parallel()
+	var mistake *trust.Certs
+	cluster := nodetest.Start(t, nodetest.Options{Secure: true, Configure: func(_ int, cfg *node.Config) { cfg.Certs = cmp.Or(mistake, cfg.Certs) }})
+	d := sure(driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs, Client: cluster.Client}))
+	defer d.Close()
+	mistake = forger(t, cluster)
+	cluster.Restart(0)
+	cluster.Await("a request to name the reason", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, err := d.Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}})
+		return strings.Contains(fmt.Sprint(err), "not among our CAs")
+	})
+	mistake = nil
+	cluster.Restart(0)
+	client{d, t, t.Context()}.put("key", "value")
 }
 
 // exposed is a port on the loopback that claims to be open to all.

@@ -21,7 +21,7 @@ import (
 
 // Client says how to reach a node. The zero value speaks plainly and shows nothing, as `keelson dev` expects.
 //
-// A failure that trying again cannot mend, such as the wrong CA, is an *api.Error that is not retryable.
+// A failure that trying again cannot mend, such as the wrong CA, is a Mismatch, and has an *api.Error.
 type Client struct {
 	// Certs turn TLS on.
 	Certs *Certs
@@ -158,6 +158,12 @@ func advise(failure *tls.CertificateVerificationError) string {
 	return fmt.Sprintf("%v: check the clocks, or give the node another with `keelson certs add`", failure.Err)
 }
 
+// Mismatch is a failure that lasts until somebody changes certificates or settings, at either end.
+type Mismatch struct{ refusal *api.Error }
+
+func (m Mismatch) Error() string { return m.refusal.Error() }
+func (m Mismatch) Unwrap() error { return m.refusal }
+
 func mismatch(format string, args ...any) error {
-	return api.Errorf(api.Code_CODE_UNAUTHENTICATED, format, args...)
+	return Mismatch{api.Errorf(api.Code_CODE_UNAUTHENTICATED, format, args...)}
 }
