@@ -77,7 +77,7 @@ func (c *Command) Permitted(g *Grant) *Error {
 			}
 		}
 	}
-	// A command has no id until a driver sends it, and a leader has checked that it has one.
+	// A command has no id until a driver sends it, and Check refuses one without.
 	if id := c.GetId().GetSession(); len(id) == SessionBytes && binary.BigEndian.Uint32(id) != uint32(g.Token) {
 		return Errorf(Code_CODE_DENIED, "the session is not this token's: its id must begin with the session_prefix of the connection's greeting")
 	}
@@ -90,7 +90,7 @@ func (g *Grant) Allows(right Right, namespace string) *Error {
 	case g == nil:
 		return nil
 	case right == Right_RIGHT_UNSPECIFIED:
-		return Errorf(Code_CODE_DENIED, "no right allows this request")
+		return Errorf(Code_CODE_INVALID, "an effect or a query is empty, or of a kind that this node does not know")
 	case g.Right < right || g.Namespace != namespace && g.Namespace != AllNamespaces:
 		return Errorf(Code_CODE_DENIED, "this needs %s, and the token has %s", right.On(namespace), g.Right.On(g.Namespace))
 	}

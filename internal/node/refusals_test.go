@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/trust"
 )
 
 func mustMention(t *testing.T, err error, words string) {
@@ -137,20 +138,26 @@ func TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity(t *testing.T)
 
 // rawClient speaks the batched protocol without a driver's good manners.
 type rawClient struct {
-	t       *testing.T
-	conn    *transport.Conn
-	arrived [][]byte
+	t        *testing.T
+	conn     *transport.Conn
+	greeting *api.Answer
+	arrived  [][]byte
 }
 
 func dialRaw(t *testing.T, addr string) *rawClient {
 	t.Helper()
-	conn, err := transport.Dial(t.Context(), addr, api.CallsPath, nil)
+	return dialRawAs(t, trust.Client{}, addr)
+}
+
+func dialRawAs(t *testing.T, client trust.Client, addr string) *rawClient {
+	t.Helper()
+	conn, err := client.Dial(t.Context(), addr, api.CallsPath, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
 	c := &rawClient{t: t, conn: conn}
-	if c.next().Layout == nil {
+	if c.greeting = c.next(); c.greeting.Layout == nil {
 		t.Fatal("the first message has no layout")
 	}
 	return c
@@ -175,7 +182,11 @@ func (c *rawClient) next() *api.Answer {
 func (c *rawClient) ask(message transport.Message) *api.Reply {
 	c.t.Helper()
 	reply := new(api.Reply)
-	if err := errors.Join(c.conn.Send(message), reply.UnmarshalVT(c.next().Reply)); err != nil {
+	sent, answer := c.conn.Send(message), c.next()
+	for answer.Layout != nil {
+		answer = c.next()
+	}
+	if err := errors.Join(sent, reply.UnmarshalVT(answer.Reply)); err != nil {
 		c.t.Fatal(err)
 	}
 	return reply

@@ -86,10 +86,10 @@ func decode(data []byte, body interface {
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}
-	if refusal := body.Check(); refusal != nil {
+	if refusal := body.Permitted(grant); refusal != nil {
 		return refusal
 	}
-	return body.Permitted(grant)
+	return body.Check()
 }
 
 func waitOf(ms uint32) time.Duration {

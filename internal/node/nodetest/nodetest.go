@@ -142,6 +142,20 @@ func (c *Cluster) Split(partition uint32) {
 	})
 }
 
+// Token makes one in a secure cluster, and gives a client that has nothing else.
+func (c *Cluster) Token(wish *api.CreateToken) trust.Client {
+	c.t.Helper()
+	created, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Create(c.t.Context(), wish)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	client, err := trust.NewClient(created.Secret, filepath.Join(c.CertsDir, trust.CAFile), "")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return client
+}
+
 // Dir is node i's data folder.
 func (c *Cluster) Dir(i int) string { return filepath.Join(c.dir, fmt.Sprint("node", i+1)) }
 

@@ -1,0 +1,389 @@
+package access_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.uber.org/goleak"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/trust"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+type cluster struct {
+	*nodetest.Cluster
+	t *testing.T
+	// ctx only keeps a broken test from hanging.
+	ctx context.Context
+}
+
+func start(t *testing.T, opts nodetest.Options) cluster {
+	t.Helper()
+	t.Parallel()
+	opts.Secure = true
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return cluster{nodetest.Start(t, opts), t, ctx}
+}
+
+func (c cluster) token(name string, right api.Right) trust.Client {
+	c.t.Helper()
+	return c.Token(&api.CreateToken{Name: name, Right: right, Namespace: api.DefaultNamespace})
+}
+
+// revoke gives the nodes that did not confirm.
+func (c cluster) revoke(name string) []string {
+	c.t.Helper()
+	revocation, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: name})
+	c.must(err)
+	return revocation.Unconfirmed
+}
+
+func (c cluster) sdk(holder trust.Client, node int) *keelson.Client {
+	c.t.Helper()
+	client, err := keelson.Connect(c.ctx, keelson.Options{Addr: c.Addrs[node], Token: holder.Token, CA: filepath.Join(c.CertsDir, trust.CAFile)})
+	c.must(err)
+	c.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// judged is what a node says to a token.
+func (c cluster) judged(holder trust.Client, node int) api.Code {
+	_, err := apiconnect.NewTokensClient(holder.At(c.Addrs[node])).WhoAmI(c.ctx, &api.Empty{})
+	if err != nil && driver.WireRefusal(err) == nil {
+		c.t.Fatal(err)
+	}
+	return driver.WireRefusal(err).GetCode()
+}
+
+func (c cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c cluster) want(what string, got, want any) {
+	c.t.Helper()
+	if got != want {
+		c.t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+const accepted, unauthenticated = api.Code_CODE_UNSPECIFIED, api.Code_CODE_UNAUTHENTICATED
+
+var (
+	counters = keelson.NewKeys[int]("")
+	jobs     = keelson.NewQueue[int]("jobs")
+	events   = keelson.NewStreams[int]("")
+	counting = keelson.NewWorkflow[string, int]("counting")
+)
+
+func countingWorker(client *keelson.Client, between func()) *keelson.Worker {
+	worker := keelson.NewWorker(client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+	counting.Handle(worker, func(run *keelson.Run, key string) (sum int, err error) {
+		for i := 0; i < 3 && err == nil; i++ {
+			sum, err = keelson.Commit(run, "count", func(tx *keelson.Tx) (int, error) {
+				if i == 1 {
+					between()
+				}
+				return i + 1, counters.Add(tx, key, 1).Err()
+			})
+		}
+		return sum, err
+	})
+	return worker
+}
+
+func TestRevokingEndsAllThatATokenHasOpenOnEveryNode(t *testing.T) {
+	c := start(t, nodetest.Options{Nodes: 3, Partitions: 2})
+	holder, other := c.token("app", api.Right_RIGHT_WORKER), c.sdk(c.token("other", api.Right_RIGHT_WRITE), 1)
+	var open sync.WaitGroup
+	ends := func(what string, wait func() error) {
+		open.Go(func() {
+			if err := wait(); driver.WireRefusal(err).GetCode() != unauthenticated || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("%s ended with %v", what, err)
+			}
+		})
+	}
+	for i, addr := range c.Addrs {
+		client := c.sdk(holder, i)
+		watch, err := apiconnect.NewKeysClient(holder.At(addr)).Watch(c.ctx, &api.WatchRequest{Prefix: true})
+		c.must(err)
+		c.want("the watch has begun", watch.Receive(), true)
+		ends("a watch over HTTP", func() error { return drain(watch) })
+		follow, err := apiconnect.NewStreamsClient(holder.At(addr)).Follow(c.ctx, &api.ReadRequest{Stream: "s"})
+		c.must(err)
+		ends("a follower over HTTP", func() error { return drain(follow) })
+		ends("a pop over HTTP", func() error {
+			_, err := apiconnect.NewQueuesClient(holder.At(addr)).Pop(c.ctx, &api.PopRequest{Queue: "jobs", WaitMs: 30_000})
+			return err
+		})
+		ends("a worker", func() error { return countingWorker(client, nil).Run(c.ctx) })
+		ends("a wait for a run", func() error { _, err := counting.Await(c.ctx, client, "never"); return err })
+		for _, route := range []string{"", "parked"} {
+			ends("a pop", func() error { _, err := jobs.Pop(c.ctx, client, keelson.PopOptions{Route: route}); return err })
+		}
+		ends("a consumer group", func() error {
+			return events.Consume(c.ctx, client, "group", keelson.GroupOptions{Streams: []string{"s"}}, nil)
+		})
+	}
+	c.must(counters.Put(other.With(c.ctx), "before", 1))
+	c.want("nodes that did not confirm", len(c.revoke("app")), 0)
+	for i := range c.Addrs {
+		c.want("the token, right after", c.judged(holder, i), unauthenticated)
+	}
+	open.Wait()
+	c.must(counters.Put(other.With(c.ctx), "after", 1))
+}
+
+func drain[T any](stream *connect.ServerStreamForClient[T]) error {
+	defer stream.Close()
+	for stream.Receive() {
+	}
+	return stream.Err()
+}
+
+func TestExpiryEndsATokenAsRevokingDoes(t *testing.T) {
+	c := start(t, nodetest.Options{})
+	for ttl := int64(100); ; ttl *= 2 { // until one lasts long enough to be used
+		holder := c.Token(&api.CreateToken{Name: "brief", Right: api.Right_RIGHT_READ, Namespace: "*", TtlMs: ttl})
+		watch, err := apiconnect.NewKeysClient(holder.At(c.Addrs[0])).Watch(c.ctx, &api.WatchRequest{Key: "k"})
+		c.must(err)
+		began := watch.Receive()
+		c.want("the end", driver.WireRefusal(drain(watch)).GetMessage(), "the token has expired")
+		if c.Await("the clock", func() bool { return c.judged(holder, 0) == unauthenticated }); began {
+			return
+		}
+	}
+}
+
+// deafConn loses what it receives once it is told to.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil || !c.deaf.Load() {
+			return n, err
+		}
+	}
+}
+
+func TestAWriteWhoseAnswerIsLostBeforeItsTokenIsRevokedHasAnUnknownOutcome(t *testing.T) {
+	c := start(t, nodetest.Options{})
+	holder, observer := c.token("app", api.Right_RIGHT_WRITE), c.sdk(c.token("observer", api.Right_RIGHT_READ), 0)
+	var deaf atomic.Bool
+	revoked := make(chan struct{})
+	holder.Network = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if deaf.Load() {
+			<-revoked
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return deafConn{conn, &deaf}, err
+	}
+	d, err := driver.Connect(c.ctx, driver.Options{Addrs: c.Addrs, Client: holder})
+	c.must(err)
+	defer d.Close()
+	add := func() *api.Error {
+		_, err := d.Do(c.ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Add{Add: &api.Add{Key: "n", Delta: 1}}}}})
+		return driver.Refusal(err)
+	}
+	deaf.Store(true)
+	go func() {
+		defer close(revoked)
+		c.Await("the add", func() bool { n, _ := counters.Get(observer.With(c.ctx), "n"); return n == 1 })
+		c.revoke("app")
+	}()
+	first, second := add(), add()
+	c.want("the first: "+first.String(), first.GetCode() == unauthenticated && first.OutcomeUnknown, true)
+	c.want("the second: "+second.String(), second.GetCode() == unauthenticated && !second.OutcomeUnknown, true)
+}
+
+func TestARunGoesOnExactlyOnceUnderTheNextToken(t *testing.T) {
+	c := start(t, nodetest.Options{Partitions: 2})
+	old, next := c.sdk(c.token("old", api.Right_RIGHT_WORKER), 0), c.sdk(c.token("next", api.Right_RIGHT_WORKER), 0)
+	c.must(counting.Start(old.With(c.ctx), "run", "n", keelson.StartOptions{}).Err())
+	err := countingWorker(old, func() { c.revoke("old") }).Run(c.ctx)
+	c.want("the old worker is told", errors.Is(err, keelson.ErrUnauthenticated), true)
+
+	working, stop := context.WithCancel(c.ctx)
+	var worker sync.WaitGroup
+	defer worker.Wait()
+	defer stop()
+	worker.Go(func() { _ = countingWorker(next, func() {}).Run(working) })
+	steps, err := counting.Await(c.ctx, next, "run")
+	sum, read := counters.Get(next.With(c.ctx), "n")
+	c.must(errors.Join(err, read))
+	c.want("steps, and their sum", [2]int{steps, sum}, [2]int{3, 3})
+}
+
+func TestTooLowARightIsNotRetried(t *testing.T) {
+	c := start(t, nodetest.Options{Partitions: 2})
+	reader, writer := c.sdk(c.token("reader", api.Right_RIGHT_READ), 0), c.sdk(c.token("writer", api.Right_RIGHT_WRITE), 0)
+	_, popped := jobs.Pop(c.ctx, reader, keelson.PopOptions{})
+	_, status := writer.Status(c.ctx)
+	for what, err := range map[string]error{
+		"a put":                 counters.Put(reader.With(c.ctx), "k", 1),
+		"a pop, without a job":  popped,
+		"a worker":              countingWorker(writer, nil).Run(c.ctx),
+		"a look at the cluster": status,
+	} {
+		if !errors.Is(err, keelson.ErrDenied) || !errors.Is(err, keelson.ErrNotApplied) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+func TestTokensAreCheckedWithoutTheDirectoryEvenAfterARestart(t *testing.T) {
+	c := start(t, nodetest.Options{Nodes: 2, Partitions: 2, Replicas: 1})
+	keeper := int(c.Layout.Partition(directory.ID).Nodes[0] - 1)
+	other, key := 1-keeper, "k"
+	for c.Layout.Owner(api.NameSlot(api.DefaultNamespace, key)).Nodes[0] != uint32(other+1) {
+		key += "k"
+	}
+	good, revoked := c.token("good", api.Right_RIGHT_WRITE), c.token("revoked", api.Right_RIGHT_WRITE)
+	c.want("nodes that did not confirm", len(c.revoke("revoked")), 0)
+	c.Stop(keeper)
+	c.Restart(other)
+	c.must(counters.Put(c.sdk(good, other).With(c.ctx), key, 1))
+	c.want("the revoked token", c.judged(revoked, other), unauthenticated)
+}
+
+// moat stands between the last of four nodes and the others.
+type moat struct {
+	mu                sync.Mutex
+	addr              string
+	inbound, outbound bool // what it stops
+	conns             []net.Conn
+}
+
+func (m *moat) configure(i int, cfg *node.Config) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i == 3 {
+		m.addr = cfg.Listener.Addr().String()
+	}
+	cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.inbound && addr == m.addr || m.outbound && i == 3 {
+			return nil, errors.New("cut off")
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if err == nil && i == 3 {
+			m.conns = append(m.conns, conn)
+		}
+		return conn, err
+	}
+}
+
+func (m *moat) stop(inbound, outbound bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inbound, m.outbound = inbound, outbound
+	for _, conn := range m.conns {
+		conn.Close()
+	}
+}
+
+func TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported(t *testing.T) {
+	var m moat
+	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
+	far := c.AddNode()
+	m.stop(true, false)
+	holder := c.token("app", api.Right_RIGHT_READ)
+	c.want("a token that nobody has told the node of", c.judged(holder, far), accepted)
+	forged := holder
+	forged.Token = "keelson_99999_X"
+	c.want("one that claims to be newer still", c.judged(forged, far), unauthenticated)
+
+	m.stop(true, true)
+	c.want("a new token, on a node that is cut off", c.judged(c.token("new", api.Right_RIGHT_READ), far), api.Code_CODE_UNAVAILABLE)
+	c.want("who did not confirm", strings.Join(c.revoke("app"), " "), c.Addrs[far])
+	c.want("the revoked token there", c.judged(holder, far), accepted)
+	m.stop(false, false)
+	c.Await("the node to hear by itself", func() bool { return c.judged(holder, far) == unauthenticated })
+	c.want("who did not confirm the second time", len(c.revoke("app")), 0)
+}
+
+type transcript struct {
+	mu sync.Mutex
+	bytes.Buffer
+}
+
+func (w *transcript) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Buffer.Write(p)
+}
+
+func TestASecretIsInNoLogNoErrorAndNoFile(t *testing.T) {
+	var said transcript
+	logger := slog.New(slog.NewTextHandler(&said, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	c := start(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) { cfg.Logger = logger }})
+	holder := c.token("app", api.Right_RIGHT_WRITE)
+	random := holder.Token[strings.LastIndex(holder.Token, "_")+1:]
+	client := c.sdk(holder, 1)
+	c.must(counters.Put(client.With(c.ctx), "k", 1))
+
+	fail := func(_ any, err error) {
+		t.Helper()
+		c.want("it has failed", err != nil, true)
+		logger.Error(err.Error())
+	}
+	fail(client.Status(c.ctx))
+	fail(apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: holder.Token}))
+	c.revoke("app")
+	fail(nil, counters.Put(client.With(c.ctx), "k", 2))
+	for _, token := range []string{holder.Token, holder.Token + "X", random, "keelson_99999_" + random} {
+		wrong := trust.Client{Certs: holder.Certs, Token: token}
+		fail(driver.Connect(c.ctx, driver.Options{Addrs: c.Addrs, Client: wrong}))
+		fail(apiconnect.NewKeysClient(wrong.At(c.Addrs[2])).Get(c.ctx, &api.Get{Key: "k"}))
+		fail(driver.Connect(c.ctx, driver.Options{Addrs: c.Addrs, Client: trust.Client{Token: token}}))
+	}
+
+	hash := c.Node(0).Layout().Tokens[0].Hash
+	for i := range c.Addrs {
+		c.Stop(i)
+		var files [][]byte
+		c.must(filepath.WalkDir(c.Dir(i), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			files = append(files, data)
+			return err
+		}))
+		onDisk := func(what []byte) bool {
+			return slices.ContainsFunc(files, func(data []byte) bool { return bytes.Contains(data, what) })
+		}
+		c.want("the hash is on the disk", onDisk(hash), true)
+		c.want("the secret is on the disk", onDisk([]byte(random)), false)
+	}
+	c.want("the secret is in:\n"+said.String(), strings.Contains(said.String(), random), false)
+}

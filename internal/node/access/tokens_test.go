@@ -1,0 +1,83 @@
+package access
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+func create(layout *api.Layout, name string) (*api.NewToken, api.Code) {
+	created, refusal := Create(layout, &api.CreateToken{Name: name, Right: api.Right_RIGHT_READ, Namespace: "ns"}, time.Now())
+	layout.Version++
+	return created, refusal.GetCode()
+}
+
+func full() (layout *api.Layout, last *api.NewToken) {
+	layout = new(api.Layout)
+	for i := range api.MaxTokens {
+		last, _ = create(layout, fmt.Sprint("token", i))
+	}
+	return layout, last
+}
+
+func TestOnlyATokenThatIsOverMakesRoom(t *testing.T) {
+	layout, _ := full()
+	for _, step := range []struct {
+		revoke, create string
+		want           api.Code
+	}{
+		{"", "new", api.Code_CODE_TOO_LARGE},
+		{"token7", "token8", api.Code_CODE_CONFLICT},
+		{"token9", "token9", 0},
+		{"", "new", 0},
+		{"", "newer", api.Code_CODE_TOO_LARGE},
+	} {
+		_, _ = Revoke(layout, step.revoke, time.Now()) // "" is not found
+		if _, code := create(layout, step.create); code != step.want || len(layout.Tokens) != api.MaxTokens {
+			t.Fatalf("%+v: %v, and %d tokens", step, code, len(layout.Tokens))
+		}
+	}
+}
+
+func TestMadeUpTokensShareTheirReadsOfTheDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var fetches int
+		keyring := NewKeyring(new(api.Layout), func(context.Context) error { fetches++; return nil })
+		var callers sync.WaitGroup
+		for range 1000 {
+			callers.Go(func() {
+				if _, refusal := keyring.Identify(t.Context(), "keelson_9_X"); refusal != errUnknown {
+					t.Error(refusal)
+				}
+			})
+			time.Sleep(catchUpGap / 100)
+		}
+		if callers.Wait(); fetches < 10 || fetches > 12 {
+			t.Errorf("%d reads in ten times the gap", fetches)
+		}
+	})
+}
+
+// BenchmarkAGuardedRoute is what a token adds to a unary call, or to the opening of a connection.
+func BenchmarkAGuardedRoute(b *testing.B) {
+	layout, created := full()
+	keyring := NewKeyring(layout, nil)
+	mux := NewMux(func(r *http.Request) (Caller, *api.Error) { return keyring.Identify(r.Context(), SecretOf(r)) }, nil)
+	for path, need := range map[string]Need{"/open": Anyone, "/guarded": Read} {
+		mux.HandleFunc(path, need, func(http.ResponseWriter, *http.Request) {})
+		r := httptest.NewRequestWithContext(b.Context(), http.MethodPost, path, nil)
+		r.Header = http.Header{"Authorization": {"Bearer " + created.Secret}, NamespaceHeader: {"ns"}}
+		b.Run(path[1:], func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				mux.ServeHTTP(nil, r)
+			}
+		})
+	}
+}
