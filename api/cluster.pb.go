@@ -91,7 +91,9 @@ type Layout struct {
 	// The version in which the settings last changed. Only such a change goes into every partition's log.
 	Configured uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
 	// Oldest first. Only between nodes.
-	Tokens        []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The version in which groups were last recovered, or 0. A node with an older layout may be one that was given up.
+	Recovered     uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,13 @@ func (x *Layout) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Layout) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
 }
 
 type Node struct {
@@ -293,7 +302,9 @@ type Partition struct {
 	// The size of the whole at its last split, until this half has been seen to be much smaller.
 	BytesAtSplit uint64 `protobuf:"varint,12,opt,name=bytes_at_split,json=bytesAtSplit,proto3" json:"bytes_at_split,omitempty"`
 	// The move that is under way changes its number of replicas.
-	Resizing      bool `protobuf:"varint,13,opt,name=resizing,proto3" json:"resizing,omitempty"`
+	Resizing bool `protobuf:"varint,13,opt,name=resizing,proto3" json:"resizing,omitempty"`
+	// How often its group has been made anew from one survivor. A replica from before the last time takes no part.
+	Recoveries    uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +428,13 @@ func (x *Partition) GetResizing() bool {
 		return x.Resizing
 	}
 	return false
+}
+
+func (x *Partition) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
 }
 
 // Settings apply to the whole cluster.
@@ -567,7 +585,9 @@ type ReplicaStatus struct {
 	SmallerHalfPercent uint32 `protobuf:"varint,18,opt,name=smaller_half_percent,json=smallerHalfPercent,proto3" json:"smaller_half_percent,omitempty"`
 	Led                *Work  `protobuf:"bytes,19,opt,name=led,proto3" json:"led,omitempty"`
 	// The node that it knows to lead its group, or 0.
-	Leader        uint32 `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader uint32 `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Unless its disk is empty, or it is stopped.
+	Holding       *Holding `protobuf:"bytes,30,opt,name=holding,proto3" json:"holding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +760,13 @@ func (x *ReplicaStatus) GetLeader() uint32 {
 		return x.Leader
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetHolding() *Holding {
+	if x != nil {
+		return x.Holding
+	}
+	return nil
 }
 
 // Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
@@ -1610,7 +1637,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\"\xd6\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xf4\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1625,13 +1652,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"configured\x18\b \x01(\x04R\n" +
 	"configured\x12)\n" +
-	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\"x\n" +
+	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\x12\x1c\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xe0\x02\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x80\x03\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1647,7 +1675,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"other_half\x18\v \x01(\rR\totherHalf\x12$\n" +
 	"\x0ebytes_at_split\x18\f \x01(\x04R\fbytesAtSplit\x12\x1a\n" +
-	"\bresizing\x18\r \x01(\bR\bresizing\"\x92\x03\n" +
+	"\bresizing\x18\r \x01(\bR\bresizing\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x1e \x01(\rR\n" +
+	"recoveries\"\x92\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
@@ -1658,7 +1689,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\xd7\x04\n" +
+	"splitBytes\"\x86\x05\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -1682,7 +1713,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"middleSlot\x120\n" +
 	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\x12\"\n" +
 	"\x03led\x18\x13 \x01(\v2\x10.keelson.v1.WorkR\x03led\x12\x16\n" +
-	"\x06leader\x18\x14 \x01(\rR\x06leader\"g\n" +
+	"\x06leader\x18\x14 \x01(\rR\x06leader\x12-\n" +
+	"\aholding\x18\x1e \x01(\v2\x13.keelson.v1.HoldingR\aholding\"g\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
@@ -1762,7 +1794,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
-	"\vDUTY_REMOVE\x10\x022\xd8\x04\n" +
+	"\vDUTY_REMOVE\x10\x022\x8e\x05\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
@@ -1774,7 +1806,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\aSetDuty\x12\x13.keelson.v1.SetDuty\x1a\x12.keelson.v1.Layout\x12:\n" +
 	"\vSetReplicas\x12\x17.keelson.v1.SetReplicas\x1a\x12.keelson.v1.Layout\x12.\n" +
 	"\x05Split\x12\x11.keelson.v1.Split\x1a\x12.keelson.v1.Layout\x12;\n" +
-	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.OperationsB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.Operations\x124\n" +
+	"\aRecover\x12\x13.keelson.v1.Recover\x1a\x14.keelson.v1.RecoveryB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_cluster_proto_rawDescOnce sync.Once
@@ -1812,6 +1845,9 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Vouch)(nil),         // 18: keelson.v1.Vouch
 	(*Empty)(nil),         // 19: keelson.v1.Empty
 	(*Token)(nil),         // 20: keelson.v1.Token
+	(*Holding)(nil),       // 21: keelson.v1.Holding
+	(*Recover)(nil),       // 22: keelson.v1.Recover
+	(*Recovery)(nil),      // 23: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
@@ -1820,41 +1856,44 @@ var file_api_cluster_proto_depIdxs = []int32{
 	20, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
 	6,  // 5: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	7,  // 6: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	2,  // 7: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	5,  // 8: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	1,  // 9: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	8,  // 10: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	10, // 11: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	10, // 12: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 13: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	12, // 14: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	19, // 15: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	19, // 16: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	19, // 17: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	13, // 18: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	18, // 19: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	17, // 20: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	14, // 21: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	15, // 22: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	16, // 23: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	19, // 24: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	1,  // 25: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	9,  // 26: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	8,  // 27: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 28: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 29: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	19, // 30: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	19, // 31: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 32: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 33: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 34: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	11, // 35: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	25, // [25:36] is the sub-list for method output_type
-	14, // [14:25] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	21, // 6: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	7,  // 7: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	2,  // 8: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	5,  // 9: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	1,  // 10: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	8,  // 11: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	10, // 12: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	10, // 13: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 14: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	12, // 15: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	19, // 16: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	19, // 17: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	19, // 18: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	13, // 19: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	18, // 20: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	17, // 21: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	14, // 22: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	15, // 23: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	16, // 24: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	19, // 25: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	22, // 26: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	1,  // 27: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	9,  // 28: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	8,  // 29: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 30: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 31: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	19, // 32: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	19, // 33: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 34: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 35: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 36: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	11, // 37: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	23, // 38: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -1863,6 +1902,7 @@ func file_api_cluster_proto_init() {
 		return
 	}
 	file_api_access_proto_init()
+	file_api_recovery_proto_init()
 	file_api_cluster_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -55,6 +55,8 @@ const (
 	ClusterSplitProcedure = "/keelson.v1.Cluster/Split"
 	// ClusterListOperationsProcedure is the fully-qualified name of the Cluster's ListOperations RPC.
 	ClusterListOperationsProcedure = "/keelson.v1.Cluster/ListOperations"
+	// ClusterRecoverProcedure is the fully-qualified name of the Cluster's Recover RPC.
+	ClusterRecoverProcedure = "/keelson.v1.Cluster/Recover"
 )
 
 // ClusterClient is a client for the keelson.v1.Cluster service.
@@ -77,6 +79,8 @@ type ClusterClient interface {
 	Split(context.Context, *api.Split) (*api.Layout, error)
 	// ListOperations is a part of Status, and asks only the nodes that are concerned.
 	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
+	// Recover returns once each group's heir has been told to go on. It needs no directory.
+	Recover(context.Context, *api.Recover) (*api.Recovery, error)
 }
 
 // NewClusterClient constructs a client for the keelson.v1.Cluster service. By default, it uses the
@@ -156,6 +160,12 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(clusterMethods.ByName("ListOperations")),
 			connect.WithClientOptions(opts...),
 		),
+		recover: connect.NewClient[api.Recover, api.Recovery](
+			httpClient,
+			baseURL+ClusterRecoverProcedure,
+			connect.WithSchema(clusterMethods.ByName("Recover")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -172,6 +182,7 @@ type clusterClient struct {
 	setReplicas    *connect.Client[api.SetReplicas, api.Layout]
 	split          *connect.Client[api.Split, api.Layout]
 	listOperations *connect.Client[api.Empty, api.Operations]
+	recover        *connect.Client[api.Recover, api.Recovery]
 }
 
 // Init calls keelson.v1.Cluster.Init.
@@ -273,6 +284,15 @@ func (c *clusterClient) ListOperations(ctx context.Context, req *api.Empty) (*ap
 	return nil, err
 }
 
+// Recover calls keelson.v1.Cluster.Recover.
+func (c *clusterClient) Recover(ctx context.Context, req *api.Recover) (*api.Recovery, error) {
+	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterHandler is an implementation of the keelson.v1.Cluster service.
 type ClusterHandler interface {
 	Init(context.Context, *api.Init) (*api.Layout, error)
@@ -293,6 +313,8 @@ type ClusterHandler interface {
 	Split(context.Context, *api.Split) (*api.Layout, error)
 	// ListOperations is a part of Status, and asks only the nodes that are concerned.
 	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
+	// Recover returns once each group's heir has been told to go on. It needs no directory.
+	Recover(context.Context, *api.Recover) (*api.Recovery, error)
 }
 
 // NewClusterHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -368,6 +390,12 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(clusterMethods.ByName("ListOperations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterRecoverHandler := connect.NewUnaryHandlerSimple(
+		ClusterRecoverProcedure,
+		svc.Recover,
+		connect.WithSchema(clusterMethods.ByName("Recover")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.Cluster/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterInitProcedure:
@@ -392,6 +420,8 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterSplitHandler.ServeHTTP(w, r)
 		case ClusterListOperationsProcedure:
 			clusterListOperationsHandler.ServeHTTP(w, r)
+		case ClusterRecoverProcedure:
+			clusterRecoverHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -443,4 +473,8 @@ func (UnimplementedClusterHandler) Split(context.Context, *api.Split) (*api.Layo
 
 func (UnimplementedClusterHandler) ListOperations(context.Context, *api.Empty) (*api.Operations, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.ListOperations is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Recover(context.Context, *api.Recover) (*api.Recovery, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Recover is not implemented"))
 }

@@ -301,6 +301,9 @@ func (d *Driver) accept(layout *api.Layout) error {
 	if ours := d.Layout(); ours != nil && ours.ClusterId != layout.ClusterId {
 		return fmt.Errorf("the node belongs to cluster %s, not %s", layout.ClusterId, ours.ClusterId)
 	}
+	if layout.Version < d.Layout().GetRecovered() {
+		return errors.New("the node has not heard that the cluster was recovered, and may be one that was given up")
+	}
 	return nil
 }
 

@@ -55,7 +55,7 @@ func (m *member) dialLink(ctx context.Context, node uint32, to gateway.Target) (
 		if hosted == nil {
 			return nil, errNoReplica
 		}
-		err = hosted.Link(ctx, to.Follower, func() (far *transport.Conn, _ error) {
+		err = m.link(ctx, hosted, to.Follower, func() (far *transport.Conn, _ error) {
 			link, far = transport.Pipe()
 			return far, nil
 		})
@@ -90,7 +90,7 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
 	default:
-		err = hosted.Link(r.Context(), purpose == followerLink, accept)
+		err = m.link(r.Context(), hosted, purpose == followerLink, accept)
 	}
 	if err != nil && !answered {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

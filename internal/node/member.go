@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/gossip"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/transport"
 )
@@ -40,6 +41,8 @@ type member struct {
 	public, trusted *driver.Driver
 	applicants      chan *applicant
 	running         sync.WaitGroup
+	// introduced is closed once the node has asked around whether it is still part of the cluster.
+	introduced chan struct{}
 
 	// mu orders changes of the layout. Each closes and replaces outdated.
 	mu       sync.Mutex
@@ -52,6 +55,7 @@ type member struct {
 func (n *Node) become(identity *nodepb.Identity) (err error) {
 	layout := identity.Layout
 	m := &member{node: n, id: identity.Node, applicants: make(chan *applicant, maxApplicants), outdated: make(chan struct{})}
+	m.introduced = make(chan struct{})
 	m.layout.Store(layout)
 	m.gateway, m.replicas = gateway.New(layout, m.dialLink), newReplicas(m)
 	m.keyring = access.NewKeyring(layout, m.fetchLayout)
@@ -66,11 +70,36 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 	_, _, _ = m.replicas.settle(n.ctx) // keep does so again, and minds the outcome
 	n.member.Store(m)
 	m.running.Go(func() { m.keepDisk(n.ctx, layout) })
-	for _, duty := range []func(context.Context){m.replicas.keep, m.gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds} {
+	for _, duty := range []func(context.Context){m.replicas.keep, m.introduce, m.gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds} {
 		m.running.Go(func() { duty(n.ctx) })
 	}
 	n.logger.Info("the node is part of a cluster", "cluster", layout.ClusterId, "node", m.id, "replicas", len(m.replicas.all()))
 	return nil
+}
+
+// introduce comes before any replica here answers a client. Two nodes that were given up, and that come back
+// together, are a majority of their old groups.
+func (m *member) introduce(ctx context.Context) {
+	layout := m.layout.Load()
+	var peers []string
+	for _, p := range m.ownPart(layout) {
+		for _, id := range p.Hosts() {
+			peers = append(peers, layout.Addr(id))
+		}
+	}
+	if m.gossip.Introduce(ctx, peers); ctx.Err() == nil {
+		close(m.introduced)
+	}
+}
+
+// link is hosted.Link, once the node has been introduced.
+func (m *member) link(ctx context.Context, hosted *hosting.Hosted, follower bool, accept func() (*transport.Conn, error)) error {
+	select {
+	case <-m.introduced:
+		return hosted.Link(ctx, follower, accept)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // connect makes a client of the node's own gateway.

@@ -96,16 +96,20 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 	if layout == nil {
 		return nil, errEmpty
 	}
-	var ids []uint32
-	for _, node := range layout.Nodes {
-		ids = append(ids, node.Id)
-	}
+	ids := nodeIDs(layout)
 	statuses := s.askEach(ctx, layout, ids)
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
 	for _, id := range ids {
 		status.Nodes = append(status.Nodes, statuses[id])
 	}
 	return status, nil
+}
+
+func nodeIDs(layout *api.Layout) (ids []uint32) {
+	for _, node := range layout.Nodes {
+		ids = append(ids, node.Id)
+	}
+	return ids
 }
 
 func (s clusterService) askEach(ctx context.Context, layout *api.Layout, ids []uint32) placement.Statuses {

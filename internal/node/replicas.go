@@ -161,7 +161,11 @@ func (rs *replicas) awaitsFork(ctx context.Context, p *api.Partition) bool {
 // deliver starts a new half from its parent's fork.
 func (rs *replicas) deliver(ctx context.Context, child *replica.Offspring) error {
 	return rs.inTurn(ctx, func() error {
-		if rs.unwanted(rs.member.layout.Load(), child.Group) { // It has been here, and has moved on.
+		layout := rs.member.layout.Load()
+		if rs.unwanted(layout, child.Group) { // It has been here, and has moved on.
+			return nil
+		}
+		if p := layout.Partition(child.Group); p != nil && p.Recoveries < child.Recoveries() {
 			return nil
 		}
 		rs.stop(child.Group)

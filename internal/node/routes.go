@@ -29,7 +29,7 @@ func (n *Node) routes() *access.Mux {
 	mux.Service(access.Methods{
 		"Status": access.Monitor, "LocalStatus": access.Monitor, "GetLayout": access.Monitor, "ListOperations": access.Monitor,
 		"Init": access.ClusterAdmin, "Configure": access.ClusterAdmin, "Vouch": access.ClusterAdmin, "HandOver": access.ClusterAdmin,
-		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin,
+		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin, "Recover": access.ClusterAdmin,
 	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,
@@ -38,6 +38,7 @@ func (n *Node) routes() *access.Mux {
 	mux.HandleFunc(LinksPath+"{partition}/{purpose}", access.Peer, n.serveLink)
 	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))
 	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options(), plain))
+	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(succession{n}, bounded, plain))
 	mux.Service(access.Methods{"Compare": access.Peer, "Confirm": access.Peer})(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
 
 	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, bounded))

@@ -118,7 +118,8 @@ func (c *courier) channelTo(to *api.Partition) *channel {
 func (c *courier) send(ch *channel) {
 	batch := &viewpb.RelayBatch{Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd}
 	if ch.sent > 0 {
-		batch.After, batch.AfterFrom = ch.queue[ch.sent-1].Number, ch.queue[ch.sent-1].From
+		last := ch.queue[ch.sent-1]
+		batch.After, batch.AfterFrom, batch.AfterTerm = last.Number, last.From, last.Term
 	}
 	first := ch.sent
 	for size := 0; ch.sent < min(len(ch.queue), first+entryRequests) && size < entryBytes; ch.sent++ {

@@ -181,7 +181,7 @@ func (l *leader) newConfig() *viewpb.Config {
 	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
 		return nil
 	}
-	config := &viewpb.Config{LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings}
+	config := &viewpb.Config{LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered}
 	if known.LayoutVersion == 0 {
 		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))
 	}

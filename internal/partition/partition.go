@@ -70,7 +70,7 @@ func (p *Partition) SetLayout(layout *api.Layout) {
 }
 
 func placement(p *api.Partition) *replica.Placement {
-	return &replica.Placement{Version: p.GetPlaced(), Nodes: p.GetNodes(), Leaving: p.GetLeaving()}
+	return &replica.Placement{Version: p.GetPlaced(), Nodes: p.GetNodes(), Leaving: p.GetLeaving(), Recoveries: p.GetRecoveries()}
 }
 
 // Commands counts those applied since Open.
@@ -201,6 +201,8 @@ func (m *machine) Lead(leading bool) {
 	}
 	m.host.Leading(leading)
 }
+
+func (m *machine) Leap(times uint64) { m.views.Leap(times * replica.LeapSize) }
 
 func viewTime(at replica.Stamp) state.Time {
 	return state.Time{Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000}

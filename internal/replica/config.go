@@ -40,6 +40,9 @@ type Machine interface {
 	// Lead(true): this replica leads, and has applied its whole log.
 	// Lead(false): it has stopped; what it proposed may or may not apply.
 	Lead(leading bool)
+	// Leap says that entries after the last may have been applied elsewhere, and are lost. Whatever the
+	// Machine counts should pass what it can have reached in them: by LeapSize, so many times. Load follows.
+	Leap(times uint64)
 }
 
 // Witness remembers what the replica has acknowledged, in a place that outlives

@@ -77,7 +77,7 @@ func (r *Replica) applyFork(child uint32) {
 }
 
 func (r *Replica) beginFork(fork *replicapb.Fork) {
-	if findMember(fork.Founders, r.home.member) == nil {
+	if findMember(fork.Founders, r.home.member) == nil && !r.isHeir() { // an heir may have been a learner
 		return
 	}
 	r.forks.unsettled = true
@@ -152,6 +152,10 @@ func (o *Offspring) Settle(cfg Config) error {
 	}
 	return f.makeHome(h, o.state, at, cfg.Log)
 }
+
+// Recoveries is that of the parent at the fork. It is above the child's only if an heir of the parent has
+// lost the first fork and made a second, which must then be dropped.
+func (o *Offspring) Recoveries() uint32 { return o.fork.Founders.Recoveries }
 
 // deliver runs off the loop.
 func (o *Offspring) deliver(cfg Config) error {

@@ -51,6 +51,7 @@ type group struct {
 	acked    int               // the length of the history that some proposer has seen applied
 	barriers int
 	padding  int
+	losses   []loss
 }
 
 type applied struct {
@@ -415,6 +416,9 @@ func (p *proc) Load(s *store.Store) {
 
 func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 	g, entry := p.g, applied{index, binary.BigEndian.Uint64(data), at}
+	if g.isLost(p.id, index) {
+		return
+	}
 	if p.count == len(g.history) {
 		p.checkNew(entry)
 		g.history = append(g.history, entry)
@@ -447,6 +451,8 @@ func (p *proc) checkNew(e applied) {
 	passed := (g.proposed[e.number] - g.proposed[last.number]).Microseconds()
 	p.require(e.at.Steady-last.at.Steady <= passed, "steady time gained %d µs in %d µs", e.at.Steady-last.at.Steady, passed)
 }
+
+func (p *proc) Leap(uint64) {}
 
 func (p *proc) Lead(leading bool) {
 	p.require(leading != p.leading, "Lead(%v) came twice", leading)

@@ -17,7 +17,7 @@ func (g *group) plan(nodes ...uint32) {
 	g.note("place the group on %v", nodes)
 	leaving := slices.Concat(g.placement.Nodes, g.placement.Leaving)
 	leaving = slices.DeleteFunc(leaving, func(id uint32) bool { return slices.Contains(nodes, id) })
-	g.ids, g.placement = nodes, &replica.Placement{Version: g.placement.Version + 1, Nodes: nodes, Leaving: leaving}
+	g.ids, g.placement = nodes, &replica.Placement{Version: g.placement.Version + 1, Nodes: nodes, Leaving: leaving, Recoveries: g.placement.Recoveries}
 }
 
 func (g *group) tell(ids ...uint32) {
@@ -47,7 +47,7 @@ func (g *group) arrive() {
 		g.Node(id).SwapDisk(nil)
 		delete(g.told, id)
 	}
-	g.placement = &replica.Placement{Version: g.placement.Version, Nodes: g.ids}
+	g.placement = &replica.Placement{Version: g.placement.Version, Nodes: g.ids, Recoveries: g.placement.Recoveries}
 	g.tell(g.running()...)
 }
 

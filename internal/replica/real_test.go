@@ -123,6 +123,7 @@ func (l *loop) Send(to uint32, m *replicapb.Message) {
 }
 
 func (l *loop) Load(s *store.Store) { l.store = s }
+func (l *loop) Leap(uint64)         {}
 func (l *loop) Lead(leading bool)   { l.leading, l.applied = leading, map[uint64]func(){} }
 
 func (l *loop) Apply(index uint64, _ replica.Stamp, data []byte) {

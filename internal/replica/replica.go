@@ -75,6 +75,7 @@ type Replica struct {
 	doubt    *doubt    // nil once the disk is proven
 	incoming *incoming // the snapshot being fetched
 	partial  partial
+	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
 	leftover []string // folders set aside, to delete once this replica is whole
 }
 
@@ -190,6 +191,7 @@ func (r *Replica) advance() {
 		r.drain()
 	}
 	r.startInstall()
+	r.refound()
 	r.checkRest()
 }
 

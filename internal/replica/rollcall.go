@@ -282,11 +282,15 @@ func (r *Replica) beyondRepair() bool {
 
 // settleDoubt moves a replica along the first way out of doubt.
 func (r *Replica) settleDoubt() {
-	if !r.standsAside() && r.isRemoved(r.home.member) {
+	switch {
+	case r.standsAside():
+	case r.isRemoved(r.home.member):
 		r.startDoubt("the group has removed this member")
+	case r.isSuperseded():
+		r.startDoubt("an operator has recovered the group")
 	}
 	d := r.doubt
-	if d == nil {
+	if d == nil || r.isSuperseded() {
 		return
 	}
 	if !d.resumed {

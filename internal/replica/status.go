@@ -136,6 +136,10 @@ func (r *Replica) waiting() string {
 		return fmt.Sprintf("waiting for a snapshot from node %d: %d of %d files to go", nodeOf(in.offer.From), in.left(), len(in.offer.Files))
 	case r.isLeftBehind():
 		return "the group has moved to other nodes"
+	case r.isHeir():
+		return "applying all of its log, to make the group anew"
+	case r.log != nil && r.isSuperseded():
+		return "the group is being recovered; if no replica comes to lead, run `keelson cluster recover` again"
 	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:

@@ -227,10 +227,13 @@ func executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Ef
 }
 
 func configure(tx *state.Tx, config *viewpb.Config) {
-	retention := tx.Settings().GetStreamRetentionMs()
+	retention, recovered := tx.Settings().GetStreamRetentionMs(), tx.Config().Recovered
 	tx.Enter("")
 	if tx.Configure(config); tx.Settings().GetStreamRetentionMs() != retention {
 		stream.DefaultChanged(tx, retention)
+	}
+	if tx.Config().Recovered != recovered {
+		workflow.OpenInquest(tx)
 	}
 }
 
@@ -261,7 +264,7 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return queue.Due(tx, row, at)
 	case limit.Gates, limit.Reviews:
 		return limit.Due(tx, row, at)
-	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits:
+	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Inquests:
 		return workflow.Due(tx, row, at, executeGuarded)
 	}
 	return 1

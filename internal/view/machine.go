@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view/workflow"
 )
 
 // Version is the newest Entry.Version that this code can apply.
@@ -126,6 +127,13 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.Sweep(uncount)
 	out.Woken, out.Tally = tx.End(), tx.Tally
 	return out, nil
+}
+
+// Leap is for a state that goes on without entries which came after it. It is no entry, so only one replica may do it.
+func (m *Machine) Leap(by uint64) {
+	m.tx.Leap(by)
+	workflow.Bereave(m.tx)
+	m.tx.End()
 }
 
 func (m *Machine) command(data []byte, poll bool) []byte {

@@ -51,7 +51,7 @@ func (r *round) advanceSplits() {
 func (r *round) divide(g *group) {
 	upper := &api.Partition{
 		Slot: g.SplitAt, SlotEnd: g.SlotEnd, Nodes: slices.Clone(g.Nodes), Placed: g.Placed,
-		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.Bytes,
+		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.GetBytes(), Recoveries: g.Recoveries,
 	}
 	for _, p := range r.layout.Partitions {
 		upper.Id = max(upper.Id, p.Id+1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +37,8 @@ type trial struct {
 	*testing.T
 	*cluster.Cluster
 	ctx context.Context
+	// steps is the file that its worker writes to, if it has one.
+	steps string
 }
 
 func newTrial(t *testing.T) *trial {
@@ -47,7 +50,7 @@ func newTrialOf(t *testing.T, opts cluster.Options) *trial {
 	c := clustertest.Start(t, opts)
 	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
 	t.Cleanup(cancel)
-	tr := &trial{t, c, ctx}
+	tr := &trial{T: t, Cluster: c, ctx: ctx}
 	t.Cleanup(func() { tr.check(chaos.CheckLogs(c.All())) })
 	return tr
 }
@@ -123,7 +126,14 @@ func (t *trial) progress(load *chaos.Load) {
 func (t *trial) judge(load *chaos.Load, tested ...history.Promise) {
 	t.Helper()
 	t.check(chaos.Settle(t.ctx, t.Cluster, load))
-	for _, v := range history.Check(load.Ops()) {
+	ops := load.Ops()
+	if t.steps != "" {
+		lines, unreadable := os.ReadFile(t.steps)
+		steps, malformed := history.Read(lines)
+		t.check(unreadable, malformed)
+		ops = append(ops, steps...)
+	}
+	for _, v := range history.Check(ops) {
 		if len(v.Broken) > 0 {
 			t.Errorf("%s: broken %d times, first: %s", v.Promise, len(v.Broken), v.Broken[0])
 		}

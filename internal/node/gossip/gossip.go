@@ -131,6 +131,19 @@ func (g *Gossip) Run(ctx context.Context) {
 	}
 }
 
+// Introduce calls some nodes, the neighbours and the seeds, and returns once each has answered or failed to.
+func (g *Gossip) Introduce(ctx context.Context, addrs []string) {
+	addrs = slices.Concat(addrs, neighbours(g.cfg.Layout(), g.cfg.Addr), g.cfg.Seeds)
+	slices.Sort(addrs)
+	var all sync.WaitGroup
+	for _, addr := range slices.Compact(addrs) {
+		if addr != g.cfg.Addr {
+			all.Go(func() { g.call(ctx, addr) })
+		}
+	}
+	all.Wait()
+}
+
 // neighbours makes the nodes a de Bruijn graph: the one at place i tells those from fanOut*i on. From
 // anywhere, a wave reaches n nodes in log(n) hops, by fanOut different ways.
 func neighbours(layout *api.Layout, own string) (addrs []string) {

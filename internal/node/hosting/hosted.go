@@ -156,6 +156,7 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 				status.Behind = append(status.Behind, m.Node)
 			}
 		}
+		status.Leader, status.Holding = s.Leader, holding(l.partition.Holding())
 		if s.Mismatch != "" {
 			status.Problem = s.Mismatch
 		}
@@ -165,6 +166,22 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
 	}
 	return <-answer
+}
+
+func holding(h *replica.Holding) *api.Holding {
+	if h == nil {
+		return nil
+	}
+	return &api.Holding{
+		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
+		Table: h.Table, Voters: h.Voters, OldVoters: h.OldVoters,
+	}
+}
+
+// Refound is that of the replica. It is false while the replica is closed.
+func (h *Hosted) Refound(ctx context.Context, recoveries uint32) (over bool) {
+	answer := make(chan bool, 1)
+	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries) }) == nil && <-answer
 }
 
 // MayFork is false once the replica is known not to be about to make the child that begins at a slot.

@@ -65,6 +65,15 @@ func (l *loop) closeUnfitLinks() {
 	}
 }
 
+// closeLinks has every gateway dial again, which one on a node that was given up cannot.
+func (l *loop) closeLinks() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for link := range l.links {
+		go link.Close()
+	}
+}
+
 // watchTurns notices a loop that hangs in a read of the disk. Its peers soon elect another leader,
 // but it cannot hear of that, and its connections look alive.
 func (l *loop) watchTurns() {

@@ -122,6 +122,9 @@ func (l *loop) turn() (again bool) {
 		l.partition.Tick()
 	}
 	if newest := l.layout.Load(); newest != l.layoutInUse {
+		if newest.Recovered != l.layoutInUse.Recovered {
+			l.closeLinks()
+		}
 		l.layoutInUse = newest
 		l.partition.SetLayout(newest)
 		l.dropRemovedPeers()

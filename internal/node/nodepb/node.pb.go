@@ -205,6 +205,67 @@ func (x *Version) GetAddr() string {
 	return ""
 }
 
+type Bequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Layout    *api.Layout            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// There is no copy, and none is needed.
+	FromNothing   bool `protobuf:"varint,3,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bequest) Reset() {
+	*x = Bequest{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bequest) ProtoMessage() {}
+
+func (x *Bequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
+func (*Bequest) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Bequest) GetLayout() *api.Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Bequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Bequest) GetFromNothing() bool {
+	if x != nil {
+		return x.FromNothing
+	}
+	return false
+}
+
 var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
@@ -224,7 +285,11 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr2s\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr\"v\n" +
+	"\aBequest\x12*\n" +
+	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
+	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing2s\n" +
 	"\bFounding\x123\n" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x10.keelson.v1.Node\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
@@ -232,7 +297,10 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2s\n" +
 	"\x06Gossip\x124\n" +
 	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.Layout\x123\n" +
-	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
+	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty2B\n" +
+	"\n" +
+	"Succession\x124\n" +
+	"\bBequeath\x12\x15.keelson.node.Bequest\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
 
 var (
 	file_internal_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -246,32 +314,36 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Identity)(nil),    // 0: keelson.node.Identity
 	(*Application)(nil), // 1: keelson.node.Application
 	(*Version)(nil),     // 2: keelson.node.Version
-	(*api.Layout)(nil),  // 3: keelson.v1.Layout
-	(*api.Node)(nil),    // 4: keelson.v1.Node
-	(*api.Empty)(nil),   // 5: keelson.v1.Empty
+	(*Bequest)(nil),     // 3: keelson.node.Bequest
+	(*api.Layout)(nil),  // 4: keelson.v1.Layout
+	(*api.Node)(nil),    // 5: keelson.v1.Node
+	(*api.Empty)(nil),   // 6: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	3, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
-	0, // 1: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
-	0, // 2: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	1, // 3: keelson.node.Admission.Admit:input_type -> keelson.node.Application
-	2, // 4: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	2, // 5: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	4, // 6: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
-	5, // 7: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	3, // 8: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	3, // 9: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
-	5, // 10: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	6, // [6:11] is the sub-list for method output_type
-	1, // [1:6] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	4, // 1: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	0, // 2: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
+	0, // 3: keelson.node.Founding.Found:input_type -> keelson.node.Identity
+	1, // 4: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	2, // 5: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	2, // 6: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	3, // 7: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	5, // 8: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
+	6, // 9: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	4, // 10: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4, // 11: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
+	6, // 12: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	6, // 13: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	8, // [8:14] is the sub-list for method output_type
+	2, // [2:8] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
@@ -285,9 +357,9 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_internal_node_nodepb_node_proto_goTypes,
 		DependencyIndexes: file_internal_node_nodepb_node_proto_depIdxs,

@@ -1144,7 +1144,9 @@ type Members struct {
 	// Where the group is, or is going.
 	Placement *Placement `protobuf:"bytes,4,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The version of the last placement at which it has arrived.
-	Reached       uint64 `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"`
+	Reached uint64 `protobuf:"varint,5,opt,name=reached,proto3" json:"reached,omitempty"`
+	// How often the group has been made anew from one survivor.
+	Recoveries    uint32 `protobuf:"varint,6,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1212,13 @@ func (x *Members) GetPlacement() *Placement {
 func (x *Members) GetReached() uint64 {
 	if x != nil {
 		return x.Reached
+	}
+	return 0
+}
+
+func (x *Members) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
 	}
 	return 0
 }
@@ -1301,7 +1310,9 @@ type Placement struct {
 	// Each should have one voter.
 	Nodes []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// All other nodes that may still have a member.
-	Leaving       []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// A table with fewer is void.
+	Recoveries    uint32 `protobuf:"varint,4,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1366,13 @@ func (x *Placement) GetLeaving() []uint32 {
 		return x.Leaving
 	}
 	return nil
+}
+
+func (x *Placement) GetRecoveries() uint32 {
+	if x != nil {
+		return x.Recoveries
+	}
+	return 0
 }
 
 var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
@@ -1452,23 +1470,29 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
-	"\bfounders\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\bfounders\"\xcf\x01\n" +
+	"\bfounders\x18\x03 \x01(\v2\x18.keelson.replica.MembersR\bfounders\"\xef\x01\n" +
 	"\aMembers\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12+\n" +
 	"\x04list\x18\x02 \x03(\v2\x17.keelson.replica.MemberR\x04list\x12)\n" +
 	"\x02at\x18\x03 \x01(\v2\x19.keelson.replica.PositionR\x02at\x128\n" +
 	"\tplacement\x18\x04 \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\x12\x18\n" +
-	"\areached\x18\x05 \x01(\x04R\areached\"\x82\x01\n" +
+	"\areached\x18\x05 \x01(\x04R\areached\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x06 \x01(\rR\n" +
+	"recoveries\"\x82\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bincoming\x18\x04 \x01(\bR\bincoming\x12\x1a\n" +
-	"\boutgoing\x18\x05 \x01(\bR\boutgoing\"U\n" +
+	"\boutgoing\x18\x05 \x01(\bR\boutgoing\"u\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\rR\aleavingB0Z.keelson.dev/keelson/internal/replica/replicapbb\x06proto3"
+	"\aleaving\x18\x03 \x03(\rR\aleaving\x12\x1e\n" +
+	"\n" +
+	"recoveries\x18\x04 \x01(\rR\n" +
+	"recoveriesB0Z.keelson.dev/keelson/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_replica_proto_rawDescOnce sync.Once

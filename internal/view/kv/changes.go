@@ -71,6 +71,12 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 		return nil, 0, api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the present one, %d: "+
 			"pass on one that a watch of these keys gave", *q.After, tx.Last())
 	}
+	if tx.Lost(*q.After) {
+		err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes before position %d were lost, in part, when the partition was recovered: "+
+			"read the keys again, and watch from there", *q.After)
+		err.Offset = tx.Last()
+		return nil, 0, err
+	}
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
 	if !unchanged(tx, q) {
 		var log viewpb.ChangeLog

@@ -5,6 +5,9 @@
 // receiver needs only the highest that it has applied from each sender, and neither side needs to
 // know who owns which slots. The leader does the carrying.
 //
+// There is a mark for each of a sender's terms. A recovered partition keeps entries that the lost
+// majority may have replaced, and only the term tells their messages from those that took their numbers.
+//
 // Both halves of a split inherit the marks, and the outbox. So two may carry one message, and the
 // new half's own cannot overtake what its slots had sent before.
 package relay
@@ -31,7 +34,7 @@ func Send(tx *state.Tx, slot uint32, body []byte) {
 func SendTo(tx *state.Tx, view viewpb.RelayMessage_View, slot uint32, body []byte) {
 	number := tx.Next()
 	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{
-		Number: number, Namespace: tx.Namespace, Slot: slot, View: view, Body: body, From: tx.Config().Partition,
+		Number: number, Namespace: tx.Namespace, Slot: slot, View: view, Body: body, From: tx.Config().Partition, Term: tx.Term(),
 	})
 	tx.Wake(Sent)
 }
@@ -61,26 +64,26 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 		return api.Errorf(api.Code_CODE_MOVED, "partition %d owns the slots %d to %d, not %d to %d",
 			config.Partition, config.Slot, config.SlotEnd-1, batch.Slot, batch.SlotEnd-1)
 	}
-	if batch.After > mark(tx, batch.AfterFrom) {
+	if batch.After > mark(tx, batch.AfterFrom, batch.AfterTerm) {
 		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.AfterFrom)
 	}
 	for rest := batch.Messages; len(rest) > 0; {
-		from := rest[0].From
-		applied := mark(tx, from)
-		for ; len(rest) > 0 && rest[0].From == from; rest = rest[1:] {
+		from, term := rest[0].From, rest[0].Term
+		applied := mark(tx, from, term)
+		for ; len(rest) > 0 && rest[0].From == from && rest[0].Term == term; rest = rest[1:] {
 			if message := rest[0]; message.Number > applied {
 				applied = message.Number
 				deliver(message)
 			}
 		}
-		tx.Put(inboxKey(tx, from), binary.BigEndian.AppendUint64(nil, applied))
+		tx.Put(inboxKey(tx, from, term), binary.BigEndian.AppendUint64(nil, applied))
 	}
 	return nil
 }
 
-// mark is the highest number that has been applied from a partition.
-func mark(tx *state.Tx, from uint32) uint64 {
-	if value, ok := tx.Get(inboxKey(tx, from)); ok {
+// mark is the highest number that has been applied from one term of a partition.
+func mark(tx *state.Tx, from uint32, term uint64) uint64 {
+	if value, ok := tx.Get(inboxKey(tx, from, term)); ok {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0
@@ -90,6 +93,6 @@ func outboxKey(tx *state.Tx, number uint64) state.Key {
 	return tx.BareKey(state.Outbox).Uint(number).In(state.WholePartition)
 }
 
-func inboxKey(tx *state.Tx, from uint32) state.Key {
-	return tx.BareKey(state.Inbox).Uint(uint64(from)).In(state.WholePartition)
+func inboxKey(tx *state.Tx, from uint32, term uint64) state.Key {
+	return tx.BareKey(state.Inbox).Uint(uint64(from)).Uint(term).In(state.WholePartition)
 }

@@ -34,7 +34,7 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 		next.Partition, next.Slot, next.SlotEnd, next.Ceded = ceded.Partition, ceded.Slot, ceded.SlotEnd, nil
 	}
 	if config.LayoutVersion > next.LayoutVersion {
-		next.LayoutVersion, next.Settings = config.LayoutVersion, config.Settings
+		next.LayoutVersion, next.Settings, next.Recovered = config.LayoutVersion, config.Settings, config.Recovered
 	}
 	tx.saveConfig(next)
 }

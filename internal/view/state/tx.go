@@ -130,6 +130,9 @@ func (tx *Tx) Settings() *api.Settings { return tx.config.Settings }
 // Owns tells whether a slot is this partition's.
 func (tx *Tx) Owns(slot uint32) bool { return tx.config.Slot <= slot && slot < tx.config.SlotEnd }
 
+// Term is that of the present entry.
+func (tx *Tx) Term() uint64 { return tx.head.Term }
+
 // TermBegan is the steady time of the present leader's first entry.
 func (tx *Tx) TermBegan() int64 { return tx.head.TermBeganMs }
 
@@ -147,6 +150,16 @@ func (tx *Tx) Next() uint64 {
 
 // Last is the highest number that Next has given.
 func (tx *Tx) Last() uint64 { return tx.head.Counter }
+
+// Leap passes over numbers that lost entries may have given out.
+func (tx *Tx) Leap(by uint64) {
+	tx.head.LeaptFrom = tx.head.Counter
+	tx.head.Counter += by
+	tx.head.LeaptTo = tx.head.Counter
+}
+
+// Lost tells whether a number is one that the last Leap passed over.
+func (tx *Tx) Lost(number uint64) bool { return tx.head.LeaptFrom < number && number < tx.head.LeaptTo }
 
 // Atomically keeps fn's writes only if it succeeds.
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {

@@ -249,7 +249,9 @@ type Config struct {
 	SlotEnd       uint32                 `protobuf:"varint,4,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	Settings      *api.Settings          `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The last split. Only the state has it, so that the new half can learn from it who it is.
-	Ceded         *Split `protobuf:"bytes,6,opt,name=ceded,proto3" json:"ceded,omitempty"`
+	Ceded *Split `protobuf:"bytes,6,opt,name=ceded,proto3" json:"ceded,omitempty"`
+	// As in the layout.
+	Recovered     uint64 `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Config) GetCeded() *Split {
 	return nil
 }
 
+func (x *Config) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 // Head is the one row that every entry writes.
 type Head struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -343,7 +352,10 @@ type Head struct {
 	// After a split: the key from which the other half's rows have yet to be deleted.
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
-	Limited       bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
+	// At the last recovery, the counter leapt from the one to the other.
+	LeaptFrom     uint64 `protobuf:"varint,20,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
+	LeaptTo       uint64 `protobuf:"varint,21,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +451,20 @@ func (x *Head) GetLimited() bool {
 		return x.Limited
 	}
 	return false
+}
+
+func (x *Head) GetLeaptFrom() uint64 {
+	if x != nil {
+		return x.LeaptFrom
+	}
+	return 0
+}
+
+func (x *Head) GetLeaptTo() uint64 {
+	if x != nil {
+		return x.LeaptTo
+	}
+	return 0
 }
 
 // Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
@@ -624,8 +650,10 @@ type RelayMessage struct {
 	Slot      uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	Body      []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// The partition that numbered it. After a split, both halves carry what the old one had not delivered.
-	From          uint32            `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
-	View          RelayMessage_View `protobuf:"varint,10,opt,name=view,proto3,enum=keelson.view.RelayMessage_View" json:"view,omitempty"`
+	From uint32            `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
+	View RelayMessage_View `protobuf:"varint,10,opt,name=view,proto3,enum=keelson.view.RelayMessage_View" json:"view,omitempty"`
+	// That of the entry that sent it.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +730,13 @@ func (x *RelayMessage) GetView() RelayMessage_View {
 	return RelayMessage_VIEW_WORKFLOW
 }
 
+func (x *RelayMessage) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // RelayBatch holds the next of a partition's messages for a range of slots.
 type RelayBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -710,6 +745,7 @@ type RelayBatch struct {
 	// The message for this range before the first one here, or 0 if that is known to have been applied.
 	After         uint64          `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	AfterFrom     uint32          `protobuf:"varint,1,opt,name=after_from,json=afterFrom,proto3" json:"after_from,omitempty"`
+	AfterTerm     uint64          `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	Messages      []*RelayMessage `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,6 +809,13 @@ func (x *RelayBatch) GetAfterFrom() uint32 {
 	return 0
 }
 
+func (x *RelayBatch) GetAfterTerm() uint64 {
+	if x != nil {
+		return x.AfterTerm
+	}
+	return 0
+}
+
 func (x *RelayBatch) GetMessages() []*RelayMessage {
 	if x != nil {
 		return x.Messages
@@ -797,14 +840,16 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
-	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xd9\x01\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xf7\x01\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x04 \x01(\rR\aslotEnd\x120\n" +
 	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12)\n" +
-	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\"\x97\x02\n" +
+	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\x12\x1c\n" +
+	"\trecovered\x18\n" +
+	" \x01(\x04R\trecovered\"\xd1\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -816,7 +861,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
 	"\alimited\x18\n" +
-	" \x01(\bR\alimited\";\n" +
+	" \x01(\bR\alimited\x12\x1d\n" +
+	"\n" +
+	"leapt_from\x18\x14 \x01(\x04R\tleaptFrom\x12\x19\n" +
+	"\bleapt_to\x18\x15 \x01(\x04R\aleaptTo\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
@@ -828,7 +876,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"K\n" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xe0\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xf4\x01\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -836,18 +884,22 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\rR\x04from\x123\n" +
 	"\x04view\x18\n" +
-	" \x01(\x0e2\x1f.keelson.view.RelayMessage.ViewR\x04view\")\n" +
+	" \x01(\x0e2\x1f.keelson.view.RelayMessage.ViewR\x04view\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\")\n" +
 	"\x04View\x12\x11\n" +
 	"\rVIEW_WORKFLOW\x10\x00\x12\x0e\n" +
 	"\n" +
-	"VIEW_LIMIT\x10\x01\"\xa8\x01\n" +
+	"VIEW_LIMIT\x10\x01\"\xc7\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"after_from\x18\x01 \x01(\rR\tafterFrom\x126\n" +
+	"after_from\x18\x01 \x01(\rR\tafterFrom\x12\x1d\n" +
+	"\n" +
+	"after_term\x18\n" +
+	" \x01(\x04R\tafterTerm\x126\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessagesB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (

@@ -147,7 +147,7 @@ func (r *run) childsEnd(id string) *pb.Arrival {
 
 func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
 	child := r.child(id)
-	if child.GetTicket() != ticket {
+	if child.GetTicket() != ticket || child.End != nil { // an inquest may have asked again
 		return
 	}
 	end.TimeMs, child.End = r.tx.Now, end

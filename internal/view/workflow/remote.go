@@ -37,6 +37,8 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		applySent(tx, kind.Sent, execute)
 	case *pb.Message_Notice:
 		hear(tx, kind.Notice, message.Origin)
+	case *pb.Message_Probe:
+		passProbe(tx, kind.Probe)
 	}
 }
 
@@ -53,7 +55,7 @@ func (r *run) hasRemoteStepWithin(place *api.Place) bool {
 func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
-	o.Step.Remote, o.ReservedBytes = true, uint32(eventBytes(step)+api.RecordBytes(request.Effects))
+	o.Step.Remote, o.Site, o.ReservedBytes = true, site, uint32(eventBytes(step)+api.RecordBytes(request.Effects))
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin, message.Trace, message.Kind = r.origin(step.Place), r.Trace, &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
@@ -118,8 +120,9 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
 	o := r.openAt(outcome.Step.Place)
-	if !o.GetStep().GetRemote() {
-		panic("run " + r.id + " has no step out at " + placeName(outcome.Step.Place))
+	if !o.GetStep().GetRemote() || r.Epoch != 0 && r.Epoch != outcome.Step.Hold.Epoch {
+		r.meetStray(outcome)
+		return
 	}
 	r.tell()
 	if outcome.Refusal == nil {

@@ -123,7 +123,8 @@ func (r *run) release(wanted bool) {
 
 func (r *run) standing() standing {
 	s := standing{stored: true, started: r.started(), ended: r.ended(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
-	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED ||
+		r.Lease == 0 && r.hasRemoteStep() // so that an inquest finds it
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0

@@ -135,7 +135,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	}
 	opened := state.Borrow[api.OpenStep](r.tx)
 	*opened = api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
-	o.Step, o.Compensating, o.Refusal = opened, step.Compensating, nil
+	o.Step, o.Compensating, o.Refusal, o.Probe, o.Doubtful = opened, step.Compensating, nil, 0, false
 	r.Undoing = r.Undoing || step.Compensating
 	return o
 }

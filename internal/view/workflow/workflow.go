@@ -28,6 +28,7 @@ const (
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
 	Visits                                  // run id, branch, number
+	Inquests                                // none: it has one row
 	readyRuns                               // and the rest of ready.Tables
 )
 
@@ -46,6 +47,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Visits:
 		visitDue(tx, row, at, execute)
 		return 1
+	case Inquests:
+		return inquire(tx, at)
 	case Schedules:
 		scheduleDue(tx, parts.Name(), at)
 		return 1

@@ -28,6 +28,8 @@ const (
 	AdmissionName = "keelson.node.Admission"
 	// GossipName is the fully-qualified name of the Gossip service.
 	GossipName = "keelson.node.Gossip"
+	// SuccessionName is the fully-qualified name of the Succession service.
+	SuccessionName = "keelson.node.Succession"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -48,6 +50,8 @@ const (
 	GossipCompareProcedure = "/keelson.node.Gossip/Compare"
 	// GossipConfirmProcedure is the fully-qualified name of the Gossip's Confirm RPC.
 	GossipConfirmProcedure = "/keelson.node.Gossip/Confirm"
+	// SuccessionBequeathProcedure is the fully-qualified name of the Succession's Bequeath RPC.
+	SuccessionBequeathProcedure = "/keelson.node.Succession/Bequeath"
 )
 
 // FoundingClient is a client for the keelson.node.Founding service.
@@ -340,4 +344,82 @@ func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*ap
 
 func (UnimplementedGossipHandler) Confirm(context.Context, *nodepb.Version) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Confirm is not implemented"))
+}
+
+// SuccessionClient is a client for the keelson.node.Succession service.
+type SuccessionClient interface {
+	// Bequeath tells a node to make a group anew from its own copy. The order lives in memory, so that
+	// it cannot reach a disk which takes the place of the one that was chosen.
+	Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error)
+}
+
+// NewSuccessionClient constructs a client for the keelson.node.Succession service. By default, it
+// uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewSuccessionClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) SuccessionClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	successionMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Succession").Methods()
+	return &successionClient{
+		bequeath: connect.NewClient[nodepb.Bequest, api.Empty](
+			httpClient,
+			baseURL+SuccessionBequeathProcedure,
+			connect.WithSchema(successionMethods.ByName("Bequeath")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// successionClient implements SuccessionClient.
+type successionClient struct {
+	bequeath *connect.Client[nodepb.Bequest, api.Empty]
+}
+
+// Bequeath calls keelson.node.Succession.Bequeath.
+func (c *successionClient) Bequeath(ctx context.Context, req *nodepb.Bequest) (*api.Empty, error) {
+	response, err := c.bequeath.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SuccessionHandler is an implementation of the keelson.node.Succession service.
+type SuccessionHandler interface {
+	// Bequeath tells a node to make a group anew from its own copy. The order lives in memory, so that
+	// it cannot reach a disk which takes the place of the one that was chosen.
+	Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error)
+}
+
+// NewSuccessionHandler builds an HTTP handler from the service implementation. It returns the path
+// on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewSuccessionHandler(svc SuccessionHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	successionMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Succession").Methods()
+	successionBequeathHandler := connect.NewUnaryHandlerSimple(
+		SuccessionBequeathProcedure,
+		svc.Bequeath,
+		connect.WithSchema(successionMethods.ByName("Bequeath")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.node.Succession/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case SuccessionBequeathProcedure:
+			successionBequeathHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedSuccessionHandler returns CodeUnimplemented from all methods.
+type UnimplementedSuccessionHandler struct{}
+
+func (UnimplementedSuccessionHandler) Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Succession.Bequeath is not implemented"))
 }

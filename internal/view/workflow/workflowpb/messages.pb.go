@@ -34,6 +34,7 @@ type Message struct {
 	//	*Message_Outcome
 	//	*Message_Sent
 	//	*Message_Notice
+	//	*Message_Probe
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// Goes with the origin.
 	Trace         *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -121,6 +122,15 @@ func (x *Message) GetNotice() *Notice {
 	return nil
 }
 
+func (x *Message) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -148,6 +158,10 @@ type Message_Notice struct {
 	Notice *Notice `protobuf:"bytes,5,opt,name=notice,proto3,oneof"`
 }
 
+type Message_Probe struct {
+	Probe *Probe `protobuf:"bytes,10,opt,name=probe,proto3,oneof"`
+}
+
 func (*Message_Request) isMessage_Kind() {}
 
 func (*Message_Outcome) isMessage_Kind() {}
@@ -155,6 +169,8 @@ func (*Message_Outcome) isMessage_Kind() {}
 func (*Message_Sent) isMessage_Kind() {}
 
 func (*Message_Notice) isMessage_Kind() {}
+
+func (*Message_Probe) isMessage_Kind() {}
 
 // Request takes a step from its home to its site.
 type Request struct {
@@ -513,17 +529,89 @@ func (*Notice_Cancel) isNotice_Kind() {}
 
 func (*Notice_Ended) isNotice_Kind() {}
 
+// Probe follows a Request to its site and comes back, behind the Outcome if there is one.
+type Probe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its run and its place, and nothing else.
+	Step          *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	Number        uint64    `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Site          uint32    `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
+	Returning     bool      `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Probe) GetStep() *api.Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Probe) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Probe) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Probe) GetReturning() bool {
+	if x != nil {
+		return x.Returning
+	}
+	return false
+}
+
 var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xad\x02\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xe3\x02\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x1e.keelson.view.workflow.OutcomeH\x00R\aoutcome\x12(\n" +
 	"\x04sent\x18\x04 \x01(\v2\x12.keelson.v1.EffectH\x00R\x04sent\x127\n" +
-	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06notice\x12'\n" +
+	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06notice\x124\n" +
+	"\x05probe\x18\n" +
+	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
 	"\x04kind\"\xa8\x01\n" +
 	"\aRequest\x12$\n" +
@@ -552,7 +640,12 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermitsB\x06\n" +
-	"\x04kindB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\x04kind\"w\n" +
+	"\x05Probe\x12$\n" +
+	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\rR\x04site\x12\x1c\n" +
+	"\treturning\x18\x04 \x01(\bR\treturningB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_messages_proto_rawDescOnce sync.Once
@@ -566,48 +659,51 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 	return file_internal_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),       // 0: keelson.view.workflow.Message
 	(*Request)(nil),       // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),       // 2: keelson.view.workflow.Outcome
 	(*Visit)(nil),         // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),        // 4: keelson.view.workflow.Notice
-	(*api.Effect)(nil),    // 5: keelson.v1.Effect
-	(*api.Trace)(nil),     // 6: keelson.v1.Trace
-	(*api.Step)(nil),      // 7: keelson.v1.Step
-	(*api.Condition)(nil), // 8: keelson.v1.Condition
-	(*api.Event)(nil),     // 9: keelson.v1.Event
-	(*api.Error)(nil),     // 10: keelson.v1.Error
-	(*Follower)(nil),      // 11: keelson.view.workflow.Follower
-	(*api.Start)(nil),     // 12: keelson.v1.Start
-	(*api.Failure)(nil),   // 13: keelson.v1.Failure
-	(*Arrival)(nil),       // 14: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil), // 15: keelson.view.Permit
+	(*Probe)(nil),         // 5: keelson.view.workflow.Probe
+	(*api.Effect)(nil),    // 6: keelson.v1.Effect
+	(*api.Trace)(nil),     // 7: keelson.v1.Trace
+	(*api.Step)(nil),      // 8: keelson.v1.Step
+	(*api.Condition)(nil), // 9: keelson.v1.Condition
+	(*api.Event)(nil),     // 10: keelson.v1.Event
+	(*api.Error)(nil),     // 11: keelson.v1.Error
+	(*Follower)(nil),      // 12: keelson.view.workflow.Follower
+	(*api.Start)(nil),     // 13: keelson.v1.Start
+	(*api.Failure)(nil),   // 14: keelson.v1.Failure
+	(*Arrival)(nil),       // 15: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil), // 16: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	5,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	6,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	6,  // 4: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	7,  // 5: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	8,  // 6: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	5,  // 7: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	7,  // 8: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	9,  // 9: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	10, // 10: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	7,  // 11: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	11, // 12: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	12, // 13: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	13, // 14: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	14, // 15: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	15, // 16: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	5,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	7,  // 5: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	8,  // 6: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	9,  // 7: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	6,  // 8: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	8,  // 9: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	10, // 10: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	11, // 11: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	8,  // 12: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	12, // 13: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	13, // 14: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	14, // 15: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	15, // 16: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	16, // 17: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	8,  // 18: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -621,6 +717,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Outcome)(nil),
 		(*Message_Sent)(nil),
 		(*Message_Notice)(nil),
+		(*Message_Probe)(nil),
 	}
 	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{
 		(*Notice_Start)(nil),
@@ -634,7 +731,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

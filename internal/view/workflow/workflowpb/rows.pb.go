@@ -535,7 +535,13 @@ type Open struct {
 	// About the step's wake_at_ms.
 	Doubt *viewpb.Doubt `protobuf:"bytes,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// For Event.began_ms.
-	BeganMs       int64 `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	BeganMs int64 `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	// Of a remote step: the slot that it went to.
+	Site uint32 `protobuf:"varint,6,opt,name=site,proto3" json:"site,omitempty"`
+	// After a recovery: the number of the probe that has followed it there.
+	Probe uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	// It was out when this partition lost entries, and its outcome may have been in them.
+	Doubtful      bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +616,27 @@ func (x *Open) GetBeganMs() int64 {
 		return x.BeganMs
 	}
 	return 0
+}
+
+func (x *Open) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Open) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+func (x *Open) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
 }
 
 type Ending struct {
@@ -986,6 +1013,69 @@ func (x *Schedule) GetNextAtMs() int64 {
 	return 0
 }
 
+// Inquest is the search, after a recovery, for runs that wait for a message which was lost.
+type Inquest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key to go on from.
+	From        []byte `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	ScheduledMs int64  `protobuf:"varint,2,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	// This partition has lost entries itself.
+	Bereaved      bool `protobuf:"varint,3,opt,name=bereaved,proto3" json:"bereaved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inquest) Reset() {
+	*x = Inquest{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquest) ProtoMessage() {}
+
+func (x *Inquest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquest.ProtoReflect.Descriptor instead.
+func (*Inquest) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Inquest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Inquest) GetScheduledMs() int64 {
+	if x != nil {
+		return x.ScheduledMs
+	}
+	return 0
+}
+
+func (x *Inquest) GetBereaved() bool {
+	if x != nil {
+		return x.Bereaved
+	}
+	return false
+}
+
 var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
@@ -1047,7 +1137,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xee\x01\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xb4\x02\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -1055,7 +1145,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12)\n" +
 	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x19\n" +
 	"\bbegan_ms\x18\n" +
-	" \x01(\x03R\abeganMs\"~\n" +
+	" \x01(\x03R\abeganMs\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\rR\x04site\x12\x14\n" +
+	"\x05probe\x18\a \x01(\x04R\x05probe\x12\x1a\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\"~\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
@@ -1081,7 +1174,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMsB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\\\n" +
+	"\aInquest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
+	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12\x1a\n" +
+	"\bbereaved\x18\x03 \x01(\bR\bbereavedB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_rows_proto_rawDescOnce sync.Once
@@ -1095,7 +1192,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
 	(*Tape)(nil),          // 1: keelson.view.workflow.Tape
@@ -1107,14 +1204,15 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Follower)(nil),      // 7: keelson.view.workflow.Follower
 	(*Lease)(nil),         // 8: keelson.view.workflow.Lease
 	(*Schedule)(nil),      // 9: keelson.view.workflow.Schedule
-	(*viewpb.Doubt)(nil),  // 10: keelson.view.Doubt
-	(*api.Failure)(nil),   // 11: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 12: keelson.view.Permit
-	(*api.Trace)(nil),     // 13: keelson.v1.Trace
-	(*api.OpenStep)(nil),  // 14: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 15: keelson.v1.Error
-	(api.RunStatus)(0),    // 16: keelson.v1.RunStatus
-	(*api.Schedule)(nil),  // 17: keelson.v1.Schedule
+	(*Inquest)(nil),       // 10: keelson.view.workflow.Inquest
+	(*viewpb.Doubt)(nil),  // 11: keelson.view.Doubt
+	(*api.Failure)(nil),   // 12: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 13: keelson.view.Permit
+	(*api.Trace)(nil),     // 14: keelson.v1.Trace
+	(*api.OpenStep)(nil),  // 15: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 16: keelson.v1.Error
+	(api.RunStatus)(0),    // 17: keelson.v1.RunStatus
+	(*api.Schedule)(nil),  // 18: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -1123,21 +1221,21 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
 	2,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
 	7,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	10, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	11, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	11, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	11, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	12, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	12, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	12, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	13, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	14, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	15, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	10, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	16, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	11, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	11, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	13, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	13, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	14, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	15, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	16, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	11, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	17, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	12, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	12, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	14, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
 	5,  // 19: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	17, // 20: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	18, // 20: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -1156,7 +1254,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

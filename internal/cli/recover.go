@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+)
+
+const recoverHelp = `Make the groups that have lost their majority go on from the best copy that is left. This can lose
+writes that were acknowledged, so bring the nodes back if there is any way to.
+
+Without --force it changes nothing, and says what would be done and what may be lost. With it, name the
+nodes that are gone for good. They are taken out of the cluster, and their disks can never be used again.`
+
+const lostData = `
+Whatever a partition acknowledged after the time of its heir may be lost. If anything was:
+  - keys go back to older values, and watches that saw newer ones are told to read again
+  - streams lose their last records and give out those offsets again, so a reader beyond them misses new ones
+  - pushed jobs are gone, acknowledged ones come back, and a leased one may get a second holder
+  - runs lose their start or their last steps, and signals and sent effects that had arrived are gone
+  - a run does its lost steps again, so their effects in other partitions may apply twice. Where that is
+    known or suspected the run is paused: see "keelson workflow ls --status paused"
+Unconfirmed entries are kept, so a request that ended with an unknown outcome may turn out to be applied.
+`
+
+const lostLayout = `
+The directory goes on from the newest layout that a node has. Later changes of settings, tokens and nodes may be lost.
+`
+
+// probeTime is how long a node that is to be given up gets to answer this command itself.
+const probeTime = 2 * time.Second
+
+func (g *globals) clusterRecover() *cobra.Command {
+	var wish api.Recover
+	cmd := g.bareVerb("recover [NODE...]", cobra.ArbitraryArgs, "Let groups that have lost their majority for good go on, and say what may be lost",
+		"  keelson cluster recover\n  keelson cluster recover 2 3 --force",
+		func(s *session, args []string) error {
+			for _, arg := range args {
+				id, err := number("node", arg)
+				if err != nil {
+					return err
+				}
+				wish.GiveUp = append(wish.GiveUp, id)
+			}
+			return s.recover(&wish)
+		})
+	cmd.Long = recoverHelp
+	cmd.Flags().BoolVar(&wish.Confirm, "force", false, "do it, and accept the loss")
+	return cmd
+}
+
+func (s *session) recover(wish *api.Recover) error {
+	if err := s.requireSilence(wish.GiveUp); err != nil {
+		return err
+	}
+	recovery, err := administer(s, apiconnect.ClusterClient.Recover, wish)
+	if err != nil {
+		return err
+	}
+	if err := s.print(recovery, "%s", describeRecovery(recovery)); err != nil || !wish.Confirm {
+		return err
+	}
+	if err := s.awaitHeirs(recovery); err != nil || s.json {
+		return err
+	}
+	return s.print(recovery, "Every group has a leader again. Each gets its other replicas back by itself, as soon as there are enough nodes.")
+}
+
+// requireSilence asks the nodes from here, since the one that is asked to recover may be the one that is cut off.
+func (s *session) requireSilence(nodes []uint32) error {
+	layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
+	if err != nil {
+		return err
+	}
+	client, err := s.reach()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, probeTime)
+	defer cancel()
+	answers := make(chan error, len(nodes))
+	for _, id := range nodes {
+		go func() {
+			status, _ := apiconnect.NewClusterClient(client.At(layout.Addr(id))).LocalStatus(ctx, &api.Empty{})
+			if status.GetClusterId() != layout.ClusterId {
+				answers <- nil
+				return
+			}
+			answers <- api.Errorf(api.Code_CODE_CONFLICT, "node %d answers at %s, so it cannot be given up", id, layout.Addr(id))
+		}()
+	}
+	for range nodes {
+		if err := <-answers; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeRecovery(recovery *api.Recovery) string {
+	var text strings.Builder
+	t := newTable(&text)
+	t.row("WITHOUT A MAJORITY", "NODE", "HAS ALL UP TO", "LAST ENTRY", "UNCONFIRMED")
+	for _, g := range recovery.Groups {
+		name := choose(g.Partition == directory.ID, "directory", fmt.Sprint("partition ", g.Partition))
+		if len(g.Survivors) == 0 {
+			t.row(name, fmt.Sprint(g.Heir, " (heir)"), choose(g.Partition == directory.ID, "made anew from the layout", "made from the old half of its split"))
+		}
+		for _, survivor := range g.Survivors {
+			h := survivor.Holding
+			t.row(name, fmt.Sprint(survivor.Node, choose(survivor.Node == g.Heir, " (heir)", "")), cmp.Or(stamp(h.TimeMs), "its founding"),
+				fmt.Sprintf("%d in term %d", h.LastIndex, h.LastTerm), h.Unconfirmed)
+		}
+	}
+	_ = t.Flush() // into memory
+	if recovery.Groups[len(recovery.Groups)-1].Partition != directory.ID {
+		text.WriteString(lostData)
+	}
+	if recovery.Groups[0].Partition == directory.ID {
+		text.WriteString(lostLayout)
+	}
+	if recovery.LayoutVersion == 0 {
+		nodes := strings.Trim(fmt.Sprint(recovery.Silent), "[]")
+		fmt.Fprintf(&text, "\nNothing has been changed. If the %s will never come back, make sure that they cannot, and run:\n  keelson cluster recover %s",
+			choose(nodes == "", "lost disks", "silent nodes"), strings.TrimSpace(nodes+" --force"))
+	}
+	return text.String()
+}
+
+func (s *session) awaitHeirs(recovery *api.Recovery) error {
+	leaderless := func(status *api.ClusterStatus) bool {
+		return slices.ContainsFunc(recovery.Groups, func(g *api.StrickenGroup) bool {
+			return !slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
+				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Partition == g.Partition && r.Role == "leader" })
+			})
+		})
+	}
+	for began := time.Now(); time.Since(began) < 2*s.timeout; {
+		select {
+		case <-time.After(followEvery):
+		case <-s.ctx.Done():
+			return goesOn("interrupted")
+		}
+		if status, _ := administer(s, apiconnect.ClusterClient.Status, &api.Empty{}); !leaderless(status) {
+			return nil
+		}
+	}
+	return goesOn("not every group has a leader yet")
+}

@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// versionLeap takes a layout past all that a lost directory can have made.
+const versionLeap = 1_000_000
+
+// Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
+// it edits the layout to say so, version and all. It needs a status for every node, and the newest layout
+// that any of them has. journal/lost-majority.md has the reasons.
+func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Recovery, *api.Error) {
+	r := &round{survey: newSurvey(layout, statuses)}
+	directory := r.groups[len(r.groups)-1]
+	headless := !directory.hasQuorum(r.survey)
+	if headless {
+		// The lost directory may have divided these, and their logs may hold the fork.
+		for _, g := range r.groups {
+			if g.Splitting {
+				r.divide(g)
+			}
+		}
+	}
+	s := newSurvey(layout, statuses)
+	recovery, refusal := s.assess(headless)
+	if refusal == nil {
+		refusal = s.checkWish(recovery, wish)
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	if wish.Confirm {
+		layout.Version += choose[uint64](headless, versionLeap, 1)
+		layout.Recovered, layout.Configured, recovery.LayoutVersion = layout.Version, layout.Version, layout.Version
+		s.bequeath(recovery.Groups)
+		s.giveUp(wish.GiveUp, headless)
+	}
+	return recovery, nil
+}
+
+func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
+	recovery, stricken := new(api.Recovery), map[uint32]*api.StrickenGroup{}
+	// In the order of their ids, so that the old half of a split comes before the new.
+	for _, g := range slices.SortedFunc(slices.Values(s.groups), func(a, b *group) int { return cmp.Compare(a.Id, b.Id) }) {
+		if g.hasQuorum(s) || s.isBeingBorn(g) {
+			continue
+		}
+		found, refusal := s.findHeir(g, stricken[g.Parent])
+		if refusal != nil {
+			return nil, refusal
+		}
+		stricken[g.Id], recovery.Groups = found, append(recovery.Groups, found)
+	}
+	if len(stricken) == 0 {
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "a majority of every group answers, so there is nothing to recover: "+
+			"`keelson cluster status` says what a group waits for, and `keelson cluster vouch` ends a wait for a dead node")
+	}
+	for _, n := range s.layout.Nodes {
+		// Without the directory, any silent node may have a newer layout than ours.
+		needed := headless || slices.ContainsFunc(s.groups, func(g *group) bool { return stricken[g.Id] != nil && slices.Contains(g.Hosts(), n.Id) })
+		if needed && !s.nodes[n.Id].answers() {
+			recovery.Silent = append(recovery.Silent, n.Id)
+		}
+	}
+	return recovery, nil
+}
+
+// hasQuorum judges by the newest table that any replica knows. A voter counts even while its disk is unproven.
+func (g *group) hasQuorum(s *survey) bool {
+	var newest *api.Holding
+	var present []uint64
+	for _, id := range g.Hosts() {
+		if r := s.nodes[id].replica(g.Id); r.GetHolding() != nil {
+			if present = append(present, r.MemberId); r.Holding.Table > newest.GetTable() {
+				newest = r.Holding
+			}
+		}
+	}
+	most := func(voters []uint64) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !slices.Contains(present, id) })) > len(voters)
+	}
+	return most(newest.GetVoters()) && (len(newest.OldVoters) == 0 || most(newest.OldVoters))
+}
+
+// isBeingBorn is true of the new half of a split while the old half is able to make it.
+func (s *survey) isBeingBorn(g *group) bool {
+	if g.Parent == 0 || g.OtherHalf != g.Parent {
+		return false
+	}
+	parent := s.group(g.Parent)
+	return parent.hasQuorum(s) && slices.ContainsFunc(parent.members, func(n *node) bool { return n.replica(parent.Id).GetSlotEnd() > g.Slot })
+}
+
+// findHeir is given the group that g was split from, if that is stricken too.
+func (s *survey) findHeir(g *group, parent *api.StrickenGroup) (*api.StrickenGroup, *api.Error) {
+	found := &api.StrickenGroup{Partition: g.Id}
+	for _, id := range g.Hosts() {
+		switch r := s.nodes[id].replica(g.Id); {
+		case r.GetLeader() != 0:
+			return nil, api.Errorf(api.Code_CODE_CONFLICT, "node %d says that node %d leads %v, so its majority may only be out of this node's reach: "+
+				"mend the network, or try again if the nodes have only just failed", id, r.Leader, g)
+		case r.GetRole() == "stopped":
+			return nil, api.Errorf(api.Code_CODE_CONFLICT, "the replica of %v on node %d is not open, and may hold the most: "+
+				"mend it, or stop the node and give it up too (%s)", g, id, r.Problem)
+		case r.GetHolding().GetLastIndex() > 0:
+			found.Survivors = append(found.Survivors, &api.Survivor{Node: id, Holding: r.Holding})
+		}
+	}
+	slices.SortStableFunc(found.Survivors, func(x, y *api.Survivor) int {
+		a, b := y.Holding, x.Holding
+		return cmp.Or(cmp.Compare(a.Recoveries, b.Recoveries), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
+	switch {
+	case len(found.Survivors) > 0:
+		found.Heir = found.Survivors[0].Node
+	case g.Slot == api.DirectorySlot:
+		found.Heir = s.layout.Nodes[slices.IndexFunc(s.layout.Nodes, func(n *api.Node) bool { return s.nodes[n.Id].answers() })].Id
+	case g.Parent != 0 && parent != nil && s.nodes[parent.Heir].replica(g.Parent).GetSlotEnd() > g.Slot:
+		found.Heir = parent.Heir
+	case slices.ContainsFunc(g.members, func(n *node) bool { return n.answers() && n.replica(g.Id) == nil }):
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "a replica of %v has yet to be opened, as just after a split: try again", g)
+	default:
+		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "no node that answers has a copy of %v, so the cluster cannot be recovered: "+
+			"bring one of nodes %v back with its disk, or restore a backup into a new cluster", g, g.Hosts())
+	}
+	return found, nil
+}
+
+// checkWish has the operator's word cover exactly what the recovery takes for granted.
+func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error {
+	for _, id := range wish.GiveUp {
+		switch n := s.nodes[id]; {
+		case n == nil && (id == 0 || !s.layout.Removed(id)): // one that is removed may be named again
+			return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no node %d: see `keelson cluster status`", id)
+		case n != nil && n.answers():
+			return api.Errorf(api.Code_CODE_CONFLICT, "node %d answers, so it cannot be given up", id)
+		}
+	}
+	for _, id := range recovery.Silent {
+		if wish.Confirm && !slices.Contains(wish.GiveUp, id) {
+			return api.Errorf(api.Code_CODE_CONFLICT, "node %d is silent, and may hold what the survivors lack: bring it back, or give it up too", id)
+		}
+	}
+	return nil
+}
+
+// bequeath raises each group's count above that of every copy, also of one that its parent may yet make.
+func (s *survey) bequeath(stricken []*api.StrickenGroup) {
+	for _, found := range stricken {
+		g := s.group(found.Partition)
+		if g.Parent != 0 {
+			g.Recoveries = max(g.Recoveries, s.group(g.Parent).Recoveries)
+		}
+		if len(found.Survivors) > 0 {
+			g.Recoveries = max(g.Recoveries, found.Survivors[0].Holding.Recoveries)
+		}
+		g.Recoveries++
+		s.settleOn(g, append(without(g.Hosts(), found.Heir), found.Heir))
+	}
+}
+
+// giveUp takes nodes out of the cluster at once, so that no node which hears of it lets them near a group again.
+func (s *survey) giveUp(gone []uint32, headless bool) {
+	isGone := func(id uint32) bool { return slices.Contains(gone, id) }
+	s.layout.Nodes = slices.DeleteFunc(s.layout.Nodes, func(n *api.Node) bool { return isGone(n.Id) })
+	for _, g := range s.groups {
+		// A group may have been told of a move that only the lost directory knew.
+		if headless || slices.ContainsFunc(g.Hosts(), isGone) {
+			s.settleOn(g, slices.DeleteFunc(g.Hosts(), isGone))
+		}
+	}
+}
+
+// settleOn keeps every copy that there is until the group is whole. The controller then sets its size right.
+func (s *survey) settleOn(g *group, nodes []uint32) {
+	g.Nodes, g.Arriving, g.Leaving, g.Placed = nodes, slices.Clone(nodes), nil, s.layout.Version
+}

@@ -1,0 +1,116 @@
+package placement_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
+)
+
+// ruin is five nodes, with partition 1 on all of them and the directory on node 5 alone. Nodes 1 to 3 are silent.
+type ruin struct {
+	layout   *api.Layout
+	statuses placement.Statuses
+	wish     *api.Recover
+}
+
+func newRuin() *ruin {
+	r := &ruin{statuses: placement.Statuses{}, wish: &api.Recover{GiveUp: []uint32{1, 2, 3}, Confirm: true}}
+	r.layout = &api.Layout{Version: 7, LastNode: 5, Partitions: []*api.Partition{
+		{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1, 2, 3, 4, 5}},
+		{Slot: api.DirectorySlot, SlotEnd: api.DirectorySlot + 1, Nodes: []uint32{5}},
+	}}
+	for id := uint32(1); id <= 5; id++ {
+		r.layout.Nodes, r.statuses[id] = append(r.layout.Nodes, &api.Node{Id: id, Addr: fmt.Sprint("node:", id)}), &api.NodeStatus{Error: "silent"}
+	}
+	for id := uint32(4); id <= 5; id++ {
+		holding := &api.Holding{LastTerm: 2, LastIndex: uint64(100 + id), Table: 1, Voters: []uint64{1, 2, 3, 4, 5}}
+		r.statuses[id] = &api.NodeStatus{Replicas: []*api.ReplicaStatus{{Partition: 1, MemberId: uint64(id), SlotEnd: api.Slots, Holding: holding}}}
+	}
+	r.statuses[5].Replicas = append(r.statuses[5].Replicas, &api.ReplicaStatus{MemberId: 5, Holding: &api.Holding{LastIndex: 9, Table: 1, Voters: []uint64{5}}})
+	return r
+}
+
+func (r *ruin) replica(node uint32) *api.ReplicaStatus { return r.statuses[node].Replicas[0] }
+
+func (r *ruin) loseDirectory() { r.statuses[5].Replicas[1].Holding.Voters = []uint64{1, 2, 5} }
+
+func (r *ruin) divide() {
+	lower := r.layout.Partitions[0]
+	upper := &api.Partition{Id: 2, Slot: 100, SlotEnd: api.Slots, Nodes: lower.Nodes, Parent: 1, OtherHalf: 1}
+	lower.SlotEnd, lower.OtherHalf = 100, 2
+	r.layout.Partitions = []*api.Partition{lower, upper, r.layout.Partitions[1]}
+}
+
+// outcome is the refusal, or else the new layout's version, and each group's heir, count and nodes.
+func (r *ruin) outcome() string {
+	recovery, refusal := placement.Recover(r.layout, r.statuses, r.wish)
+	if refusal != nil {
+		return refusal.Message
+	}
+	text := fmt.Sprint("version ", r.layout.Version)
+	for _, g := range recovery.Groups {
+		p := r.layout.Partition(g.Partition)
+		text += fmt.Sprintf("; %d from %d, time %d, on %v", p.Id, g.Heir, p.Recoveries, p.Nodes)
+	}
+	return text + "."
+}
+
+func TestWhatIsRecoveredFromWhere(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*ruin)
+		want   string
+	}{
+		"the longest log wins":       {func(*ruin) {}, "version 8; 1 from 5, time 1, on [4 5]."},
+		"a later term beats length":  {func(r *ruin) { r.replica(4).Holding.LastTerm++ }, "1 from 4, time 1, on [5 4]."},
+		"an earlier heir beats all":  {func(r *ruin) { r.replica(4).Holding.Recoveries = 3 }, "1 from 4, time 4,"},
+		"a blank member has nothing": {func(r *ruin) { r.replica(5).Holding.LastIndex = 0 }, "1 from 4,"},
+		"the heir was leaving": {func(r *ruin) {
+			r.layout.Partitions[0].Nodes, r.layout.Partitions[0].Leaving = []uint32{1, 2, 3}, []uint32{4, 5}
+		}, "1 from 5, time 1, on [4 5]."},
+		"the old voters of a joint table are lost": {func(r *ruin) {
+			r.replica(4).Holding.Table, r.replica(4).Holding.Voters, r.replica(4).Holding.OldVoters = 2, []uint64{3, 4, 5}, []uint64{1, 2, 4}
+		}, "1 from 5,"},
+		"the directory's versions leap": {(*ruin).loseDirectory, "version 1000007; 0 from 5, time 1, on [5]; 1 from 5,"},
+		"a half that is not born yet":   {(*ruin).divide, "1 from 5, time 1, on [4 5]; 2 from 5, time 2, on [4 5]."},
+		"a split that a lost directory may have decided": {func(r *ruin) {
+			r.loseDirectory()
+			r.layout.Partitions[0].Splitting, r.layout.Partitions[0].SplitAt = true, 100
+		}, "2 from 5, time 2,"},
+
+		"a half is just being born": {func(r *ruin) { r.divide(); r.replica(5).SlotEnd = 100 }, "partition 2 has yet to be opened"},
+		"no copy":                   {func(r *ruin) { r.replica(4).Holding, r.replica(5).Holding = nil, nil }, "restore a backup"},
+		"a majority by the newest table": {func(r *ruin) {
+			r.replica(4).Holding.Table, r.replica(4).Holding.Voters = 2, []uint64{3, 4, 5}
+		}, "nothing to recover"},
+		"a survivor hears a leader": {func(r *ruin) { r.replica(4).Leader = 2 }, "node 4 says that node 2 leads"},
+		"a replica is closed":       {func(r *ruin) { r.replica(4).Role, r.replica(4).Holding = "stopped", nil }, "may hold the most"},
+		"a silent node is unnamed":  {func(r *ruin) { r.wish.GiveUp = []uint32{1, 2} }, "node 3 is silent"},
+		"a named node answers":      {func(r *ruin) { r.wish.GiveUp = []uint32{1, 2, 3, 4} }, "node 4 answers"},
+		"a named node never was":    {func(r *ruin) { r.wish.GiveUp = []uint32{1, 2, 3, 6} }, "no node 6"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRuin()
+			test.change(r)
+			if got := r.outcome(); !strings.Contains(got, test.want) {
+				t.Errorf("got %q, want %q in it", got, test.want)
+			}
+		})
+	}
+}
+
+func TestOnlyAConfirmedRecoveryRemovesNodes(t *testing.T) {
+	r := newRuin()
+	before := proto.CloneOf(r.layout)
+	recovery, refusal := placement.Recover(r.layout, r.statuses, new(api.Recover))
+	if refusal != nil || fmt.Sprint(recovery.Silent) != "[1 2 3]" || !proto.Equal(r.layout, before) {
+		t.Fatalf("the report is %v, %v, and left %v", recovery, refusal, r.layout)
+	}
+	if r.outcome(); !r.layout.Removed(1) || !r.layout.Removed(3) || r.layout.Removed(4) || r.layout.Recovered != 8 {
+		t.Errorf("the recovery left %v", r.layout)
+	}
+}

@@ -1,0 +1,233 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+// work runs a worker and a payment gateway until the trial ends, and gives the bookings that use them.
+// judge reads what the worker writes down.
+func (t *trial) work() chaos.Workload {
+	t.Helper()
+	behavior := gateway.Behavior{MaxLatency: 5 * time.Millisecond, FailBefore: 0.1, FailAfter: 0.1, Decline: 0.1}
+	payments, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return behavior })
+	t.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	t.check(err)
+	t.steps = filepath.Join(t.TempDir(), "steps")
+	steps, err := os.Create(t.steps)
+	t.check(err)
+	ctx, stop := context.WithCancel(t.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _ = payments.Serve(listener) })
+	running.Go(func() { _ = chaos.Work(ctx, strings.Join(t.Addrs(), ","), listener.Addr().String(), steps) })
+	t.Cleanup(func() {
+		stop()
+		_ = payments.Close()
+		running.Wait()
+		t.check(steps.Close())
+	})
+	return chaos.Bookings(gateway.NewClient(listener.Addr().String()))
+}
+
+// says runs a command, and tells whether its output has the words.
+func (t *trial) says(cmd *exec.Cmd, words string) bool {
+	cmd.Stdout, cmd.Stderr = nil, nil
+	output, _ := cmd.CombinedOutput()
+	t.Logf("%s", output)
+	return strings.Contains(string(output), words)
+}
+
+func (t *trial) requireSays(cmd *exec.Cmd, words string) {
+	t.Helper()
+	if !t.says(cmd, words) {
+		t.Fatalf("%v did not say %q", cmd.Args[1:], words)
+	}
+}
+
+// recoverWithout does as the report says, once the survivors miss their leaders.
+func (t *trial) recoverWithout(lost ...*cluster.Node) {
+	t.Helper()
+	var ids []uint32
+	for _, n := range lost {
+		ids = append(ids, n.ID())
+	}
+	slices.Sort(ids)
+	confirm := strings.TrimSpace(strings.Trim(fmt.Sprint(ids), "[]") + " --force")
+	t.await("the report names the lost nodes", func() bool { return t.says(t.command("recover"), "keelson cluster recover "+confirm) })
+	t.operate("recover", confirm)
+}
+
+func (t *trial) addNodes(n int) {
+	t.Helper()
+	t.check(process.Count(n, n, func(int) error {
+		_, err := t.AddNode(t.ctx, "")
+		return err
+	}))
+}
+
+// The first node dies well before the second, so the survivor has every write, and every promise must hold.
+func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Partitions: 2, Faulty: true})
+	load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues, chaos.Errands, chaos.Couriers, t.work())
+	second, first, survivor := t.roles()
+	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "old"), first.Kill())
+	t.progress(load)
+	t.requireSays(t.command("recover", first.ID(), "--force"), "nothing to recover")
+
+	heal := t.isolate(survivor)
+	t.requireSays(t.command("recover", first.ID(), second.ID(), "--force"), "cannot be given up")
+	t.check(second.Kill(), heal(t.ctx))
+	before := t.NewestLayout(t.ctx).Version
+	t.await("the report is given", func() bool { return t.says(t.command("recover"), "Nothing has been changed") })
+	t.requireSays(t.command("recover", first.ID(), "--force"), "give it up too")
+	if t.NewestLayout(t.ctx).Version != before {
+		t.Fatal("the layout has changed without a recovery")
+	}
+	t.recoverWithout(first, second)
+	t.progress(load)
+	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "new"))
+
+	// The two are a majority of every old group, and their machines vouch for their disks.
+	answers := make(chan string, 2)
+	for _, n := range []*cluster.Node{first, second} {
+		go func() {
+			var answer string
+			for ; answer == "" && !n.Ended() && t.ctx.Err() == nil; answer = t.ask(n, "k", true) {
+			}
+			answers <- answer
+		}()
+	}
+	t.check(process.Each([]*cluster.Node{first, second}, func(n *cluster.Node) error { return n.Start(t.ctx) }))
+	if answer := <-answers + <-answers; answer != "" {
+		t.Fatalf("a node that was given up has answered %q", answer)
+	}
+
+	t.addNodes(2)
+	t.awaitNoOperation()
+	t.requireShape(3, 2)
+	t.check(survivor.Kill())
+	t.progress(load)
+	t.check(survivor.Start(t.ctx))
+	t.judge(load, history.Durable, history.Linearizable)
+}
+
+func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Nodes: 6, Partitions: 2})
+	load := t.startLoad(chaos.Errands, chaos.Couriers, t.work())
+	hosts, key := t.Hosts(1), keyIn(t.Layout.Partition(1))
+	client := t.connect(t.Hosts(2)[0])
+	direct := client.With(t.ctx)
+	t.check(texts.Put(direct, key, "kept"), t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
+	t.progress(load)
+	t.check(texts.Put(direct, key, "lost"))
+	lost, err := texts.Lookup(direct, key)
+	t.check(err, hosts[1].Kill(), hosts[2].Kill(), hosts[0].Start(t.ctx))
+	t.recoverWithout(hosts[1], hosts[2])
+
+	// This client has seen an index, and a version, that the heir never reached.
+	if text, err := texts.Get(direct.Stale(), key); text != "kept" {
+		t.Fatalf("the key holds %q: %v", text, err)
+	}
+	t.check(texts.Put(direct, key, "new"))
+	if now, err := texts.Lookup(direct, key); now.Version <= lost.Version {
+		t.Fatalf("version %d comes after %d: %v", now.Version, lost.Version, err)
+	}
+	t.progress(load)
+	load.Close()
+	t.await("every run has ended", func() bool { return t.resumeAll(client) == 0 })
+	t.awaitNoOperation()
+	t.requireShape(4, 2)
+}
+
+func keyIn(p *api.Partition) string {
+	for i := 0; ; i++ {
+		if slot := api.NameSlot(api.DefaultNamespace, fmt.Sprint("k", i)); p.Slot <= slot && slot < p.SlotEnd {
+			return fmt.Sprint("k", i)
+		}
+	}
+}
+
+// resumeAll is an operator who would rather do a step twice than not at all, and who sends again the
+// signals that are waited for. It counts the runs that have not ended.
+func (t *trial) resumeAll(client *keelson.Client) (open int) {
+	for run, err := range client.Runs(t.ctx, keelson.RunFilter{}) {
+		t.check(err)
+		if run.Status == keelson.RunPaused {
+			t.Log("resume", run.ID, run.Err)
+			t.check(client.ResumeRun(t.ctx, run.ID))
+		}
+		if slices.ContainsFunc(run.OpenSteps, func(step keelson.OpenStep) bool { return step.Signal == "nudge" }) {
+			_ = keelson.NewSignal[string]("nudge").Send(client.With(t.ctx), run.ID, "", keelson.SignalOptions{}) // it may have ended since
+		}
+		if run.EndedAt.IsZero() {
+			open++
+		}
+	}
+	return open
+}
+
+func TestAPartitionIsRecoveredAtEachStageOfASplit(tt *testing.T) {
+	tt.Parallel()
+	for _, name := range []string{"split/getting ready", "split/divided"} {
+		tt.Run(name, func(tt *testing.T) {
+			t := newTrialOf(tt, cluster.Options{})
+			leader, follower, survivor := t.roles()
+			direct := t.connect(survivor).With(t.ctx)
+			for i := range 50 {
+				t.check(texts.Put(direct, fmt.Sprint("k", i), "kept"))
+			}
+			t.check(t.AwaitCaughtUp(t.ctx))
+			t.operate("split 1 --no-wait")
+			t.await("the stage is reached", func() bool {
+				layout := t.NewestLayout(t.ctx)
+				return stages[name](layout, layout.Partition(1), 0) || len(layout.Partitions) == 3
+			})
+			t.check(leader.Kill(), follower.Kill())
+			t.recoverWithout(leader, follower)
+			t.addNodes(2)
+			t.awaitNoOperation()
+			t.requireShape(3, 2)
+			for i := range 50 {
+				if text, err := texts.Get(direct, fmt.Sprint("k", i)); text != "kept" {
+					t.Fatalf("key %d holds %q: %v", i, text, err)
+				}
+			}
+		})
+	}
+}
+
+// No node is given up here: they all answer, with nothing on their disks.
+func TestADirectoryWithNoCopyLeftIsMadeAnewFromTheLayout(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{})
+	t.operate("configure --watch-window 77s")
+	t.await("every node has the layout", func() bool {
+		return !slices.ContainsFunc(t.status().Nodes, func(n *api.NodeStatus) bool { return n.LayoutVersion < 2 })
+	})
+	for _, n := range t.Nodes {
+		t.check(n.Terminate(), os.RemoveAll(filepath.Join(n.Dir, fmt.Sprint("partition-", directory.ID))))
+	}
+	t.check(process.Each(t.Nodes, func(n *cluster.Node) error { return n.Start(t.ctx) }))
+	t.recoverWithout()
+	t.awaitNoOperation()
+	t.requireShape(3, 1)
+	t.requireSays(t.command("configure --run-retention 1h"), "1m17s")
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+// A group that has lost its majority for good is made anew from one survivor, the heir, as a group
+// of one that then grows like any other. journal/lost-majority.md has the argument.
+//
+//  1. A Placement with more recoveries supersedes every replica that hears of it: it takes no part in Raft.
+//  2. The heir is told to Refound. It applies all of its log, since any of that may have been acknowledged.
+//  3. One flush gives it a table with itself alone. The table's version and the index leap past all that the
+//     lost members can have reached, so those count as removed, and no reader is ahead of the log.
+
+// LeapSize is more than a group's index, or a Machine's counter, gains in a year at full speed.
+const LeapSize = 1_000_000_000_000
+
+// tableLeap is more changes of members than a group ever sees.
+const tableLeap = 1_000_000
+
+// Holding is what an heir is chosen by.
+type Holding struct {
+	Recoveries uint32
+	// The log's end. A blank member has none.
+	LastTerm, LastIndex uint64
+	// Unconfirmed counts the entries after the commit index, and Time is the stamp of the last applied.
+	Unconfirmed uint64
+	Time        int64
+	// Of the newest table that it has heard of.
+	Table             uint32
+	Voters, OldVoters []uint64
+}
+
+// Holding is nil while the disk is empty.
+func (r *Replica) Holding() *Holding {
+	if r.log == nil {
+		return nil
+	}
+	table := confState(r.newest)
+	h := &Holding{
+		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
+		Table: r.newest.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
+	}
+	if last := r.last(); !last.before(r.forks.born) {
+		h.LastTerm, h.LastIndex, h.Unconfirmed = last.term, last.index, last.index-min(r.commit, last.index)
+	}
+	if r.isSuperseded() {
+		h.Voters, h.OldVoters = nil, nil
+	}
+	return h
+}
+
+func (r *Replica) isSuperseded() bool {
+	return r.cfg.Placement.GetRecoveries() > r.newest.GetRecoveries()
+}
+
+// Refound makes this replica the heir in the Placement's recovery with that count. Nothing else may
+// ever be told the same. Call it until it reports that this recovery is over, or has been overtaken.
+func (r *Replica) Refound(recoveries uint32) (over bool) {
+	placed := r.cfg.Placement.GetRecoveries()
+	if placed == recoveries && r.isSuperseded() && r.Holding().hasCopy() {
+		r.heir = recoveries
+	}
+	return placed > recoveries || r.newest.GetRecoveries() >= recoveries
+}
+
+func (r *Replica) isHeir() bool { return r.heir != 0 && r.heir == r.cfg.Placement.GetRecoveries() }
+
+func (h *Holding) hasCopy() bool { return h != nil && h.LastIndex > 0 }
+
+// refound takes an heir's next step.
+func (r *Replica) refound() {
+	if !r.isHeir() || r.raft == nil || r.incoming != nil || r.err != nil || !r.logIsSynced() {
+		return
+	}
+	switch last := r.last(); {
+	case r.commit < last.index:
+		hard := r.log.HardState()
+		hard.Commit = &last.index
+		r.log.Stage(hard, nil)
+		r.startRaft()
+	case r.applied == last && !r.flusher.running && !r.forks.unsettled:
+		r.leap()
+	}
+}
+
+func (r *Replica) leap() {
+	r.stopRaft()
+	placement := r.cfg.Placement
+	// An earlier heir, lost in its turn, may have leapt from further on.
+	times := placement.Recoveries - r.members.Recoveries
+	r.machine.Leap(uint64(times))
+	state := r.state()
+	state.Applied = position{r.term + 1, r.applied.index + uint64(times)*LeapSize}.proto()
+	state.Members = &replicapb.Members{
+		Version: r.members.Version + times*tableLeap, Recoveries: placement.Recoveries,
+		List: []*replicapb.Member{{Id: r.home.member}}, At: state.Applied, Placement: placement,
+	}
+	r.logger.Warn("making the group anew from this replica", "last", r.applied.index, "next", state.Applied.Index)
+	putState(r.store, state)
+	flush := r.store.Freeze()
+	r.flusher.running = true
+	r.background(flush.Write, func() {
+		r.store.Finish(flush)
+		r.heir, r.doubt = 0, nil
+		if err := r.loadState(); err != nil {
+			r.Fail(err)
+			return
+		}
+		r.run() // as after a snapshot, and so a crash needs no handling of its own
+	})
+}

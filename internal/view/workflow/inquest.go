@@ -1,0 +1,163 @@
+package workflow
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/relay"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// A recovered partition has lost its last entries, and with them messages that it had taken or had yet
+// to send. So after a recovery every partition holds an inquest into whatever waits for a message:
+//
+//   - A run that waits for another's end follows it again, which is always answered.
+//   - A probe follows each remote step to its site and back. Messages keep their order, so if the step is
+//     still out when the probe returns, its outcome will never come.
+//
+// A site's effects and their outcome are one entry. So if only the site has lost entries, the step did
+// not happen, and is tried again. If home has, it may have lost the outcome of a step that did, and the
+// run is paused for an operator to look. journal/lost-majority.md says what cannot be known.
+
+var inquestKey = state.Key{byte(Inquests)}.Name("").In(state.WholePartition)
+
+// inquired are the tables that lead to every run which waits for a message. One with a step out can go
+// from the first to the second, but not back.
+var inquired = []state.Table{held, troubled, children}
+
+// Bereave notes that entries are lost. It ends every lease, since workers may know more of their runs than is left.
+func Bereave(tx *state.Tx) {
+	for _, key := range keysFrom(tx, state.Key{byte(Leases)}, math.MaxInt) {
+		tx.Enter(key.Namespace())
+		lease, parts := new(pb.Lease), key.Parts()
+		tx.Load(key, lease)
+		tx.Reschedule(state.Deadlines, key, lease.ScheduledMs, 0)
+		endLease(tx, parts.Uint())
+	}
+	var inquest pb.Inquest
+	tx.Load(inquestKey, &inquest)
+	inquest.Bereaved = true
+	tx.Save(inquestKey, &inquest)
+}
+
+// OpenInquest follows a recovery anywhere in the cluster.
+func OpenInquest(tx *state.Tx) {
+	var inquest pb.Inquest
+	tx.Load(inquestKey, &inquest)
+	tx.Reschedule(state.Deadlines, inquestKey, inquest.ScheduledMs, tx.Now)
+	inquest.From, inquest.ScheduledMs = state.Key{byte(inquired[0])}, tx.Now
+	tx.Save(inquestKey, &inquest)
+}
+
+// inquire looks at the next rows.
+func inquire(tx *state.Tx, at int64) (rows int) {
+	var inquest pb.Inquest
+	if tx.Load(inquestKey, &inquest); inquest.ScheduledMs != at {
+		return 1
+	}
+	keys := keysFrom(tx, inquest.From, state.StepRows)
+	for _, key := range keys {
+		tx.Namespace = key.Namespace()
+		if parts := key.Parts(); key.Table() == children {
+			load(tx, parts.Name()).followAgain(parts.Name())
+		} else {
+			parts.Uint()
+			load(tx, parts.Name()).probe(inquest.Bereaved)
+		}
+	}
+	if len(keys) == state.StepRows {
+		inquest.From = append(keys[len(keys)-1], 0)
+	} else if inquest.From = tableAfter(state.Key(inquest.From).Table()); inquest.From == nil {
+		tx.Delete(inquestKey)
+		return len(keys)
+	}
+	inquest.ScheduledMs = tx.Now + 1 // behind the deadlines that are due
+	tx.Reschedule(state.Deadlines, inquestKey, 0, inquest.ScheduledMs)
+	tx.Save(inquestKey, &inquest)
+	return len(keys)
+}
+
+func tableAfter(table state.Table) state.Key {
+	for i, next := range inquired[1:] {
+		if inquired[i] == table {
+			return state.Key{byte(next)}
+		}
+	}
+	return nil
+}
+
+// keysFrom lists keys from one on to the end of its table, whatever their namespaces.
+func keysFrom(tx *state.Tx, from state.Key, limit int) (keys []state.Key) {
+	for key := range tx.Scan(from, from[:1].End()) {
+		if keys = append(keys, bytes.Clone(key)); len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}
+
+func (r *run) followAgain(id string) {
+	if child := r.child(id); child != nil && child.End == nil {
+		follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
+		notify(r.tx, noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Follow{Follow: true}}, nil))
+	}
+}
+
+func (r *run) probe(doubtful bool) {
+	if !r.hasRemoteStep() {
+		return
+	}
+	for _, o := range r.Open {
+		if o.Step.Remote {
+			o.Probe, o.Doubtful = r.tx.Next(), o.Doubtful || doubtful
+			step := &api.Step{Hold: &api.Hold{RunId: r.id}, Place: o.Step.Place}
+			sendProbe(r.tx, o.Site, &pb.Probe{Step: step, Number: o.Probe, Site: o.Site})
+		}
+	}
+	r.save()
+}
+
+func sendProbe(tx *state.Tx, slot uint32, probe *pb.Probe) {
+	relay.Send(tx, slot, api.Encode(&pb.Message{Kind: &pb.Message_Probe{Probe: probe}}))
+}
+
+func passProbe(tx *state.Tx, probe *pb.Probe) {
+	id := probe.Step.Hold.RunId
+	if probe.Returning {
+		load(tx, id).giveUpOn(probe)
+	} else if _, visiting := tx.Get(visitKey(tx, probe.Step, probe.Site)); !visiting { // a visit ends with an outcome
+		probe.Returning = true
+		sendProbe(tx, api.NameSlot(tx.Namespace, id), probe)
+	}
+}
+
+func (r *run) giveUpOn(probe *pb.Probe) {
+	o := r.openAt(probe.Step.Place)
+	if !o.GetStep().GetRemote() || o.Probe != probe.Number {
+		return
+	}
+	o.Step.Remote, o.ReservedBytes = false, 0
+	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
+	if r.tell(); o.Doubtful {
+		r.pauseInDoubt(o.Step.Name, "may have")
+	}
+	r.save()
+}
+
+// meetStray takes the outcome of a step that is not out: the entry that sent it was lost.
+func (r *run) meetStray(outcome *pb.Outcome) {
+	if outcome.Event != nil && r.started() {
+		r.pauseInDoubt(outcome.Event.Name, "has")
+		r.save()
+	}
+}
+
+func (r *run) pauseInDoubt(step, has string) {
+	if !r.over() {
+		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q %s had its effects, and the record of that was lost when a partition "+
+			"was recovered: resume the run to do the step again, or terminate it", step, has)))
+	}
+}

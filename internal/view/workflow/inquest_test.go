@@ -1,0 +1,204 @@
+package workflow_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view/workflow"
+)
+
+func (c *cluster) copyOf(p int) *store.Store {
+	c.apply(p, new(viewpb.Entry))
+	s := newStore(c.t)
+	for key, value := range c.partitions[p].store.Scan([]byte{1}, []byte{0xFF}) {
+		s.Put(key, value)
+	}
+	return s
+}
+
+// survivor copies a partition as it is. The result puts the copy in its place, as a recovery would.
+func (c *cluster) survivor(p int) (recoverFrom func()) {
+	s := c.copyOf(p)
+	return func() {
+		c.term++
+		part := c.partitions[p]
+		part.store, part.machine = s, view.New(s)
+		part.machine.Leap(1 << 40)
+		c.hearOfRecovery()
+	}
+}
+
+func (c *cluster) hearOfRecovery() {
+	for p, part := range c.partitions {
+		c.apply(p, new(viewpb.Entry))
+		version := part.machine.Config().LayoutVersion + 1
+		c.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: version, Recovered: version, Partition: part.config.Partition, Settings: part.config.Settings}})
+	}
+	for range 10 {
+		c.pass(1)
+	}
+}
+
+func (c *cluster) wantPausedOver(id, words string) {
+	c.t.Helper()
+	if info := c.describe(id); info.Status != api.RunStatus_RUN_STATUS_PAUSED || !strings.Contains(info.String(), words) {
+		c.t.Fatalf("want a pause over %q: %v", words, info)
+	}
+}
+
+func TestAStepThatItsSiteHasLostIsTriedAgain(t *testing.T) {
+	for _, holder := range []string{"stays", "goes"} {
+		t.Run("its worker "+holder, func(t *testing.T) {
+			c, w, h := story(t)
+			key, recoverSite := in(site, "n"), c.survivor(site)
+			h.step("0", commit("remote", add(key)))
+			c.carry(home, site)
+			if holder == "goes" {
+				w.giveUp()
+			}
+			recoverSite()
+			c.settle()
+			if holder == "goes" {
+				h = c.worker(home, longLease).take()
+			} else {
+				want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+			}
+			h.step("0", commit("remote", add(key)))
+			c.settle()
+			c.wantHistory(h.id(), "0:remote")
+			want(t, "effect", c.value(key), "1")
+		})
+	}
+}
+
+func TestAnInquestLeavesStepsThatAreOnTheirWayAlone(t *testing.T) {
+	race(t, func(c *cluster, _ *worker, _ *held) { c.hearOfRecovery() },
+		func(c *cluster, h *held, _ int) { c.wantHistory(h.id(), "0.1/0:remote") })
+}
+
+func TestAProbeDoesNotCondemnALaterAttempt(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	c.do(&api.Put{Key: key, Value: []byte("text")})
+	h.step("0", commit("remote", add(key)))
+	c.carry(home, site)
+	refusal := c.unsent(site, home)
+	c.hearOfRecovery()
+	c.carry(home, site)
+	c.receive(refusal)
+	c.do(&api.Delete{Key: key})
+	h.step("0", commit("remote", add(key)))
+	c.carry(site, home)
+	c.settle()
+	c.wantHistory(h.id(), "0:remote")
+}
+
+func TestARunIsPausedIfItsHomeMayHaveLostAnOutcome(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	h.step("0", commit("remote", add(key)))
+	recoverHome := c.survivor(home)
+	c.settle()
+	recoverHome()
+	c.settle()
+	c.wantPausedOver(h.id(), "may have had its effects")
+	want(t, "effect", c.value(key), "1")
+	c.control(h.id(), api.Control_ACTION_RESUME)
+	c.worker(home, longLease).take().finish("")
+}
+
+func TestARunIsPausedByTheOutcomeOfAStepThatItHasLost(t *testing.T) {
+	c, _, h := story(t)
+	recoverHome := c.survivor(home)
+	h.step("0", commit("remote", add(in(site, "n"))))
+	c.carry(home, site)
+	recoverHome()
+	c.settle()
+	c.wantPausedOver(h.id(), "has had its effects")
+}
+
+func TestARecoveredPartitionsNewMessagesAreNoDuplicatesAndItsOldHoldsAreVoid(t *testing.T) {
+	c, w, h := story(t)
+	key, recoverHome := in(site, "n"), c.survivor(home)
+	h.step("0", sending(commit("lost"), add(key), add(key), add(key), add(key), add(key), add(key)))
+	c.settle()
+	recoverHome()
+	c.refused(w.renew(), api.Code_CODE_LEASE_LOST)
+	again := c.worker(home, longLease).take()
+	if again.Hold.Epoch <= h.Hold.Epoch+6 {
+		t.Errorf("epoch %d may have been given out before", again.Hold.Epoch)
+	}
+	again.step("0", sending(commit("new"), add(key)))
+	c.settle()
+	want(t, "sum", c.value(key), "7")
+}
+
+func TestAMessageFromAnEntryThatTheLostMajorityReplacedIsNoDuplicate(t *testing.T) {
+	c, _, h := story(t)
+	s := c.copyOf(home)
+	h.step("0", sending(commit("deposed"), add(in(site, "deposed"))))
+	recoverHome := c.survivor(home)
+	c.partitions[home].store, c.partitions[home].machine = s, view.New(s)
+	c.term++
+	h.step("0", sending(commit("elected"), add(in(site, "elected"))))
+	c.settle()
+	recoverHome()
+	c.settle()
+	want(t, "what the heir's history says was sent", c.value(in(site, "deposed")), "1")
+}
+
+func TestAParentHearsOfAChildWhoseEndOrStartWasLost(t *testing.T) {
+	c, _, parent := story(t)
+	ended, unborn := in(site, "ended"), in(third, "unborn")
+	recoverThird := c.survivor(third)
+	parent.step("0", child(ended))
+	parent.step("1", child(unborn))
+	c.settle()
+	recoverHome := c.survivor(home)
+	c.worker(site, longLease).take().finish("done")
+	c.settle()
+	recoverHome()
+	recoverThird()
+	c.settle()
+	parent = c.worker(home, longLease).take()
+	parent.step("2", awaitChild(ended))
+	parent.step("3", awaitChild(unborn))
+	c.wantHistory(parent.id(), "0:child 1:child 2:await=done 3:await!refused")
+}
+
+func TestAnInquestReachesEveryRunAndLeavesNothing(t *testing.T) {
+	c, w, _ := story(t)
+	recoverSite := c.survivor(site)
+	var runs []*held
+	for i := range 2*state.StepRows + 1 {
+		runs = append(runs, w.begin(fmt.Sprint("run-", i)))
+		runs[i].step("0", commit("remote", add(in(site, "n"))))
+	}
+	c.carry(home, site)
+	recoverSite()
+	c.settle()
+	for _, h := range runs {
+		want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+	}
+	want(t, "inquests left", c.rows(workflow.Inquests, workflow.Inquests+1), 0)
+}
+
+func TestAWatchThatSawLostChangesIsToldToReadAgain(t *testing.T) {
+	c := newCluster(t)
+	key := in(home, "k")
+	kept := c.do(&api.Put{Key: key}).GetPut().Version
+	recoverHome := c.survivor(home)
+	lost := c.do(&api.Put{Key: key}).GetPut().Version
+	recoverHome()
+	if version := c.do(&api.Put{Key: key}).GetPut().Version; version <= lost {
+		t.Errorf("version %d comes after %d", version, lost)
+	}
+	c.refused(c.ask(&api.Changes{Key: key, After: &lost}), api.Code_CODE_TRUNCATED)
+	want(t, "changes", len(c.ok(c.ask(&api.Changes{Key: key, After: &kept})).GetChanges().Changes), 1)
+}
