@@ -65,8 +65,8 @@ func (f *certsFlags) issue(s *session, open func(dir string) (*trust.Authority, 
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(s.out, "%s: for the %s %s, until %s\n", dir, choose(h.Role == trust.Node, "node", "operator"),
-			strings.Join(h.Names, ", "), time.Now().Add(f.lifetime).Format(time.DateOnly))
+		fmt.Fprintf(s.out, "%s: for %s, until %s\n", dir, choose(h.Role == trust.Node, "the node "+strings.Join(h.Names, ", "), "an operator"),
+			time.Now().Add(f.lifetime).Format(time.DateOnly))
 	}
 	return nil
 }
