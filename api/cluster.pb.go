@@ -93,7 +93,11 @@ type Layout struct {
 	// Oldest first. Only between nodes.
 	Tokens []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The version in which groups were last recovered, or 0. A node with an older layout may be one that was given up.
-	Recovered     uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The backup that the cluster was founded from, or 0.
+	RestoredFrom uint64 `protobuf:"fixed64,20,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
+	// The time of the newest whole backup, or 0 if there has been none.
+	BackedUpMs    int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +198,20 @@ func (x *Layout) GetTokens() []*Token {
 func (x *Layout) GetRecovered() uint64 {
 	if x != nil {
 		return x.Recovered
+	}
+	return 0
+}
+
+func (x *Layout) GetRestoredFrom() uint64 {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return 0
+}
+
+func (x *Layout) GetBackedUpMs() int64 {
+	if x != nil {
+		return x.BackedUpMs
 	}
 	return 0
 }
@@ -1637,7 +1655,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xf4\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xbb\x03\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1653,7 +1671,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"configured\x18\b \x01(\x04R\n" +
 	"configured\x12)\n" +
 	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\x12\x1c\n" +
-	"\trecovered\x18\x1e \x01(\x04R\trecovered\"x\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12#\n" +
+	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x12 \n" +
+	"\fbacked_up_ms\x18\x15 \x01(\x03R\n" +
+	"backedUpMs\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

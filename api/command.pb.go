@@ -2067,6 +2067,8 @@ type Call struct {
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Only between nodes: a third kind of body, one partition's messages for another.
 	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Only between nodes: a fourth, an encoded CutOrder.
+	Cut []byte `protobuf:"bytes,14,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Only between nodes: what the caller's token allows. The gateway replaces whatever a client put here.
 	Grant         *Grant `protobuf:"bytes,15,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2145,6 +2147,13 @@ func (x *Call) GetRelay() []byte {
 	return nil
 }
 
+func (x *Call) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 func (x *Call) GetGrant() *Grant {
 	if x != nil {
 		return x.Grant
@@ -2173,7 +2182,9 @@ type Answer struct {
 	// token, so that no other token can read its replies or disturb it. Empty without a token.
 	SessionPrefix []byte `protobuf:"bytes,8,opt,name=session_prefix,json=sessionPrefix,proto3" json:"session_prefix,omitempty"`
 	// With the first layout: what the connection's token allows. Not set without a token.
-	Grant         *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
+	// Only between nodes: in the answer to a CutOrder, the leader's term.
+	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2280,13 @@ func (x *Answer) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Answer) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 var File_api_command_proto protoreflect.FileDescriptor
@@ -2426,15 +2444,16 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x12<\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xb1\x01\n" +
+	"\x04kind\"\xc3\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\fR\x05relay\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\x90\x02\n" +
+	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x10\n" +
+	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xa4\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2444,7 +2463,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
 	"\x06behind\x18\x06 \x01(\bR\x06behind\x12%\n" +
 	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix\x12'\n" +
-	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant*X\n" +
+	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant\x12\x12\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +

@@ -89,7 +89,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	flags.DurationVar(&g.timeout, "timeout", defaultTimeout, "how long to keep trying a request")
 	root.SetFlagErrorFunc(explainFlag)
 	root.AddCommand(
-		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(), g.tokenCommand(),
+		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(), g.tokenCommand(), g.backupCommand(), g.restoreCommand(),
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.limitCommand(), g.benchCommand(),
 	)
 	return root

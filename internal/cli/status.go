@@ -33,6 +33,9 @@ func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
 	if err := s.print(status, "%s", summary(status.Layout)); err != nil || s.json {
 		return err
 	}
+	if at := status.Layout.BackedUpMs; at != 0 {
+		fmt.Fprintln(s.out, "last backup:", stamp(at))
+	}
 	for _, list := range []listing{nodeListing(status), replicaListing(status), operationListing(status)} {
 		if err := list.print(s, all); err != nil {
 			return err

@@ -16,7 +16,7 @@ import (
 )
 
 // A data folder holds these two files, a folder for each replica, an empty one that is named for the
-// cluster, and for a moment those of replicas that are being deleted.
+// cluster, and for a while those of replicas that are being deleted or restored.
 const (
 	lockFile      = "lock"
 	identityFile  = "identity"

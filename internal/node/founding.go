@@ -47,25 +47,60 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	reserved, err := tellAll(ctx, n, layout, nodepbconnect.FoundingClient.Reserve)
+	if _, err := n.reserveAndSpread(ctx, layout); err != nil {
+		return nil, err
+	}
+	return layout, n.found(ctx, layout)
+}
+
+func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
+	reserved, err := tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
+		return n.foundingClient(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+	})
 	if err != nil {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
+	}
+	return reserved, nil
+}
+
+func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
+	reserved, err := n.reserve(ctx, layout)
+	if err != nil {
+		return nil, err
 	}
 	for i, node := range layout.Nodes {
 		node.Zone = reserved[i].Zone
 	}
 	placement.Spread(layout) // again, now that the zones are known
-	if _, err := tellAll(ctx, n, layout, nodepbconnect.FoundingClient.Found); err != nil {
-		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the founding broke off: empty every node's folder, and try again: %v", err)
+	return reserved, nil
+}
+
+// found does not stop half-way because its caller has gone.
+func (n *Node) found(ctx context.Context, layout *api.Layout) error {
+	telling, cancel := context.WithTimeout(n.ctx, reservationTime)
+	defer cancel()
+	_, err := tellAll(telling, layout, func(ctx context.Context, node *api.Node) (*api.Empty, error) {
+		return n.foundingClient(node.Addr).Found(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+	})
+	if err != nil {
+		remedy := "empty every node's folder, and try again"
+		if layout.RestoredFrom != 0 {
+			remedy = "run the restore again"
+		}
+		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the founding broke off: %s: %v", remedy, err)
 		refusal.OutcomeUnknown = true
-		return nil, refusal
+		return refusal
 	}
 	if err := n.awaitFounders(ctx, layout); err != nil {
 		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster is founded, but not ready: see `keelson cluster status`: %v", err)
 		refusal.OutcomeUnknown = true
-		return nil, refusal
+		return refusal
 	}
-	return layout, nil
+	return nil
+}
+
+func (n *Node) foundingClient(addr string) nodepbconnect.FoundingClient {
+	return nodepbconnect.NewFoundingClient(n.peers.At(addr))
 }
 
 // awaitFounders waits until every replica takes part in its group. A new one has no witness, and so
@@ -89,17 +124,13 @@ func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
 	return nil
 }
 
-func tellAll[Answer any](
-	ctx context.Context, n *Node, layout *api.Layout,
-	tell func(nodepbconnect.FoundingClient, context.Context, *nodepb.Identity) (Answer, error),
-) ([]Answer, error) {
+func tellAll[Answer any](ctx context.Context, layout *api.Layout, tell func(context.Context, *api.Node) (Answer, error)) ([]Answer, error) {
 	answers := make([]Answer, len(layout.Nodes))
 	var all errgroup.Group
 	all.SetLimit(askingAtOnce)
 	for i, node := range layout.Nodes {
 		all.Go(func() (err error) {
-			client := nodepbconnect.NewFoundingClient(n.peers.At(node.Addr))
-			if answers[i], err = tell(client, ctx, &nodepb.Identity{Node: node.Id, Layout: layout}); err != nil {
+			if answers[i], err = tell(ctx, node); err != nil {
 				return fmt.Errorf("%s: %w", node.Addr, withoutCode(err))
 			}
 			return nil
@@ -114,9 +145,12 @@ func withoutCode(err error) error { return cmp.Or(errors.Unwrap(err), err) }
 // founding is the node as the Founding service.
 type founding struct{ *Node }
 
-func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.Node, error) {
+func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb.Reservation, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.isMemberOf(identity) {
+		return &nodepb.Reservation{}, nil
+	}
 	if layout := f.Layout(); layout != nil {
 		return nil, fmt.Errorf("the node already belongs to cluster %s", layout.ClusterId)
 	}
@@ -127,12 +161,21 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*api.No
 		return nil, errors.Join(fmt.Errorf("the node's folder %s holds replicas of an earlier cluster", f.cfg.Dir), err)
 	}
 	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
-	return &api.Node{Zone: f.cfg.Zone}, nil
+	staged, err := f.staged(identity.Layout.RestoredFrom)
+	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged}, err
+}
+
+// isMemberOf lets a founding that broke off be finished.
+func (f founding) isMemberOf(identity *nodepb.Identity) bool {
+	return f.Layout() != nil && f.Layout().ClusterId == identity.Layout.GetClusterId()
 }
 
 func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empty, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.isMemberOf(identity) {
+		return &api.Empty{}, nil
+	}
 	if f.Layout() != nil || f.ctx.Err() != nil || f.empty.reservedFor == "" || f.empty.reservedFor != identity.Layout.GetClusterId() {
 		return nil, errors.New("the node is not reserved for this cluster")
 	}
@@ -141,7 +184,7 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 		return nil, err
 	}
 	for _, p := range identity.Layout.Partitions {
-		if slices.Contains(p.Nodes, identity.Node) {
+		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
 			if err := replica.Found(f.cfg.FS, replicaDir(f.cfg.FS, f.cfg.Dir, p.Id), identity.Node, p.Nodes); err != nil {
 				return nil, err
 			}

@@ -53,6 +53,9 @@ type member struct {
 }
 
 func (n *Node) become(identity *nodepb.Identity) (err error) {
+	if err := n.foundStaged(identity); err != nil {
+		return err
+	}
 	layout := identity.Layout
 	m := &member{node: n, id: identity.Node, applicants: make(chan *applicant, maxApplicants), outdated: make(chan struct{})}
 	m.introduced = make(chan struct{})

@@ -44,6 +44,7 @@ var routeNeeds = map[access.Need]string{
 	access.Admin:   `Streams/Retain Queues/Redrive Limits/Set Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/Fork`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
+		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
 		Tokens/Create Tokens/List Tokens/Revoke /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,
 	access.Peer: `/keelson.node/links/{partition}/{purpose} /keelson.node.Founding/Reserve /keelson.node.Founding/Found
 		/keelson.node.Admission/Admit /keelson.node.Gossip/Compare /keelson.node.Gossip/Confirm`,
@@ -171,7 +172,8 @@ func TestEveryRouteIsOpenToExactlyThoseWhoMeetItsNeed(t *testing.T) {
 				if want := v.expects(v.meets(need)); code != want && (want != "" || isRefusal(code)) {
 					t.Errorf("%s by %s: %q, want %q: %s", pattern, v.name, code, want, body)
 				}
-				if v.role != trust.Node && strings.Contains(body, hash) || v.Token != "" && strings.Contains(body, v.Token) {
+				backsUp := pattern == apiconnect.BackupsCutProcedure && v.meets(need) // a backup holds the hashes
+				if v.role != trust.Node && !backsUp && strings.Contains(body, hash) || v.Token != "" && strings.Contains(body, v.Token) {
 					t.Errorf("%s by %s shows a token or its hash: %s", pattern, v.name, body)
 				}
 			}

@@ -34,6 +34,10 @@ func (n *Node) routes() *access.Mux {
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,
 	})(apiconnect.NewTokensHandler(tokenService{n}, rpc.Options(), plain))
+	mux.Service(access.Methods{
+		"Cut": access.ClusterAdmin, "KeepCopies": access.ClusterAdmin, "ListCopy": access.ClusterAdmin, "ReadCopy": access.ClusterAdmin,
+		"Record": access.ClusterAdmin, "Restore": access.ClusterAdmin, "StageCopy": access.ClusterAdmin, "WriteCopy": access.ClusterAdmin,
+	})(apiconnect.NewBackupsHandler(backupService{n}, rpc.Options(), plain))
 
 	mux.HandleFunc(LinksPath+"{partition}/{purpose}", access.Peer, n.serveLink)
 	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))

@@ -27,11 +27,15 @@ type leader struct {
 	inFlight []*batch
 	// next is an entry for which the log has had no room yet.
 	next *batch
-	// opened is set by the term's first entry, which tells the views that there is a new leader.
-	opened bool
+	// lastIndex is 0 until the term's first entry, which tells the views that there is a new leader.
+	lastIndex uint64
 	// proposedAt is when the last entry was made, and lastSize is its number of requests.
 	proposedAt time.Duration
 	lastSize   int
+
+	// For a backup, it makes no entry before pausedUntil, and then cut's before any other.
+	pausedUntil time.Duration
+	cut         *Request
 
 	polls *lot
 	// stirred are the topics on which a parked poll may find work.
@@ -57,7 +61,8 @@ type leader struct {
 type batch struct {
 	entry                    *viewpb.Entry // until it has an index
 	index                    uint64
-	child                    uint32 // the new half, if the entry is a split
+	child                    uint32   // the new half, if the entry is a split
+	cut                      *Request // the order, if it is a backup's cut
 	relayed, commands, polls []*Request
 	riders                   []*Request
 	proposedAt               time.Duration
@@ -110,7 +115,7 @@ func (l *leader) propose() time.Duration {
 			l.turnAway(b, err)
 			break
 		}
-		l.opened, l.proposedAt, l.lastSize = true, l.host.Mono(), len(b.relayed)+len(b.commands)
+		l.lastIndex, l.proposedAt, l.lastSize = index, l.host.Mono(), len(b.relayed)+len(b.commands)
 		b.index, b.entry = index, nil
 		l.inFlight = append(l.inFlight, b)
 	}
@@ -121,12 +126,18 @@ func (l *leader) log(b *batch) (index uint64, err error) {
 	if b.child != 0 {
 		return l.ProposeFork(b.child, api.Encode(b.entry))
 	}
+	if b.cut != nil {
+		return l.ProposeCopy(b.cut.cut.Backup, api.Encode(b.entry))
+	}
 	return l.Propose(api.Encode(b.entry))
 }
 
 // gather makes the next entry, or says how long that can wait.
 func (l *leader) gather() (*batch, time.Duration) {
-	if wait := l.proposedAt + l.pace() - l.host.Mono(); wait > 0 {
+	if l.cut != nil {
+		return l.cutEntry(), 0
+	}
+	if wait := max(l.proposedAt+l.pace(), l.pausedUntil) - l.host.Mono(); wait > 0 {
 		return nil, wait
 	}
 	if b := l.splitEntry(); b != nil {
@@ -140,7 +151,7 @@ func (l *leader) gather() (*batch, time.Duration) {
 		if len(l.inFlight) > 0 {
 			return nil, replica.TickInterval
 		}
-		if wait := l.untilDue(); wait > 0 && l.opened && entry.Config == nil {
+		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil {
 			return nil, wait
 		}
 	}
@@ -181,7 +192,9 @@ func (l *leader) newConfig() *viewpb.Config {
 	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
 		return nil
 	}
-	config := &viewpb.Config{LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered}
+	config := &viewpb.Config{
+		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
+	}
 	if known.LayoutVersion == 0 {
 		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))
 	}
@@ -214,6 +227,9 @@ func (l *leader) turnAway(b *batch, cause error) {
 		l.refuse(r, err)
 		l.turns.settled(r.command)
 	}
+	if b.cut != nil {
+		l.refuse(b.cut, err)
+	}
 	l.courier.delivered = append(l.courier.delivered, b.entry.Delivered...)
 }
 
@@ -228,6 +244,9 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.work.Commits.Add(now - b.proposedAt)
 	}
 	l.work.add(applied)
+	if b.cut != nil {
+		l.out.add(b.cut, &api.Answer{Index: index})
+	}
 	for i, r := range b.relayed {
 		l.holdReceipt(r, applied.Relayed[i])
 	}

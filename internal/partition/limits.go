@@ -58,6 +58,9 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
+	// MaxPause bounds how long a leader makes no entry for the sake of a backup's cut.
+	MaxPause = 800 * time.Millisecond
+
 	// receiptDelay is how long a busy leader gathers its answers to relay batches.
 	receiptDelay = 20 * time.Millisecond
 

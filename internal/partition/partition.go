@@ -83,10 +83,12 @@ func (p *Partition) Submit(r *Request) {
 		p.refuse(r, r.refusal)
 	case r.query != nil:
 		p.reads.arrived = append(p.reads.arrived, r)
-	case r.command == nil && !r.relayed:
+	case r.command == nil && !r.relayed && r.cut == nil:
 		p.eachLot(func(l *lot) { l.withdraw(r.caller, r.tag) })
 	case p.leader == nil:
 		p.refuse(r, errNotLeader)
+	case r.cut != nil:
+		p.leader.submitCut(r)
 	default:
 		p.leader.submit(r)
 	}

@@ -26,6 +26,7 @@ type Request struct {
 	command *api.Command
 	query   *api.Query
 	relayed bool
+	cut     *api.CutOrder
 	refusal *api.Error
 
 	// busy is set on a read that only asks whether its key is.
@@ -73,6 +74,11 @@ func Decode(caller Caller, call *api.Call) *Request {
 		}
 	case len(call.Relay) > 0:
 		r.relayed, r.body, r.line, r.arrivals = true, call.Relay, runsLine, view.Arrivals(call.Relay)
+	case len(call.Cut) > 0:
+		r.cut = new(api.CutOrder)
+		if err := r.cut.UnmarshalVT(call.Cut); err != nil {
+			r.refusal = api.Errorf(api.Code_CODE_INVALID, "the order cannot be decoded: %v", err)
+		}
 	}
 	return r
 }

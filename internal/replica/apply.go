@@ -25,6 +25,7 @@ const (
 	kindMembers              // the body is the new table
 	kindDigest               // replicas compare their state here
 	kindFork                 // the body is a child's id, and then the Machine's
+	kindCopy                 // the body says who copies the state here, and then is the Machine's
 )
 
 func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
@@ -40,7 +41,7 @@ func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
 	if b[0] > format {
 		return 0, at, nil, newerFormat(uint32(b[0]))
 	}
-	if len(b) < headerBytes || kind(b[1]) > kindFork {
+	if len(b) < headerBytes || kind(b[1]) > kindCopy {
 		return 0, at, nil, fmt.Errorf("%w: malformed entry", errDamaged)
 	}
 	at.time = int64(binary.BigEndian.Uint64(b[2:]))
@@ -139,6 +140,10 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 		r.digests.stale = true
 		r.applyFork(binary.BigEndian.Uint32(body))
 		r.machine.Apply(here.index, at.inTerm(here.term), body[4:])
+	case kindCopy:
+		r.digests.stale = true
+		r.applyCopy(body[:copyHeaderBytes])
+		r.machine.Apply(here.index, at.inTerm(here.term), body[copyHeaderBytes:])
 	case kindMembers:
 		members := new(replicapb.Members)
 		if err := members.UnmarshalVT(body); err != nil {

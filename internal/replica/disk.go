@@ -21,7 +21,7 @@ import (
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
 //	incoming/                a snapshot on its way here, or what came of the last
-//	scratch/                 snapshots for others, and drafts; emptied at each start
+//	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start
 const (
 	homeFormat    = "member-%016x-%016x"
 	stateFormat   = "state-%020d"
@@ -33,7 +33,8 @@ const (
 
 var errDamaged = errors.New("replica is damaged")
 
-func isDamage(err error) bool {
+// IsDamage tells whether an error means that files are corrupt or missing, and not that the disk fails.
+func IsDamage(err error) bool {
 	return err != nil && (errors.Is(err, errDamaged) || errors.Is(err, raftlog.ErrDamaged) || store.IsDamage(err))
 }
 
@@ -63,41 +64,60 @@ func (f folder) path(names ...string) string {
 // with the same list; the first of them stands for election first. It is atomic,
 // and refuses a folder that has ever held a member.
 func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
+	f := folder{fs, dir}
+	h, members, err := f.prepareFounder(node, founders)
+	if err != nil {
+		return err
+	}
+	return f.found(h, &replicapb.State{Members: members})
+}
+
+func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb.Members, error) {
 	members := &replicapb.Members{Version: 1, Placement: &Placement{Nodes: founders}}
 	for _, founder := range founders {
 		members.List = append(members.List, &replicapb.Member{Id: memberID(1, founder)})
 	}
 	if nodes := nodesOf(members); len(nodes) != len(founders) || nodes == nil || nodes[0] == 0 || !slices.Contains(nodes, node) {
-		return fmt.Errorf("found a group: founders %v must be distinct, not 0, and include this node, %d", founders, node)
+		return home{}, nil, fmt.Errorf("found a group: founders %v must be distinct, not 0, and include this node, %d", founders, node)
 	}
-	f := folder{fs, dir}
 	homes, damaged, err := f.prepare()
-	if err != nil {
-		return err
-	}
 	if len(homes)+len(damaged) > 0 {
-		return fmt.Errorf("found a group in %s: %w", dir, ErrFounded)
+		err = fmt.Errorf("found a group in %s: %w", f.dir, ErrFounded)
 	}
-	return f.found(home{memberID(1, node), newRand().Uint64()}, &replicapb.State{Members: members})
+	return home{memberID(1, node), newRand().Uint64()}, members, err
 }
 
 // found makes the folder of a member that has applied nothing.
 func (f folder) found(h home, state *replicapb.State) error {
 	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
-	s, err := store.Open(f.fs, stateDir, store.Options{})
+	state.Format, state.Applied = format, start.proto()
+	err := useStore(f.fs, stateDir, func(s *store.Store) error {
+		flush, err := flushState(s, state)
+		if err == nil {
+			s.Finish(flush)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	state.Format, state.Applied = format, start.proto()
-	putState(s, state)
-	flush := s.Freeze()
-	if err = flush.Write(); err == nil {
-		s.Finish(flush)
-	}
-	if err := errors.Join(err, s.Close()); err != nil {
+	return f.makeHome(h, stateDir, start, raftlog.Options{})
+}
+
+// useStore opens a store that no replica runs on, for a moment.
+func useStore(fs vfs.FS, dir string, use func(*store.Store) error) (err error) {
+	s, err := store.Open(fs, dir, store.Options{Repeatable: true}) // so that it does not begin to compact
+	if err != nil {
 		return err
 	}
-	return f.makeHome(h, stateDir, start, raftlog.Options{})
+	defer func() { err = errors.Join(diskFailure(recover()), err, s.Close()) }()
+	return use(s)
+}
+
+func flushState(s *store.Store, state *replicapb.State) (*store.Flush, error) {
+	putState(s, state)
+	flush := s.Freeze()
+	return flush, flush.Write()
 }
 
 // ErrFounded is Found's refusal of a folder that already holds a member.
@@ -220,7 +240,7 @@ func (r *Replica) openDisk() error {
 		return nil
 	}
 	_ = r.closeFiles() // err says more
-	if !isDamage(err) {
+	if !IsDamage(err) {
 		return err
 	}
 	if !r.hasPeers() {
@@ -282,6 +302,7 @@ func (r *Replica) loadState() error {
 	r.scheduleFlush()
 	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
 	r.loadForks(state)
+	r.copies.forgetDue()
 	r.setMembers(state.Members)
 	return nil
 }

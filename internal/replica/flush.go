@@ -33,7 +33,9 @@ func (r *Replica) scheduleFlush() {
 func (r *Replica) flushIsBehind() bool { return r.store.Dirty() > 2*r.cfg.FlushBytes }
 
 // awaitsFlush is true while nothing may be applied.
-func (r *Replica) awaitsFlush() bool { return r.flushIsBehind() || r.forks.due != nil }
+func (r *Replica) awaitsFlush() bool {
+	return r.flushIsBehind() || r.forks.due != nil || r.copies.due != nil
+}
 
 func (r *Replica) startFlush() {
 	f := &r.flusher
@@ -41,11 +43,11 @@ func (r *Replica) startFlush() {
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
-	snapshots, child := r.unmadeSnapshots(), r.forks.due
-	if !due && len(snapshots) == 0 && child == nil {
+	snapshots, child, copied := r.unmadeSnapshots(), r.forks.due, r.copies.due
+	if !due && len(snapshots) == 0 && child == nil && copied == nil {
 		return
 	}
-	r.forks.due = nil
+	r.forks.due, r.copies.due = nil, nil
 	r.scheduleFlush()
 	state := r.state()
 	putState(r.store, state)
@@ -55,6 +57,9 @@ func (r *Replica) startFlush() {
 		err := flush.Write()
 		for i := 0; i < len(snapshots) && err == nil; i++ {
 			err = flush.Checkpoint(snapshots[i].dir)
+		}
+		if copied != nil && err == nil {
+			err = flush.Checkpoint(copied.dir)
 		}
 		if child == nil || err != nil {
 			return err
@@ -69,6 +74,9 @@ func (r *Replica) startFlush() {
 		f.running, f.flushed, f.heldTicks = false, state.Applied.Index, 0
 		for _, s := range snapshots {
 			r.inspectSnapshot(s, state)
+		}
+		if copied != nil {
+			copied.made = true
 		}
 		r.truncate()
 	})

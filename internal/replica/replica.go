@@ -70,6 +70,7 @@ type Replica struct {
 	digests  digests
 	forks    forks
 	counts   Counts
+	copies   copies
 
 	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven
@@ -144,6 +145,7 @@ func (r *Replica) Tick() {
 	r.tickRollCall()
 	r.tickIncoming()
 	r.tickPartial()
+	r.tickCopies()
 	if r.raft == nil {
 		return
 	}
@@ -284,7 +286,7 @@ func (r *Replica) background(work func() error, done func()) {
 // Close releases the files without flushing. Every Host.Go work must have
 // finished; done functions that have not run yet do nothing afterwards.
 func (r *Replica) Close() error {
-	damaged, failed := isDamage(r.err), r.err != nil
+	damaged, failed := IsDamage(r.err), r.err != nil
 	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
 	r.stopLeading()
 	err := r.closeFiles()

@@ -24,7 +24,7 @@ var floors = [][]string{
 	{"examples"},
 	{"keelsontest"},
 	{"internal/node"},
-	{"internal/directory"},
+	{"internal/backup", "internal/directory"},
 	{"internal/partition"},
 	{"internal/replica"},
 	{"internal/view"},

@@ -42,6 +42,8 @@ type Options struct {
 	Faulty bool
 	// ShortLog makes faulty nodes flush often and keep little log, so that snapshots are common.
 	ShortLog bool
+	// Empty leaves the nodes unfounded.
+	Empty bool
 	// Zones are given to the founders in turn.
 	Zones []string
 	// Secure turns on TLS and tokens.
@@ -103,7 +105,7 @@ func (c *Cluster) start(ctx context.Context, opts Options) (err error) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
-	if err := process.Each(c.Nodes, func(n *Node) error { return n.Start(ctx) }); err != nil {
+	if err := process.Each(c.Nodes, func(n *Node) error { return n.Start(ctx) }); err != nil || opts.Empty {
 		return err
 	}
 	founding := &api.Init{Addrs: addrsOf(c.Nodes), Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}

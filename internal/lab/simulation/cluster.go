@@ -44,6 +44,7 @@ const (
 	oldDisks     = "promise 6, old disks"
 	requestsOnce = "requests apply once"
 	timers       = "no early timers"
+	oneInstant   = "backups are of one instant"
 	agreement    = "replicas agree"
 	progress     = "progress"
 	protocol     = "expected answers"
@@ -87,6 +88,7 @@ type cluster struct {
 	streams streams
 	jobs    jobs
 	runs    runs
+	backups backups
 
 	// serial numbers tags, tokens and moments.
 	serial uint64

@@ -79,7 +79,11 @@ func (l *link) attempt(call *api.Call, wait time.Duration, done func(*api.Answer
 func (l *link) attemptAt(node, partition uint32, call *api.Call, wait time.Duration, done func(*api.Answer)) {
 	call = proto.CloneOf(call)
 	call.Tag = l.c.next()
-	l.pending = append(l.pending, &attempt{call.Tag, node, done})
+	sent := l.c.Now()
+	l.pending = append(l.pending, &attempt{call.Tag, node, func(answer *api.Answer) {
+		l.c.noteAnswer(call, sent, answer)
+		done(answer)
+	}})
 	l.process.Send(node, request{call, partition})
 	timeout := wait + 10*time.Millisecond + l.c.upTo(2*time.Second)
 	if l.c.layout.Addr(node) == "" && l.c.down[node] {

@@ -60,6 +60,7 @@ func (c *cluster) startLoad() {
 	}
 	pace := func(usual time.Duration) time.Duration { return usual * pick(c, slowness) }
 	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(300*time.Millisecond)
+	backupGap := pace(2 * time.Second)
 	for _, id := range idsFrom(firstUserID, userNodes) {
 		user := c.startClient(id)
 		for range 2 {
@@ -67,6 +68,7 @@ func (c *cluster) startLoad() {
 		}
 		user.repeat(streamGap, (*task).useStream)
 		user.repeat(jobGap, (*task).pushJob)
+		user.repeat(backupGap, (*task).backUp)
 		user.repeat(runGap, (*task).useWorkflows)
 		user.forEachPartition(func(p *api.Partition) { user.repeat(jobGap, func(t *task) { t.popJobs(p) }) })
 		watch := c.watchKey(pick(c, c.registers()))
@@ -123,6 +125,7 @@ func (c *cluster) audit() {
 	c.asAuditor((*task).auditRuns)
 	c.asAuditor((*task).auditKeys)
 	c.auditJobs()
+	c.auditBackups()
 	c.asAuditor((*task).auditStreams)
 	c.asAuditor((*task).auditReplicas)
 	// A new leader would have sent whatever its outbox held.

@@ -53,7 +53,7 @@ func (g *Gateway) Serve(ctx context.Context, conn *transport.Conn, client Client
 
 func check(call *api.Call, trusted bool) *api.Error {
 	switch size := len(call.Command) + len(call.Query); {
-	case (len(call.Command) == 0) == (len(call.Query) == 0) || len(call.Relay) > 0:
+	case (len(call.Command) == 0) == (len(call.Query) == 0) || len(call.Relay)+len(call.Cut) > 0:
 		return api.Errorf(api.Code_CODE_INVALID, "a call needs either a command or a query")
 	case call.Stale && len(call.Command) > 0:
 		return api.Errorf(api.Code_CODE_INVALID, "only a query can be stale")

@@ -54,9 +54,10 @@ type route struct {
 
 // pending is a call that waits for its answer, under a tag of the route's.
 type pending struct {
-	command, query, relay []byte
-	grant                 *api.Grant
-	slot                  uint32
+	body  []byte
+	grant *api.Grant
+	kind  bodyKind
+	slot  uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
 	from  Sender
@@ -65,13 +66,45 @@ type pending struct {
 	waitingSince time.Time
 }
 
+type bodyKind uint8
+
+const (
+	commandBody bodyKind = iota
+	queryBody
+	relayBody
+	cutBody
+)
+
+func bodyOf(call *api.Call) ([]byte, bodyKind) {
+	switch {
+	case len(call.Command) > 0:
+		return call.Command, commandBody
+	case len(call.Query) > 0:
+		return call.Query, queryBody
+	case len(call.Relay) > 0:
+		return call.Relay, relayBody
+	}
+	return call.Cut, cutBody
+}
+
 func (p *pending) size() int {
 	const framing = 32
-	return len(p.command) + len(p.query) + len(p.relay) + p.grant.SizeVT() + framing
+	return len(p.body) + p.grant.SizeVT() + framing
 }
 
 func (p *pending) call(tag uint64) *api.Call {
-	return &api.Call{Tag: tag, Slot: p.slot, Command: p.command, Query: p.query, Relay: p.relay, Grant: p.grant}
+	call := &api.Call{Tag: tag, Slot: p.slot, Grant: p.grant}
+	switch p.kind {
+	case commandBody:
+		call.Command = p.body
+	case queryBody:
+		call.Query = p.body
+	case relayBody:
+		call.Relay = p.body
+	case cutBody:
+		call.Cut = p.body
+	}
+	return call
 }
 
 // add reports false if the route has ended.
@@ -86,7 +119,8 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	link := r.link
 	for _, call := range batch {
-		p := pending{command: call.Command, query: call.Query, relay: call.Relay, grant: call.Grant, slot: call.Slot, from: from, tag: call.Tag}
+		p := pending{grant: call.Grant, slot: call.Slot, from: from, tag: call.Tag}
+		p.body, p.kind = bodyOf(call)
 		if len(r.pending) >= routeCalls || r.bytes+p.size() > routeBytes {
 			refused = append(refused, p)
 			continue

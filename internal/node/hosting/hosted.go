@@ -197,6 +197,16 @@ func (h *Hosted) Vouch(ctx context.Context) error {
 	return h.call(ctx, func(l *loop) { l.partition.Vouch() })
 }
 
+// KeepCopy is that of the replica.
+func (h *Hosted) KeepCopy(ctx context.Context, id, index uint64, life time.Duration) (string, error) {
+	var dir string
+	var refusal error
+	if err := h.call(ctx, func(l *loop) { dir, refusal = l.partition.KeepCopy(id, index, life) }); err != nil {
+		return "", err
+	}
+	return dir, refusal
+}
+
 // HandOver returns once the replica does not lead, or when ctx ends.
 func (h *Hosted) HandOver(ctx context.Context) {
 	var begun bool

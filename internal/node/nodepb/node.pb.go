@@ -75,6 +75,59 @@ func (x *Identity) GetLayout() *api.Layout {
 	return nil
 }
 
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// For a cluster that is being restored: the partitions whose copies the node has.
+	Staged        []uint32 `protobuf:"varint,2,rep,packed,name=staged,proto3" json:"staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reservation) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Reservation) GetStaged() []uint32 {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
 type Application struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -88,7 +141,7 @@ type Application struct {
 
 func (x *Application) Reset() {
 	*x = Application{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +153,7 @@ func (x *Application) String() string {
 func (*Application) ProtoMessage() {}
 
 func (x *Application) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[1]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +166,7 @@ func (x *Application) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Application.ProtoReflect.Descriptor instead.
 func (*Application) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{1}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Application) GetClusterId() string {
@@ -156,7 +209,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +221,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[2]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +234,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{2}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Version) GetClusterId() string {
@@ -217,7 +270,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +282,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[3]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +295,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{3}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bequest) GetLayout() *api.Layout {
@@ -273,7 +326,10 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"J\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
-	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"u\n" +
+	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"9\n" +
+	"\vReservation\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06staged\x18\x02 \x03(\rR\x06staged\"u\n" +
 	"\vApplication\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -289,9 +345,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
-	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing2s\n" +
-	"\bFounding\x123\n" +
-	"\aReserve\x12\x16.keelson.node.Identity\x1a\x10.keelson.v1.Node\x122\n" +
+	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing2|\n" +
+	"\bFounding\x12<\n" +
+	"\aReserve\x12\x16.keelson.node.Identity\x1a\x19.keelson.node.Reservation\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
 	"\tAdmission\x126\n" +
 	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2s\n" +
@@ -314,29 +370,29 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Identity)(nil),    // 0: keelson.node.Identity
-	(*Application)(nil), // 1: keelson.node.Application
-	(*Version)(nil),     // 2: keelson.node.Version
-	(*Bequest)(nil),     // 3: keelson.node.Bequest
-	(*api.Layout)(nil),  // 4: keelson.v1.Layout
-	(*api.Node)(nil),    // 5: keelson.v1.Node
+	(*Reservation)(nil), // 1: keelson.node.Reservation
+	(*Application)(nil), // 2: keelson.node.Application
+	(*Version)(nil),     // 3: keelson.node.Version
+	(*Bequest)(nil),     // 4: keelson.node.Bequest
+	(*api.Layout)(nil),  // 5: keelson.v1.Layout
 	(*api.Empty)(nil),   // 6: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	4, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
-	4, // 1: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	5, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	5, // 1: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
 	0, // 2: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
 	0, // 3: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	1, // 4: keelson.node.Admission.Admit:input_type -> keelson.node.Application
-	2, // 5: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	2, // 6: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	3, // 7: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	5, // 8: keelson.node.Founding.Reserve:output_type -> keelson.v1.Node
+	2, // 4: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	3, // 5: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	3, // 6: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	4, // 7: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	1, // 8: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
 	6, // 9: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	4, // 10: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	4, // 11: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
+	5, // 10: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	5, // 11: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
 	6, // 12: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
 	6, // 13: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
 	8, // [8:14] is the sub-list for method output_type
@@ -357,7 +413,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -25,6 +25,8 @@ type Options struct {
 	Nodes, Partitions, Replicas int
 	// Secure gives each node a certificate, and so turns on TLS and tokens.
 	Secure bool
+	// Empty leaves the nodes unfounded.
+	Empty bool
 	// Configure changes node i's configuration, at each of its starts.
 	Configure func(i int, cfg *node.Config)
 }
@@ -59,6 +61,9 @@ func Start(t testing.TB, opts Options) *Cluster {
 	}
 	for range cmp.Or(opts.Nodes, 1) {
 		c.startNode(nil)
+	}
+	if opts.Empty {
+		return c
 	}
 	init := &api.Init{Addrs: c.Addrs, Partitions: uint32(opts.Partitions), Replicas: uint32(opts.Replicas)}
 	var err error

@@ -30,7 +30,7 @@ const (
 type session map[uint32]uint64
 
 // readSession gives a nil session to a caller who keeps none.
-func readSession(header http.Header) (stale bool, s session, err error) {
+func readSession(header http.Header, cluster string) (stale bool, s session, err error) {
 	if text := header.Get(StaleHeader); text != "" {
 		if stale, err = strconv.ParseBool(text); err != nil {
 			return false, nil, api.Errorf(api.Code_CODE_INVALID, "the header %s is %.40q, and must be true or false", StaleHeader, text)
@@ -43,6 +43,11 @@ func readSession(header http.Header) (stale bool, s session, err error) {
 	s = session{}
 	if text == "new" {
 		return stale, s, nil
+	}
+	// A restored cluster's logs count the same indexes anew.
+	text, of, named := strings.Cut(text, "@")
+	if named && of != cluster {
+		return false, nil, api.Errorf(api.Code_CODE_INVALID, "the header %s is from another cluster, %.40s: send \"new\"", SessionHeader, of)
 	}
 	for pair := range strings.SplitSeq(text, ",") {
 		var partition uint32
@@ -70,7 +75,7 @@ func (s session) allowStale(q *api.Query, layout *api.Layout) {
 }
 
 // with is the header for the session, once it has also seen indexes.
-func (s session) with(indexes map[uint32]uint64) string {
+func (s session) with(indexes map[uint32]uint64, cluster string) string {
 	for partition, index := range indexes {
 		s[partition] = max(s[partition], index)
 	}
@@ -78,5 +83,5 @@ func (s session) with(indexes map[uint32]uint64) string {
 	for _, partition := range slices.Sorted(maps.Keys(s)) {
 		pairs = append(pairs, fmt.Sprintf("%d:%d", partition, s[partition]))
 	}
-	return strings.Join(pairs, ",")
+	return strings.Join(pairs, ",") + "@" + cluster
 }

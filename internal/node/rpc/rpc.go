@@ -88,12 +88,14 @@ func (f callers) enter(ctx context.Context, header http.Header) (_ context.Conte
 	if c.namespace == api.DirectoryNamespace {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", c.namespace)
 	}
-	if c.stale, c.session, err = readSession(header); err != nil {
+	if c.Driver, err = f(); err != nil {
+		return nil, err
+	}
+	if c.stale, c.session, err = readSession(header, c.Layout().ClusterId); err != nil {
 		return nil, err
 	}
 	c.trace = api.NewTrace(header.Get("Traceparent"), strings.Join(header.Values("Tracestate"), ","))
-	c.Driver, err = f()
-	return context.WithValue(ctx, callerKey{}, c), err
+	return context.WithValue(ctx, callerKey{}, c), nil
 }
 
 func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
@@ -107,7 +109,7 @@ func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		response, err := next(ctx, request)
 		if c := callerOf(ctx); c.session != nil {
 			info, _ := connect.CallInfoForHandlerContext(ctx)
-			info.ResponseHeader().Set(SessionHeader, c.session.with(c.Indexes()))
+			info.ResponseHeader().Set(SessionHeader, c.session.with(c.Indexes(), c.Layout().ClusterId))
 		}
 		return response, err
 	}

@@ -33,6 +33,11 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 	} else if ceded := next.Ceded; ceded != nil && ceded.Partition == config.Partition {
 		next.Partition, next.Slot, next.SlotEnd, next.Ceded = ceded.Partition, ceded.Slot, ceded.SlotEnd, nil
 	}
+	if config.ClusterId != next.ClusterId {
+		// The old cluster went on after its backup, and others may hold the versions and fencing tokens
+		// that it gave out. No partition gives one in every microsecond, so these are above them all.
+		next.ClusterId, tx.head.Counter = config.ClusterId, max(tx.head.Counter, uint64(tx.Now)*1000)
+	}
 	if config.LayoutVersion > next.LayoutVersion {
 		next.LayoutVersion, next.Settings, next.Recovered = config.LayoutVersion, config.Settings, config.Recovered
 	}

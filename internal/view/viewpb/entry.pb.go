@@ -251,7 +251,9 @@ type Config struct {
 	// The last split. Only the state has it, so that the new half can learn from it who it is.
 	Ceded *Split `protobuf:"bytes,6,opt,name=ceded,proto3" json:"ceded,omitempty"`
 	// As in the layout.
-	Recovered     uint64 `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// If it is not the one that the state knows, the state has been restored from a backup.
+	ClusterId     string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +335,13 @@ func (x *Config) GetRecovered() uint64 {
 		return x.Recovered
 	}
 	return 0
+}
+
+func (x *Config) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // Head is the one row that every entry writes.
@@ -840,7 +849,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
-	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xf7\x01\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\x96\x02\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -849,7 +858,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.keelson.v1.SettingsR\bsettings\x12)\n" +
 	"\x05ceded\x18\x06 \x01(\v2\x13.keelson.view.SplitR\x05ceded\x12\x1c\n" +
 	"\trecovered\x18\n" +
-	" \x01(\x04R\trecovered\"\xd1\x02\n" +
+	" \x01(\x04R\trecovered\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xd1\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +

@@ -93,21 +93,27 @@ func (g *generator) run(ctx context.Context) error {
 	return process.Count(len(readers), setUpWidth, func(i int) error { return g.reportReading(ctx, &readers[i]) })
 }
 
-func (g *generator) push(ctx context.Context, booking int) {
-	b := g.Booking(booking)
+// OrderOf is what a booking's shipper asks for.
+func OrderOf(s *workload.Schedule, start time.Time, booking int) tidewell.Order {
+	b := s.Booking(booking)
 	order := tidewell.Order{
 		ID: workload.BookingName(booking), Shipper: workload.ShipperName(b.Shipper),
-		Pallets: b.Pallets, Deadline: g.start.Add(b.Deadline), Manifest: g.Cargo(booking),
+		Pallets: b.Pallets, Deadline: start.Add(b.Deadline), Manifest: s.Cargo(booking),
 	}
 	for _, truck := range b.Trucks() {
 		order.Trucks = append(order.Trucks, workload.TruckName(truck))
 	}
+	return order
+}
+
+func (g *generator) push(ctx context.Context, booking int) {
+	order := OrderOf(g.Schedule, g.start, booking)
 	g.observe(timeline.Sent, booking)
 	job, err := tidewell.Place(ctx, g.shippers, order)
 	if !g.answered(ctx, err, "the push", booking) {
 		return
 	}
-	if g.observe(timeline.Pushed, booking); b.RepeatPush {
+	if g.observe(timeline.Pushed, booking); g.Booking(booking).RepeatPush {
 		again, err := tidewell.Place(ctx, g.shippers, order)
 		if g.answered(ctx, err, "the repeated push", booking) && again != job {
 			g.find("booking %d became the job %s, and when repeated also %s", booking, job, again)

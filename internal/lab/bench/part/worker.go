@@ -2,6 +2,7 @@ package part
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,16 +20,8 @@ func RunWorker(ctx context.Context, bench, name string) error {
 		if err != nil {
 			return err
 		}
-		service := tidewell.Service{
-			Gateway:    gateway.NewClient(l.Gateway),
-			GuardedAdd: l.Workload.Reserve == "add",
-			Notices: func(o tidewell.Order) [][]byte {
-				booking, _ := workload.ParseBooking(o.ID)
-				return l.Workload.EventsOf(booking)
-			},
-		}
 		worker := keelson.NewWorker(clients[0], keelson.WorkerOptions{Name: name, Observe: l.observeStep})
-		service.Register(worker)
+		NewService(l.Workload, l.Gateway).Register(worker)
 
 		ctx, stop := context.WithCancel(ctx)
 		go func() {
@@ -40,7 +33,28 @@ func RunWorker(ctx context.Context, bench, name string) error {
 	})
 }
 
+// NewService is the booking as a workload wants it.
+func NewService(w *workload.Workload, gatewayAddr string) *tidewell.Service {
+	return &tidewell.Service{
+		Gateway:    gateway.NewClient(gatewayAddr),
+		GuardedAdd: w.Reserve == "add",
+		Notices: func(o tidewell.Order) [][]byte {
+			booking, _ := workload.ParseBooking(o.ID)
+			return w.EventsOf(booking)
+		},
+	}
+}
+
 func (l *link) observeStep(e keelson.StepEvent) {
+	if o, counts, err := ObserveStep(e); err != nil {
+		l.find("%v", err)
+	} else if counts {
+		l.add(o)
+	}
+}
+
+// ObserveStep says what a worker's event means for the timeline, if anything.
+func ObserveStep(e keelson.StepEvent) (_ timeline.Observation, counts bool, err error) {
 	o, at := timeline.Observation{Failed: e.Err != nil}, e.LeaseChecked
 	switch e.Phase {
 	case keelson.StepStarting:
@@ -52,7 +66,7 @@ func (l *link) observeStep(e keelson.StepEvent) {
 	case keelson.StepWaiting:
 		o.Kind, at = timeline.Waiting, time.Now()
 	default:
-		return
+		return o, false, nil
 	}
 	booking, ok := workload.ParseBooking(e.RunID)
 	step := slices.Index(timeline.StepNames[:], e.Name)
@@ -60,9 +74,8 @@ func (l *link) observeStep(e keelson.StepEvent) {
 		step = int(timeline.Wait)
 	}
 	if !ok || step < 0 {
-		l.find("a worker took the step %q of the run %q, which is none of a booking's", e.Name, e.RunID)
-		return
+		return o, false, fmt.Errorf("a worker took the step %q of the run %q, which is none of a booking's", e.Name, e.RunID)
 	}
 	o.Number, o.Step, o.Micros = uint32(booking), timeline.Step(step), at.UnixMicro()
-	l.add(o)
+	return o, true, nil
 }

@@ -111,13 +111,20 @@ var bugs = []bug{
 		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
 	}},
 	{"fork-copies-a-later-state", []edit{
-		{"internal/replica/flush.go", " || r.forks.due != nil }", " }"},
+		{"internal/replica/flush.go", " || r.forks.due != nil", ""},
 	}},
 	{"move-turns-back", []edit{
 		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
 	}},
 	{"fork-is-not-resumed", []edit{
 		{"internal/replica/fork.go", "r.beginFork(last)", ""},
+	}},
+
+	{"cut-after-the-pause", []edit{
+		{"internal/partition/cut.go", "order.Term != term || order.Index != l.lastIndex || ", ""},
+	}},
+	{"backup-copies-a-later-state", []edit{
+		{"internal/replica/flush.go", " || r.copies.due != nil", ""},
 	}},
 }
 
@@ -131,4 +138,5 @@ var stories = map[string]story{
 	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
 	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
 	"stale-read-in-the-wrong-half": {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
+	"backup-copies-a-later-state":  {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }

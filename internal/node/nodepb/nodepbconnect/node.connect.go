@@ -56,8 +56,8 @@ const (
 
 // FoundingClient is a client for the keelson.node.Founding service.
 type FoundingClient interface {
-	// Reserve is refused unless the node is empty. For a while it then joins no other cluster. It answers with its zone.
-	Reserve(context.Context, *nodepb.Identity) (*api.Node, error)
+	// Reserve is refused unless the node is empty. For a while it then joins no other cluster.
+	Reserve(context.Context, *nodepb.Identity) (*nodepb.Reservation, error)
 	// Found needs the reservation, which lives in memory. So it cannot reach a node that has since lost its disk.
 	Found(context.Context, *nodepb.Identity) (*api.Empty, error)
 }
@@ -73,7 +73,7 @@ func NewFoundingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 	baseURL = strings.TrimRight(baseURL, "/")
 	foundingMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Founding").Methods()
 	return &foundingClient{
-		reserve: connect.NewClient[nodepb.Identity, api.Node](
+		reserve: connect.NewClient[nodepb.Identity, nodepb.Reservation](
 			httpClient,
 			baseURL+FoundingReserveProcedure,
 			connect.WithSchema(foundingMethods.ByName("Reserve")),
@@ -90,12 +90,12 @@ func NewFoundingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 
 // foundingClient implements FoundingClient.
 type foundingClient struct {
-	reserve *connect.Client[nodepb.Identity, api.Node]
+	reserve *connect.Client[nodepb.Identity, nodepb.Reservation]
 	found   *connect.Client[nodepb.Identity, api.Empty]
 }
 
 // Reserve calls keelson.node.Founding.Reserve.
-func (c *foundingClient) Reserve(ctx context.Context, req *nodepb.Identity) (*api.Node, error) {
+func (c *foundingClient) Reserve(ctx context.Context, req *nodepb.Identity) (*nodepb.Reservation, error) {
 	response, err := c.reserve.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -114,8 +114,8 @@ func (c *foundingClient) Found(ctx context.Context, req *nodepb.Identity) (*api.
 
 // FoundingHandler is an implementation of the keelson.node.Founding service.
 type FoundingHandler interface {
-	// Reserve is refused unless the node is empty. For a while it then joins no other cluster. It answers with its zone.
-	Reserve(context.Context, *nodepb.Identity) (*api.Node, error)
+	// Reserve is refused unless the node is empty. For a while it then joins no other cluster.
+	Reserve(context.Context, *nodepb.Identity) (*nodepb.Reservation, error)
 	// Found needs the reservation, which lives in memory. So it cannot reach a node that has since lost its disk.
 	Found(context.Context, *nodepb.Identity) (*api.Empty, error)
 }
@@ -154,7 +154,7 @@ func NewFoundingHandler(svc FoundingHandler, opts ...connect.HandlerOption) (str
 // UnimplementedFoundingHandler returns CodeUnimplemented from all methods.
 type UnimplementedFoundingHandler struct{}
 
-func (UnimplementedFoundingHandler) Reserve(context.Context, *nodepb.Identity) (*api.Node, error) {
+func (UnimplementedFoundingHandler) Reserve(context.Context, *nodepb.Identity) (*nodepb.Reservation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Founding.Reserve is not implemented"))
 }
 

@@ -1,0 +1,305 @@
+package backup_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func (s site) requireNothingBeside(dir string) {
+	s.Helper()
+	if left, err := os.ReadDir(filepath.Dir(dir)); len(left) > 0 || err != nil {
+		s.Fatalf("the failed backup has left %v: %v", left, err)
+	}
+}
+
+func flipBit(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data[len(data)/2] ^= 1
+	return errors.Join(os.Remove(path), os.WriteFile(path, data, 0o600)) // and not in the files that it is linked with
+}
+
+// largest is the largest file that matches.
+func largest(pattern ...string) string {
+	paths, _ := filepath.Glob(filepath.Join(pattern...)) // with none, MaxFunc panics
+	size := func(path string) int64 {
+		info, _ := os.Stat(path)
+		return info.Size()
+	}
+	return slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(size(a), size(b)) })
+}
+
+func editManifest(dir string, resum bool, old, new string) error {
+	text, err := os.ReadFile(filepath.Join(dir, "manifest.json"))
+	text = bytes.Replace(text, []byte(old), []byte(new), 1)
+	if resum {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, "manifest.sha256"), fmt.Appendf(nil, "%x  manifest.json\n", sha256.Sum256(text)), 0o600))
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(dir, "manifest.json"), text, 0o600))
+}
+
+func swap(a, b string) error {
+	return errors.Join(os.Rename(a, a+"~"), os.Rename(b, a), os.Rename(a+"~", b))
+}
+
+func TestADamagedBackupIsRefusedBeforeAnyNodeIsCalled(t *testing.T) {
+	t.Parallel()
+	old, empty := start(t, nodetest.Options{Partitions: 2}).putParcels(), startEmpty(t, 1)
+	sound, later := old.take(), old.putParcels().take()
+	in := filepath.Join
+	type harm struct {
+		do   func(dir string) error
+		says string
+	}
+	harms := map[string]harm{
+		"a file is cut short":        {func(dir string) error { return os.Truncate(largest(dir, "partition-1/*"), 4096) }, "has 4096 bytes"},
+		"a file is extra":            {func(dir string) error { return os.WriteFile(in(dir, "partition-2/999999.sst"), nil, 0o600) }, "999999.sst is not part"},
+		"a partition is extra":       {func(dir string) error { return os.Mkdir(in(dir, "partition-3"), 0o700) }, "partition-3 is not part"},
+		"a partition is missing":     {func(dir string) error { return os.RemoveAll(in(dir, "partition-0")) }, "partition-0 is missing"},
+		"two files are swapped":      {func(dir string) error { return swap(largest(dir, "partition-1/*"), largest(dir, "partition-2/*")) }, "damaged"},
+		"two partitions are swapped": {func(dir string) error { return swap(in(dir, "partition-1"), in(dir, "partition-2")) }, "damaged"},
+		"a partition is from a later backup": {func(dir string) error {
+			return errors.Join(os.RemoveAll(in(dir, "partition-1")), os.CopyFS(in(dir, "partition-1"), os.DirFS(in(later, "partition-1"))))
+		}, "damaged"},
+		"the manifest is cut short": {func(dir string) error { return os.Truncate(in(dir, "manifest.json"), 100) }, "does not match"},
+		"a setting is changed":      {func(dir string) error { return editManifest(dir, false, "600000", "600001") }, "does not match"},
+		"a name leads outside":      {func(dir string) error { return editManifest(dir, true, `"name": "`, `"name": "../`) }, "does not list"},
+		"the format is newer":       {func(dir string) error { return editManifest(dir, true, `"format": 1`, `"format": 2, "more": 1`) }, "has format 2"},
+	}
+	old.check(fs.WalkDir(os.DirFS(sound), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		harms[name+" is missing"] = harm{func(dir string) error { return os.Remove(in(dir, name)) }, entry.Name()}
+		info, err := entry.Info()
+		if err == nil && info.Size() > 0 {
+			harms[name+" has a flipped bit"] = harm{func(dir string) error { return flipBit(in(dir, name)) }, entry.Name()}
+		}
+		return err
+	}))
+	for name, harm := range harms {
+		dir := newFolder(t)
+		old.check(os.CopyFS(dir, os.DirFS(sound)), harm.do(dir))
+		job := empty.meddledJob(dir, func(c call) error {
+			t.Errorf("when %s, the restore calls %s", name, c.method)
+			return errors.ErrUnsupported
+		})
+		if _, err := job.Restore(t.Context(), empty.Addrs, 0); err == nil || !strings.Contains(err.Error(), harm.says) {
+			t.Errorf("when %s, the restore gives: %v", name, err)
+		}
+		old.check(os.RemoveAll(dir))
+	}
+	empty.restore(sound).requireParcels()
+}
+
+func chunkOf(c call) (chunk *api.Chunk) {
+	chunk = new(api.Chunk)
+	if c.method != "ReadCopy" && c.method != "WriteCopy" || chunk.UnmarshalVT(c.body) != nil {
+		return nil
+	}
+	return chunk
+}
+
+func TestABackupGoesOnFromAnotherFollower(t *testing.T) {
+	t.Parallel()
+	mishaps := map[string]func(s site, node int){
+		"dies": func(s site, node int) { s.Stop(node) },
+		"has damaged files": func(s site, node int) {
+			s.check(flipBit(largest(s.Dir(node), "partition-1/scratch/copy-*/*")))
+		},
+	}
+	for name, mishap := range mishaps {
+		t.Run("if the first "+name, func(t *testing.T) {
+			t.Parallel()
+			old, dir := start(t, nodetest.Options{Nodes: 3}).putParcels(), newFolder(t)
+			var sources []int
+			job := old.meddledJob(dir, func(c call) error {
+				if chunk := chunkOf(c); chunk.GetPartition() == 1 && !slices.Contains(sources, c.node) {
+					if sources = append(sources, c.node); len(sources) == 1 {
+						mishap(old, c.node)
+					}
+				}
+				return nil
+			})
+			if _, err := job.Take(t.Context(), unpaced); err != nil || len(sources) != 2 {
+				t.Fatalf("it read from nodes %v: %v", sources, err)
+			}
+			startEmpty(t, 1).restore(dir).requireParcels()
+		})
+	}
+}
+
+func TestABackupThatFailsLeavesNothingAtEitherEnd(t *testing.T) {
+	t.Parallel()
+	old := start(t, nodetest.Options{}).putParcels()
+	requireFailure := func(ctx context.Context, job backup.Job, says string) {
+		t.Helper()
+		if _, err := job.Take(ctx, unpaced); err == nil || !strings.Contains(err.Error(), says) {
+			t.Fatalf("got %v, and not %q", err, says)
+		}
+		old.requireNothingBeside(job.Dir)
+		old.awaitNoCopies()
+	}
+	atChunk := func(do func()) backup.Job {
+		var once sync.Once
+		return old.meddledJob(newFolder(t), func(c call) error {
+			if chunkOf(c).GetPartition() == 1 {
+				once.Do(do)
+			}
+			return nil
+		})
+	}
+
+	// The disk fills while a file is fetched, while the copy is read through, and at the very last write.
+	for _, name := range []string{".sst", "OPTIONS-", "manifest.sha256"} {
+		job := old.job(newFolder(t))
+		job.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, name) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		requireFailure(t.Context(), job, "no space left")
+	}
+	interrupted, interrupt := context.WithCancel(t.Context())
+	requireFailure(interrupted, atChunk(interrupt), "canceled")
+	requireFailure(t.Context(), atChunk(func() { old.check(flipBit(largest(old.Dir(0), "partition-1/scratch/copy-*/*"))) }), "its files are damaged")
+	requireFailure(t.Context(), atChunk(func() { old.Restart(0) }), "take the backup again")
+	if old.Node(0).Layout().BackedUpMs != 0 {
+		t.Error("the cluster believes that it has been backed up")
+	}
+	if _, err := old.job(old.take()).Take(t.Context(), unpaced); err == nil {
+		t.Error("a backup took the place of another")
+	}
+}
+
+func TestABackupIsWholeWhilePartitionsSplitAndMove(t *testing.T) {
+	t.Parallel()
+	old := start(t, nodetest.Options{Nodes: 3}).putParcels()
+	changed := make(chan struct{})
+	go func() {
+		defer close(changed)
+		old.Split(1)
+		old.AddNode()
+		_, err := old.admin().SetDuty(t.Context(), &api.SetDuty{Node: 2, Duty: api.Duty_DUTY_DRAIN})
+		old.check(err)
+		old.Split(2)
+	}()
+	defer func() { <-changed }()
+	job, byPartitions := site{t, &nodetest.Cluster{Addrs: []string{old.Layout.Nodes[0].Addr}}}.job, map[int]string{}
+	for byPartitions[3] == "" {
+		dir := newFolder(t)
+		manifest, err := job(dir).Take(t.Context(), unpaced)
+		old.check(err)
+		// The first with a new partition is the nearest to its split.
+		if n := len(manifest.Layout.DataPartitions()); byPartitions[n] == "" {
+			byPartitions[n] = dir
+		} else {
+			old.check(os.RemoveAll(dir))
+		}
+	}
+	for _, dir := range byPartitions {
+		startEmpty(t, 1).restore(dir).requireParcels()
+	}
+}
+
+func TestARestoreThatIsInterruptedAtAnyCallCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	dir := start(t, nodetest.Options{}).putParcels().take()
+	empty := startEmpty(t, 1)
+	for allowed, err := int64(0), errors.ErrUnsupported; err != nil; allowed++ {
+		var calls atomic.Int64
+		_, err = empty.meddledJob(dir, func(call) error {
+			if calls.Add(1) > allowed {
+				return syscall.ECONNRESET
+			}
+			return nil
+		}).Restore(t.Context(), nil, 0)
+		if err != nil && (!errors.Is(err, syscall.ECONNRESET) || empty.Node(0).Layout() != nil) {
+			t.Fatalf("after %d calls: %v, and the layout is %v", allowed, err, empty.Node(0).Layout())
+		}
+		empty.Restart(0)
+	}
+	empty.requireParcels()
+
+	empty.check(blobs.Delete(empty.connect().With(t.Context()), "parcel0"))
+	if again, err := empty.job(dir).Restore(t.Context(), nil, 0); !again.GetRepeated() || err != nil {
+		t.Fatalf("one more restore gives %v, %v", again, err)
+	}
+	if _, err := empty.job(empty.take()).Restore(t.Context(), nil, 0); err == nil || !strings.Contains(err.Error(), "already belongs") {
+		t.Fatalf("the restore of another backup gives %v", err)
+	}
+	if _, err := blobs.Get(empty.connect().With(t.Context()), "parcel0"); !errors.Is(err, keelson.ErrNotFound) {
+		t.Fatalf("the running cluster has gone back: %v", err)
+	}
+}
+
+func TestAChunkThatIsSpoiledOnItsWayFoundsNothing(t *testing.T) {
+	t.Parallel()
+	dir, empty := start(t, nodetest.Options{}).putParcels().take(), startEmpty(t, 1)
+	_, err := empty.meddledJob(dir, func(c call) error {
+		if len(chunkOf(c).GetData()) == api.ChunkBytes {
+			c.body[len(c.body)-1] ^= 1
+		}
+		return nil
+	}).Restore(t.Context(), nil, 0)
+	if err == nil || !strings.Contains(err.Error(), "does not match its checksum") || empty.Node(0).Layout() != nil {
+		t.Fatal(err)
+	}
+	empty.restore(dir).requireParcels()
+}
+
+// Only one node of three takes up the new identity, so the others could not be rebuilt from their peers.
+func TestAFoundingThatBreaksOffIsFinished(t *testing.T) {
+	t.Parallel()
+	dir := start(t, nodetest.Options{}).putParcels().take()
+	ways := map[string]func(site){
+		"by another restore": func(s site) { s.restore(dir) },
+		"by restarts":        func(s site) { s.Restart(1); s.Restart(2) },
+	}
+	for name, finish := range ways {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var broken atomic.Bool
+			broken.Store(true)
+			s := start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
+				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if i > 0 && broken.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "identity") {
+						return syscall.EIO
+					}
+					return nil
+				}))
+			}})
+			if _, err := s.job(dir).Restore(t.Context(), s.Addrs, 3); err == nil || s.Node(0).Layout() == nil {
+				t.Fatalf("the founding did not break off half-way: %v", err)
+			}
+			broken.Store(false)
+			finish(s)
+			s.requireParcels()
+		})
+	}
+}

@@ -1,0 +1,211 @@
+package trials
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/examples/tidewell"
+	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/lab/bench/audit"
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/workload"
+)
+
+// Few trucks and some large events, so that steps cross partitions in every way that they can.
+const backedUpBookings = `{"shippers": 50, "trucks": 40, "truck_pallets": 1000000, "second_leg_share": 0.5, "events": [1, 3], "event_bytes": [100, 2500],
+	"signal_after_s": [0, 2], "timeout_s": [1, 3], "stream_readers": 0, "phases": [{"seconds": 6, "bookings_per_s": 400}]}`
+
+// business is Tidewell, which outlives its cluster.
+type business struct {
+	*trial
+	*workload.Schedule
+	start time.Time
+
+	mu   sync.Mutex
+	seen []timeline.Observation
+}
+
+func (b *business) note(o timeline.Observation) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seen = append(b.seen, o)
+}
+
+// timeline has what was seen before a time, and forgets the rest.
+func (b *business) timeline(before time.Time) *timeline.Timeline {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.seen = slices.DeleteFunc(b.seen, func(o timeline.Observation) bool { return o.Micros >= before.UnixMicro() })
+	line := timeline.New(b.Schedule)
+	line.Start = b.start
+	for _, o := range b.seen {
+		_, err := line.Add(o)
+		b.check(err)
+	}
+	return line
+}
+
+// open runs two workers, and sends at its time each order and signal that is not known to have arrived.
+func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(booking int)) (closeDown func()) {
+	ctx, cancel := context.WithCancel(b.ctx)
+	var all sync.WaitGroup
+	for range 2 {
+		worker := keelson.NewWorker(client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
+			if o, counts, _ := part.ObserveStep(e); counts {
+				b.note(o)
+			}
+		}})
+		part.NewService(b.Workload, gatewayAddr).Register(worker)
+		all.Go(func() { _ = worker.Run(ctx) }) // the audit finds what it leaves undone
+	}
+	send := func(kind timeline.Kind, booking int, at time.Duration, request func() error) {
+		all.Go(func() {
+			select {
+			case <-time.After(time.Until(b.start.Add(at))):
+			case <-ctx.Done():
+			}
+			if request() == nil {
+				b.note(timeline.Observation{Kind: kind, Number: uint32(booking), Micros: time.Now().UnixMicro()})
+			}
+		})
+	}
+	for i, known := range b.timeline(time.Now()).Bookings {
+		booking, order := b.Booking(i), part.OrderOf(b.Schedule, b.start, i)
+		if known.Pushed == 0 {
+			send(timeline.Pushed, i, booking.Arrival, func() (err error) {
+				if _, err = tidewell.Place(ctx, client, order); err == nil {
+					placed(i)
+				}
+				return err
+			})
+		}
+		if known.Signaled == 0 && booking.Signaled {
+			send(timeline.Signaled, i, booking.SignalAt, func() error {
+				return tidewell.Accept(ctx, client, tidewell.RunID(order.Trucks[0], order.ID), part.Carrier)
+			})
+		}
+	}
+	closeDown = sync.OnceFunc(func() {
+		cancel()
+		_ = client.Close()
+		all.Wait()
+	})
+	b.Cleanup(closeDown)
+	return closeDown
+}
+
+func (t *trial) startGateway() (addr string) {
+	server, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return gateway.Behavior{Decline: 0.2} })
+	t.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	t.check(err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener.Addr().String()
+}
+
+// screen stands before a gateway, and is unavailable for the bookings that it does not admit.
+func (t *trial) screen(gatewayAddr string, admits func(booking int) bool) (addr string) {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gatewayAddr})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		reference, _ := io.ReadAll(r.Body)
+		if booking, ok := workload.ParseBooking(string(reference)); !ok || !admits(booking) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(reference))
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+func (t *trial) keelson(args ...string) []byte {
+	t.Helper()
+	program, err := process.Program(process.Keelson)
+	t.check(err)
+	cmd := exec.CommandContext(t.ctx, program, args...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	t.check(err)
+	return out
+}
+
+func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Partitions: 4})
+	w, err := workload.Parse([]byte(backedUpBookings))
+	t.check(err)
+	client, payments := t.connect(t.Nodes[0]), t.startGateway()
+	for truck := range w.Trucks {
+		t.check(tidewell.Capacity.Create(client.With(t.ctx), tidewell.Truck(workload.TruckName(truck)), w.TruckPallets))
+	}
+	b := &business{trial: t, Schedule: w.Schedule(), start: time.Now().Truncate(time.Millisecond)}
+
+	// An order that the backup lacks is placed anew, with new keys. So the old cluster may charge only for those that it surely has.
+	var early sync.Map
+	var placed atomic.Int64
+	half := int64(b.Len() / 2)
+	closeDown := b.open(client, t.screen(payments, func(booking int) bool { _, ok := early.Load(booking); return ok }), func(booking int) {
+		if placed.Add(1) < half {
+			early.Store(booking, true)
+		}
+	})
+	t.await("half of the orders are placed", func() bool { return placed.Load() >= half })
+	dir, manifest := filepath.Join(t.TempDir(), "backup"), new(api.Manifest)
+	t.check(protojson.Unmarshal(t.keelson("backup", dir, "--json", "--addr", t.Nodes[0].Addr), manifest))
+	t.await("the old cluster has gone on", func() bool { return placed.Load() >= half*3/2 })
+	t.check(process.Each(t.Nodes, (*cluster.Node).Kill))
+	closeDown()
+	// All that was acknowledged before the backup's time must hold. Whatever came later may happen again.
+	b.timeline(time.UnixMilli(manifest.TimeMs))
+
+	restored := clustertest.Start(t, cluster.Options{Nodes: 4, Empty: true})
+	var addrs []string
+	for _, n := range restored.Nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	t.Logf("%s%s", t.keelson("backup", "verify", dir), t.keelson("restore", dir, "--nodes", strings.Join(addrs, ",")))
+	source := audit.Source{Namespace: api.DefaultNamespace, Gateway: gateway.NewClient(payments), Start: b.start}
+	source.Client, err = keelson.Connect(t.ctx, keelson.Options{Addr: addrs[0]})
+	t.check(err)
+	source.Driver, err = driver.Connect(t.ctx, driver.Options{Addrs: addrs})
+	t.check(err)
+	defer source.Driver.Close()
+	b.open(source.Client, payments, func(int) {})
+
+	books := audit.New(b.Schedule)
+	t.check(books.AwaitEnds(t.ctx, source, time.Now().Add(giveUp/2)))
+	t.check(books.Judge(t.ctx, source, audit.Observed{Timeline: b.timeline(time.Now())}), chaos.CheckLogs(restored.Nodes))
+	if verdict := books.Verdict(); verdict != "ok" {
+		t.Error(verdict)
+	}
+	outcomes := map[gateway.Outcome]int{}
+	t.check(source.Gateway.Ledger(t.ctx, func(e gateway.Entry) { outcomes[e.Outcome]++ }))
+	if t.Logf("%d bookings, of which %d were charged for by both clusters", b.Len(), outcomes[gateway.Repeated]); outcomes[gateway.Repeated] == 0 {
+		t.Error("no idempotency key was put to the test")
+	}
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
+)
+
+// backupService is the node as the Backups service. It keeps nothing of a backup but its replicas'
+// copies, so the caller may go away at any time. restore.go has the other half.
+type backupService struct{ *Node }
+
+func (s backupService) Cut(ctx context.Context, _ *api.Empty) (*api.Manifest, error) {
+	m := s.member.Load()
+	if m == nil {
+		return nil, errEmpty
+	}
+	return m.cut(ctx)
+}
+
+func (s backupService) KeepCopies(ctx context.Context, keep *api.KeepCopies) (*api.Empty, error) {
+	m := s.member.Load()
+	if m == nil {
+		return nil, errEmpty
+	}
+	life := replica.CopyLife
+	if keep.Release {
+		life = 0
+	}
+	var all sync.WaitGroup
+	for _, hosted := range m.replicas.all() {
+		all.Go(func() { _, _ = hosted.KeepCopy(ctx, keep.Backup, 0, life) }) // not every replica has one
+	}
+	all.Wait()
+	return &api.Empty{}, nil
+}
+
+// copyDir fails with UNAVAILABLE while the copy may yet come.
+func (s backupService) copyDir(ctx context.Context, backup uint64, partition uint32, index uint64) (string, error) {
+	hosted, err := clusterService(s).hosted(partition)
+	if err != nil {
+		return "", err
+	}
+	dir, err := hosted.KeepCopy(ctx, backup, index, replica.CopyLife)
+	if errors.Is(err, replica.ErrNoCopy) {
+		return "", api.Errorf(api.Code_CODE_NOT_FOUND, "%v", err)
+	} else if err != nil {
+		return "", api.Errorf(api.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return dir, nil
+}
+
+func (s backupService) ListCopy(ctx context.Context, c *api.Copy) (*api.Copy, error) {
+	dir, err := s.copyDir(ctx, c.Backup, c.Partition, c.Index)
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.cfg.FS.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	c.Files = nil
+	for _, name := range names {
+		info, err := s.cfg.FS.Stat(s.cfg.FS.PathJoin(dir, name))
+		if err != nil {
+			return nil, err
+		}
+		c.Files = append(c.Files, &api.CopyFile{Name: name, Size: info.Size()})
+	}
+	return c, nil
+}
+
+func (s backupService) ReadCopy(ctx context.Context, chunk *api.Chunk) (*api.Chunk, error) {
+	if refusal := api.CheckFileName(chunk.Name); refusal != nil {
+		return nil, refusal
+	}
+	dir, err := s.copyDir(ctx, chunk.Backup, chunk.Partition, 0)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.cfg.FS.Open(s.cfg.FS.PathJoin(dir, chunk.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, api.ChunkBytes)
+	n, err := file.ReadAt(data, chunk.Offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	chunk.Data = data[:n]
+	return chunk, nil
+}
+
+func (s backupService) Record(ctx context.Context, manifest *api.Manifest) (*api.Empty, error) {
+	_, err := clusterService(s).change(ctx, func(layout *api.Layout) *api.Error {
+		layout.BackedUpMs = max(layout.BackedUpMs, min(manifest.TimeMs, s.cfg.Now().UnixMilli()))
+		return nil
+	})
+	return &api.Empty{}, err
+}

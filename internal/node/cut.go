@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/partition"
+)
+
+const (
+	// firstPause is the longest that the first attempt at a cut holds up writes, if a leader does not
+	// answer. It doubles after each such attempt, up to partition.MaxPause.
+	firstPause = 50 * time.Millisecond
+	// Between attempts, the cluster is left alone for about restPerPause times as long.
+	restPerPause = 8
+	// cutTime bounds all attempts together, and roundTime a round during which nothing is paused.
+	cutTime   = 30 * time.Second
+	roundTime = 5 * time.Second
+)
+
+var errLate = errors.New("its leader did not answer in time")
+
+// cut makes attempts until one succeeds. partition/cut.go says how, and why that is consistent.
+func (m *member) cut(ctx context.Context) (*api.Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, cutTime)
+	defer cancel()
+	var failure error
+	for pause := firstPause; ; {
+		manifest, err := m.attemptCut(ctx, pause)
+		if err == nil {
+			return manifest, nil
+		}
+		if failure == nil || ctx.Err() == nil {
+			failure = err
+		}
+		select {
+		case <-time.After(restPerPause*pause/2 + rand.N(restPerPause*pause)):
+		case <-ctx.Done():
+			return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "a backup needs a leader for every partition: see `keelson cluster status`: %v", failure)
+		}
+		if errors.Is(err, errLate) || driver.Refusal(err).GetCode() == api.Code_CODE_CONFLICT {
+			pause = min(2*pause, partition.MaxPause)
+		}
+	}
+}
+
+func (m *member) attemptCut(ctx context.Context, pause time.Duration) (*api.Manifest, error) {
+	before, err := m.readLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The least pause makes links to all leaders, so that the real one need not wait for any.
+	if _, err := m.order(ctx, before, roundTime, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: 1} }); err != nil {
+		return nil, err
+	}
+	manifest := &api.Manifest{Backup: rand.Uint64() | 1, TimeMs: m.node.cfg.Now().UnixMilli()}
+	began := time.Now()
+	paused, err := m.order(ctx, before, pause, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: uint32(pause.Milliseconds())} })
+	if err != nil {
+		return nil, err
+	}
+	took := time.Since(began)
+	cut, err := m.order(ctx, before, roundTime, func(i int) *api.CutOrder {
+		return &api.CutOrder{Backup: manifest.Backup, Term: paused[i].Term, Index: paused[i].Index}
+	})
+	if err != nil {
+		return nil, err
+	}
+	// No copy knows a newer layout than this one. If it has the same partitions, none has given slots away.
+	if manifest.Layout, err = m.readLayout(ctx); err != nil {
+		return nil, err
+	}
+	if len(manifest.Layout.Partitions) != len(before.Partitions) {
+		return nil, errors.New("a partition was split during the cut")
+	}
+	for _, answer := range cut {
+		manifest.Copies = append(manifest.Copies, &api.Copy{Backup: manifest.Backup, Partition: answer.Partition, Index: answer.Index})
+	}
+	m.node.logger.Info("made a cut for a backup", "backup", manifest.Backup, "pause", took)
+	return manifest, nil
+}
+
+func (m *member) readLayout(ctx context.Context) (*api.Layout, error) {
+	ctx, cancel := context.WithTimeout(ctx, roundTime)
+	defer cancel()
+	layout, err := directory.Read(ctx, m.trusted)
+	if err != nil {
+		return nil, fmt.Errorf("the directory: %w", err)
+	}
+	m.setLayout(layout)
+	return layout, nil
+}
+
+// order sends one to the leader of each of a layout's partitions. The answers are in the same order.
+func (m *member) order(ctx context.Context, layout *api.Layout, patience time.Duration, of func(i int) *api.CutOrder) ([]*api.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	calls, answers := make([]*api.Call, len(layout.Partitions)), make([]*api.Answer, len(layout.Partitions))
+	for i, p := range layout.Partitions {
+		calls[i] = &api.Call{Tag: uint64(i), Slot: p.Slot, Cut: api.Encode(of(i))}
+	}
+	arrivals := make(cutAnswers, len(calls))
+	m.gateway.Forward(arrivals, calls)
+	for range calls {
+		select {
+		case answer := <-arrivals:
+			var reply api.Reply
+			if id := layout.Partitions[answer.Tag].Id; reply.UnmarshalVT(answer.Reply) == nil && reply.Error != nil {
+				return nil, fmt.Errorf("partition %d: %w", id, reply.Error)
+			}
+			answers[answer.Tag] = answer
+		case <-ctx.Done():
+			return nil, fmt.Errorf("partition %d: %w", layout.Partitions[slices.Index(answers, nil)].Id, errLate)
+		}
+	}
+	return answers, nil
+}
+
+// cutAnswers is a gateway.Sender with room for all of its answers.
+type cutAnswers chan *api.Answer
+
+func (c cutAnswers) Answer(answers []*api.Answer) {
+	for _, a := range answers {
+		c <- &api.Answer{Tag: a.Tag, Reply: slices.Clone(a.Reply), Partition: a.Partition, Term: a.Term, Index: a.Index}
+	}
+}
