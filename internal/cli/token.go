@@ -27,8 +27,8 @@ func (g *globals) tokenCreate() *cobra.Command {
 				Name: args[0], Right: api.Right(api.Right_value["RIGHT_"+strings.ToUpper(right)]),
 				Namespace: choose(all, api.AllNamespaces, s.namespace), TtlMs: api.Millis(ttl),
 			}
-			if all && s.cmd.Flags().Changed("namespace") {
-				return errors.New("--namespace and --all-namespaces contradict each other: leave one out")
+			if all && s.cmd.Flags().Changed("namespace") || !all && s.namespace == api.AllNamespaces {
+				return errors.New("either name one namespace, or give --all-namespaces")
 			}
 			created, err := callAny(s, apiconnect.NewTokensClient, apiconnect.TokensClient.Create, wish)
 			if err != nil {

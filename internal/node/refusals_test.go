@@ -219,7 +219,7 @@ func TestMalformedCallsAreRefused(t *testing.T) {
 		"a zero in a name":  {&api.Call{Slot: slot, Query: get("default", "a\x00")}, api.Code_CODE_INVALID},
 		"another partition": {&api.Call{Slot: (slot + api.Slots/2) % api.Slots, Query: get("default", "a")}, api.Code_CODE_MOVED},
 		"the directory":     {&api.Call{Slot: api.DirectorySlot, Query: get(api.DirectoryNamespace, "layout")}, api.Code_CODE_INVALID},
-		"it in disguise":    {&api.Call{Slot: slot, Query: get(api.DirectoryNamespace, "layout")}, api.Code_CODE_MOVED},
+		"it in disguise":    {&api.Call{Slot: slot, Query: get(api.DirectoryNamespace, "layout")}, api.Code_CODE_INVALID},
 	} {
 		test.call.Tag = 1
 		if err := c.ask(test.call).Error; err.GetCode() != test.want || err.OutcomeUnknown {

@@ -64,12 +64,12 @@ func Decode(caller Caller, call *api.Call) *Request {
 			len(call.Command), api.MaxCommandBytes)
 	case len(call.Command) > 0:
 		command := new(api.Command)
-		if r.refusal = decode(call.Command, command, call.Grant); r.refusal == nil {
+		if r.refusal = decode(call.Command, command, call); r.refusal == nil {
 			r.command, r.body, r.line = command, call.Command, lineOf(command)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
-		if r.refusal = decode(call.Query, query, call.Grant); r.refusal == nil {
+		if r.refusal = decode(call.Query, query, call); r.refusal == nil {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
@@ -88,11 +88,16 @@ func decode(data []byte, body interface {
 	UnmarshalVTUnsafe([]byte) error
 	Check() *api.Error
 	Permitted(*api.Grant) *api.Error
-}, grant *api.Grant) *api.Error {
+	GetNamespace() string
+}, call *api.Call) *api.Error {
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}
-	if refusal := body.Permitted(grant); refusal != nil {
+	// A gateway keeps clients from the directory's slot. But a command without a route can be sent to any.
+	if body.GetNamespace() == api.DirectoryNamespace && call.Slot != api.DirectorySlot {
+		return api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
+	}
+	if refusal := body.Permitted(call.Grant); refusal != nil {
 		return refusal
 	}
 	return body.Check()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
@@ -63,9 +64,27 @@ func (m *Mux) guard(need Need, next http.Handler) http.HandlerFunc {
 			m.refuse(w, r, refusal)
 			return
 		}
-		ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, caller))
-		defer cancel(nil)
-		defer context.AfterFunc(caller.Standing, func() { cancel(context.Cause(caller.Standing)) })()
-		next.ServeHTTP(w, r.WithContext(ctx))
+		serveWhileStanding(caller, next, w, r)
 	}
+}
+
+// partingTime is how long a response may go on after its token has ended. That is time to say so, and
+// to finish the token's own revocation. It ends a stream whose reader has stopped reading.
+const partingTime = 10 * time.Second
+
+func serveWhileStanding(caller Caller, next http.Handler, w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithCancelCause(context.WithValue(r.Context(), callerKey{}, caller))
+	defer cancel(nil)
+	ended := make(chan struct{})
+	stop := context.AfterFunc(caller.Standing, func() {
+		defer close(ended)
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(partingTime)) // fails if the caller has gone
+		cancel(context.Cause(caller.Standing))
+	})
+	defer func() {
+		if !stop() {
+			<-ended // Nothing may touch w once the handler has returned.
+		}
+	}()
+	next.ServeHTTP(w, r.WithContext(ctx))
 }

@@ -3,6 +3,8 @@ package access
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -62,6 +64,41 @@ func TestMadeUpTokensShareTheirReadsOfTheDirectory(t *testing.T) {
 		if callers.Wait(); fetches < 10 || fetches > 12 {
 			t.Errorf("%d reads in ten times the gap", fetches)
 		}
+	})
+}
+
+// pipe is a listener with one connection.
+type pipe chan net.Conn
+
+func (p pipe) Addr() net.Addr { return new(net.TCPAddr) }
+func (p pipe) Close() error   { return nil }
+
+func (p pipe) Accept() (net.Conn, error) {
+	if conn, ok := <-p; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func TestAStreamThatNobodyReadsEndsWithItsTokenToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		standing, revoke := context.WithCancel(t.Context())
+		mux := NewMux(func(*http.Request) (Caller, *api.Error) { return Caller{Standing: standing}, nil }, nil)
+		ended := make(chan struct{})
+		mux.HandleFunc("/", AnyToken, func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write(make([]byte, 1<<20)) // blocks
+			close(ended)
+		})
+		near, far := net.Pipe()
+		defer near.Close()
+		listener := make(pipe, 1)
+		listener <- far
+		close(listener)
+		_ = http.Serve(listener, mux) // returns once it has the connection
+		_, _ = io.WriteString(near, "GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+		synctest.Wait()
+		revoke()
+		<-ended
 	})
 }
 
