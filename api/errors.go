@@ -33,6 +33,16 @@ func (e *Error) Encoded() []byte {
 	return Encode(&Reply{Error: e})
 }
 
+// CodeOf gives the code of an encoded Reply's error, or 0. For a reply that has none, it reads one byte.
+func CodeOf(reply []byte) Code {
+	const errorTag = 1<<3 | 2
+	var decoded Reply
+	if len(reply) == 0 || reply[0] != errorTag || decoded.UnmarshalVTUnsafe(reply) != nil {
+		return 0
+	}
+	return decoded.Error.Code
+}
+
 // Encode marshals a message, which cannot fail for generated code.
 func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
 	data, err := m.MarshalVT()

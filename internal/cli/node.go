@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/node/logs"
 	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
@@ -25,8 +26,8 @@ func nodeCommand() *cobra.Command { return NodeCommand(func(*node.Config) error 
 // NodeCommand is `keelson node`. adjust has the last word on the node's configuration.
 func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
 	var (
-		cfg                  node.Config
-		listen, level, certs string
+		cfg                          node.Config
+		listen, format, level, certs string
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -44,11 +45,11 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 			if err := readEnvironment(cmd.LocalFlags()); err != nil {
 				return err
 			}
-			if cfg.Logger, err = newLogger(level); err != nil {
+			if cfg.Logger, err = logs.New(os.Stderr, format, level); err != nil {
 				return err
 			}
 			view.OnBug = func(cause any, stack []byte) {
-				cfg.Logger.Error("a request met a bug in a view, and was refused", "cause", cause, "stack", string(stack))
+				cfg.Logger.Error("a request met a bug in a view, and was refused", "error", cause, "stack", string(stack))
 			}
 			if certs != "" {
 				if cfg.Certs, err = trust.Load(certs, cfg.Logger); err != nil {
@@ -80,6 +81,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")
 	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
 		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")
+	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd
 }
@@ -109,14 +111,6 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
-}
-
-func newLogger(name string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(name)); err != nil {
-		return nil, fmt.Errorf("the log level is %q, and must be debug, info, warn or error", name)
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})), nil
 }
 
 func listenFor(cfg *node.Config, addr string) (net.Listener, error) {

@@ -111,7 +111,7 @@ func (m *member) connect(trusted bool) (*driver.Driver, error) {
 		Addrs: []string{m.node.Addr()},
 		Dial: func(context.Context, string) (*transport.Conn, error) {
 			near, far := transport.Pipe()
-			go m.gateway.Serve(context.Background(), far, gateway.Client{Trusted: trusted})
+			go m.gateway.Serve(context.Background(), far, gateway.Client{Trusted: trusted, Refusals: &m.node.refusals})
 			return near, nil
 		},
 	})

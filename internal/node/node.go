@@ -20,6 +20,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
@@ -63,6 +64,8 @@ type Node struct {
 	lock   io.Closer
 	server *http.Server
 	lobby  *lobby.Lobby
+	// refusals are those of the gateway, and those at the door.
+	refusals gateway.Refusals
 	// peers is how it reaches other nodes.
 	peers trust.Client
 
@@ -70,7 +73,8 @@ type Node struct {
 	cancel  context.CancelCauseFunc
 	running sync.WaitGroup
 	// stopping keeps new clients and leads away.
-	stopping atomic.Bool
+	stopping  atomic.Bool
+	readiness readiness
 
 	// member is nil while the node is empty.
 	member atomic.Pointer[member]

@@ -210,13 +210,13 @@ func (rs *replicas) configure(partition uint32) replica.Config {
 	m, cfg, logger := rs.member, rs.member.node.cfg, rs.member.node.logger
 	replicaCfg := replica.Config{
 		Group: partition, Node: m.id, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
-		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger},
+		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger.With("partition", partition)},
 	}
 	if file := rs.witnesses[partition]; file != nil {
 		replicaCfg.Witness = file
 	} else if cfg.WitnessDir != "" {
 		if file, err := witness.Open(rs.witnessPath(partition)); err != nil {
-			logger.Warn("without a witness, this replica must hear from all its peers at every start", "error", err)
+			logger.Warn("without a witness, this replica must hear from all its peers at every start", "partition", partition, "error", err)
 		} else {
 			replicaCfg.Witness, rs.witnesses[partition] = file, file
 		}

@@ -31,7 +31,7 @@ import (
 
 // routeNeeds has the methods of keelson.v1 without that prefix.
 var routeNeeds = map[access.Need]string{
-	access.Anyone: `/ /grpc.health.v1.Health/Check /grpc.health.v1.Health/Watch`,
+	access.Anyone: `/ /livez /readyz /grpc.health.v1.Health/Check /grpc.health.v1.Health/Watch`,
 	access.AnyToken: `/keelson.v1/calls Tokens/WhoAmI
 		/grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo`,
 	access.Read: `Keys/Get Keys/Scan Keys/Poll Keys/Watch
@@ -42,7 +42,7 @@ var routeNeeds = map[access.Need]string{
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
 		Workflows/Start Workflows/Signal Workflows/Cancel Workflows/Schedule`,
 	access.Admin:   `Streams/Retain Queues/Redrive Limits/Set Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/Fork`,
-	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations`,
+	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
 		Tokens/Create Tokens/List Tokens/Revoke /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,

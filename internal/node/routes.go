@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/trust"
@@ -19,7 +20,7 @@ import (
 
 // routes is all that a node serves, and what each needs.
 func (n *Node) routes() *access.Mux {
-	mux := access.NewMux(n.identify, rpc.Refuse)
+	mux := access.NewMux(n.identify, n.refuse)
 	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
 	// Compressing a layout or a status would cost more than sending it.
 	plain := connect.WithCompressMinBytes(math.MaxInt)
@@ -46,6 +47,9 @@ func (n *Node) routes() *access.Mux {
 	mux.Service(access.Methods{"Compare": access.Peer, "Confirm": access.Peer})(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
 
 	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, bounded))
+	mux.HandleFunc("/livez", access.Anyone, serveLive)
+	mux.HandleFunc("/readyz", access.Anyone, n.serveReady)
+	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))
 	mux.HandleFunc("/debug/pprof/", access.ClusterAdmin, pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", access.ClusterAdmin, pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", access.ClusterAdmin, pprof.Trace)

@@ -28,8 +28,6 @@ const (
 	bodyTime    = time.Minute
 	idleTime    = 2 * time.Minute
 	headerBytes = 64 << 10
-	// handshakeLogGap is the least time between two failed handshakes in the log.
-	handshakeLogGap = 10 * time.Second
 	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
 	defaultClientBytes = 384 << 20
 )
@@ -47,7 +45,7 @@ func (n *Node) newServer() *http.Server {
 		Handler: n.refuseOtherSites(rpc.Explain(n.routes())), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
-		ErrorLog:    log.New(&serverLog{logger: n.logger}, "", 0),
+		ErrorLog:    log.New(serverLog{n.logger}, "", 0),
 	}
 	if n.cfg.Wrap != nil {
 		server.Handler = n.cfg.Wrap(server.Handler)
@@ -59,20 +57,15 @@ func (n *Node) newServer() *http.Server {
 	return server
 }
 
-// serverLog takes net/http's complaints. Any stranger can fail a handshake, so those must not fill the log.
-type serverLog struct {
-	logger     *slog.Logger
-	quietUntil time.Time
-}
+// serverLog takes net/http's complaints.
+type serverLog struct{ logger *slog.Logger }
 
-func (l *serverLog) Write(line []byte) (int, error) {
-	text := strings.TrimSpace(string(line))
-	switch {
+func (l serverLog) Write(line []byte) (int, error) {
+	switch text := strings.TrimSpace(string(line)); {
 	case !strings.Contains(text, "TLS handshake error"):
-		l.logger.Warn(text)
-	case !strings.HasSuffix(text, "EOF") && time.Now().After(l.quietUntil): // EOF is somebody's look at the port
-		l.quietUntil = time.Now().Add(handshakeLogGap)
-		l.logger.Warn(text)
+		l.logger.Warn("a request failed", "error", text)
+	case !strings.HasSuffix(text, "EOF"): // EOF is somebody's look at the port
+		l.logger.Warn("a TLS handshake failed", "error", text)
 	}
 	return len(line), nil
 }
@@ -103,7 +96,7 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		caller := access.CallerOf(r.Context())
 		go func() {
 			defer guest.Leave()
-			m.gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant()})
+			m.gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals})
 		}()
 	}
 }

@@ -80,7 +80,7 @@ func (r *Replica) compare(c comparison) {
 	}
 	r.digests.mismatch = fmt.Sprintf("at index %d, the state differs from that of nodes %v", c.index, differing)
 	r.counts.Mismatches++
-	r.logger.Error("replicas disagree", "mismatch", r.digests.mismatch)
+	r.logger.Error("replicas disagree", "error", r.digests.mismatch)
 	// While a member is being rebuilt or moved, the group cannot spare a second one.
 	if most > len(nodes)/2 && hasArrived(r.members) {
 		r.Fail(fmt.Errorf("%w: %s", errDamaged, r.digests.mismatch))

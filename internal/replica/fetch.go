@@ -86,7 +86,7 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 		return err
 	}, func() {
 		in.busy, in.missing, in.heardAt, in.allowance = false, missing, r.ticks, fetchBytesPerTick
-		r.logger.Info("fetching a snapshot", "from", nodeOf(offer.From), "index", offer.State.Applied.Index,
+		r.logger.Info("fetching a snapshot", "peer", nodeOf(offer.From), "index", offer.State.Applied.Index,
 			"bytes", totalSize(offer.Files), "files", len(offer.Files), "missing", len(missing))
 		r.fetch()
 	})
@@ -157,7 +157,7 @@ func (r *Replica) tickIncoming() {
 	if r.ticks-in.heardAt <= abandonTicks && r.wants(in.offer) {
 		r.fetch()
 	} else if !slices.ContainsFunc(in.streams, func(s *stream) bool { return s.writing }) {
-		r.logger.Warn("gave up on a snapshot", "from", nodeOf(in.offer.From))
+		r.logger.Warn("gave up on a snapshot", "peer", nodeOf(in.offer.From))
 		r.dropIncoming()
 	}
 }

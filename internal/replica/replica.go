@@ -92,7 +92,7 @@ func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, host: host, machine: m, rand: newRand(),
-		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("group", cfg.Group),
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("partition", cfg.Group),
 	}
 	r.life = r.rand.Uint64()
 	if err := r.openDisk(); err != nil {

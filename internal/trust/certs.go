@@ -47,6 +47,8 @@ type contents struct {
 	raw [][]byte
 	cas *x509.CertPool
 	own tls.Certificate // has no Leaf if there is none
+	// expiry is the first among its own certificate and those that vouch for it.
+	expiry time.Time
 }
 
 // Load reads the folder of a node or an operator. logger hears of each later change, and may be nil.
@@ -124,9 +126,11 @@ func (c *contents) parseOwn(old *contents) error {
 		return fmt.Errorf("it expired at %s: make a new one with `keelson certs add`", leaf.NotAfter.Format(time.RFC3339))
 	}
 	for _, use := range uses {
-		if _, err := leaf.Verify(x509.VerifyOptions{Roots: c.cas, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{use}}); err != nil {
+		chains, err := leaf.Verify(x509.VerifyOptions{Roots: c.cas, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{use}})
+		if err != nil {
 			return fmt.Errorf("the %s beside it does not vouch for it: %w", CAFile, err)
 		}
+		c.expiry = slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	}
 	return nil
 }
@@ -151,6 +155,9 @@ func parsePool(text []byte) (*x509.CertPool, error) {
 
 // Own is the certificate that this process shows, or nil.
 func (c *Certs) Own() *x509.Certificate { return c.fresh().own.Leaf }
+
+// Expiry is when others will cease to accept that certificate, for its own age or for that of its CA.
+func (c *Certs) Expiry() time.Time { return c.fresh().expiry }
 
 // CheckNode says why these cannot be the certificates of the node at addr, if they cannot.
 func (c *Certs) CheckNode(addr string) error {

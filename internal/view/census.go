@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -8,6 +9,9 @@ import (
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/workflow"
 )
+
+// oldestDepth is how many of a queue's next jobs of each priority a census looks at. Without fairness keys, one would do.
+const oldestDepth = 16
 
 // Census is the workflows that have runs in a partition and the queues that have jobs there, of all
 // namespaces. It is taken a row at a time, and entries may be applied in between.
@@ -27,11 +31,13 @@ type WorkflowCensus struct {
 type QueueCensus struct {
 	state.Subject
 	*api.QueueInfo
+	// Oldest is the time since the push of the oldest among the next ready jobs.
+	Oldest time.Duration
 }
 
 // TakeCensus adds at most one row to a census, and tells whether there may be more.
-func (m *Machine) TakeCensus(c *Census) (more bool) {
-	tx := m.tx
+func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
+	tx, now := m.tx, max(at.Now, m.tx.Now)
 	subject, counts, next := tx.NextCounted(c.next)
 	switch tx.Enter(subject.Namespace); subject.Table {
 	case workflow.Runs:
@@ -39,7 +45,8 @@ func (m *Machine) TakeCensus(c *Census) (more bool) {
 	case queue.Jobs:
 		own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}
 		info, _ := queue.Describe(tx, own, &api.DescribeQueue{Queue: subject.Name})
-		c.Queues = append(c.Queues, QueueCensus{subject, info})
+		pushed := cmp.Or(queue.OldestPush(tx, subject.Name, oldestDepth), now)
+		c.Queues = append(c.Queues, QueueCensus{subject, info, time.Duration(now-pushed) * time.Millisecond})
 	}
 	c.next = next
 	return next != nil

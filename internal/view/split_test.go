@@ -244,3 +244,31 @@ func TestAClaimWhoseAnswerIsLostInASplitEndsItsLease(t *testing.T) {
 		whole.finishSweep()
 	}
 }
+
+func TestEachHalfEndsUpCountingOnlyItsOwn(t *testing.T) {
+	whole := wholePartition(t)
+	for i := range 100 {
+		whole.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: nameOf(i), Workflow: "w"}}})
+		whole.do(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: nameOf(i), Route: nameOf(i)}}})
+	}
+	undone := whole.command(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "{r}/undone", Workflow: "undone"}}})
+	undone.Effects = append(undone.Effects, &api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "{r}/none", Name: "s"}}})
+	if applied := whole.apply(&viewpb.Entry{Commands: [][]byte{api.Encode(undone)}}); applied.Tally != (state.Tally{}) {
+		t.Errorf("a command that failed has left %+v", applied.Tally)
+	}
+	for _, h := range whole.split() {
+		h.finishSweep()
+		var census view.Census
+		for h.machine.TakeCensus(&census, h.at) {
+		}
+		var own int
+		for i := range 100 {
+			if h.owns(nameOf(i)) {
+				own++
+			}
+		}
+		if len(census.Queues) != own || len(census.Workflows) != 1 || census.Workflows[0].Ready != int64(own) {
+			t.Errorf("the half from %d has %d runs and queues, and counts %v and %d", h.slots.From, own, census.Workflows, len(census.Queues))
+		}
+	}
+}

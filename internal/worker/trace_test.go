@@ -258,7 +258,7 @@ func TestATraceReachesARunHoweverItIsStarted(t *testing.T) {
 		const traceID, spanID = "0af7651916cd43dd8448eb211c80319c", "b7ad6b7169203331"
 		post := func(id, traceparent string) {
 			body := fmt.Sprintf(`{"runId": %q, "workflow": "flow", "input": ""}`, id)
-			request, err := http.NewRequestWithContext(t.Context(), "POST", "http://"+s.Addrs[0]+"/keelson.v1.Workflows/Start", strings.NewReader(body))
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+s.Addrs[0]+"/keelson.v1.Workflows/Start", strings.NewReader(body))
 			check(t, err)
 			request.Close, request.Header = true, http.Header{
 				"Content-Type": {"application/json"}, "Keelson-Namespace": {"web"}, "Idempotency-Key": {id},

@@ -15,6 +15,8 @@ type Client struct {
 	Grant *api.Grant
 	// Trusted is only for the node's own client, which may use the directory and see the tokens' hashes.
 	Trusted bool
+	// Refusals is where the client's are counted.
+	Refusals *Refusals
 }
 
 func (c Client) sees(whole, public *api.Layout) *api.Layout {
@@ -30,11 +32,11 @@ func (g *Gateway) Serve(ctx context.Context, conn *transport.Conn, client Client
 	if !g.enter(conn, client) {
 		return
 	}
-	defer g.leave(conn)
+	out, in := counted{Answers{conn}, client.Refusals}, Calls{Conn: conn}
+	defer g.leave(out)
 	defer context.AfterFunc(g.ctx, func() { conn.Close() })()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 
-	out, in := Answers{conn}, Calls{Conn: conn}
 	for {
 		calls, err := in.Receive()
 		if err != nil || ctx.Err() != nil {
@@ -78,14 +80,14 @@ func (g *Gateway) enter(conn *transport.Conn, client Client) bool {
 }
 
 // leave withdraws a client's calls, so that no job is leased to a pop whose caller has gone.
-func (g *Gateway) leave(conn *transport.Conn) {
+func (g *Gateway) leave(client counted) {
 	defer g.running.Done()
 	g.mu.Lock()
-	delete(g.clients, conn)
+	delete(g.clients, client.Conn)
 	routes := slices.Collect(maps.Values(g.routes))
 	g.mu.Unlock()
 	for _, r := range routes {
-		r.withdraw(Answers{conn})
+		r.withdraw(client)
 	}
 }
 

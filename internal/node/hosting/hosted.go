@@ -45,6 +45,8 @@ type Hosted struct {
 
 	stop    context.CancelFunc
 	stopped chan struct{}
+	// failures counts the times that the replica has stopped by itself.
+	failures atomic.Uint64
 
 	mu sync.Mutex
 	// loop is nil while the replica is closed, and problem then says why.
@@ -59,7 +61,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
-		cfg: cfg, logger: cfg.Replica.Logger.With("group", cfg.Replica.Group),
+		cfg: cfg, logger: cfg.Replica.Logger.With("partition", cfg.Replica.Group),
 		stop: stop, stopped: make(chan struct{}),
 		problem: errors.New("starting"), changed: make(chan struct{}),
 	}
@@ -75,6 +77,7 @@ func (h *Hosted) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		h.failures.Add(1)
 		h.logger.Error("the replica is closed, and will be opened again", "error", err)
 		select {
 		case <-time.After(reopenDelay):

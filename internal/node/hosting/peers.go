@@ -79,7 +79,7 @@ func (l *loop) dial(p *peer) {
 		l.post(func() {
 			p.dialing, p.dialAt = false, l.Mono()+peerRedialDelay
 			if err != nil && p.conn == nil {
-				l.logger.Debug("cannot reach a peer", "node", p.node, "error", err)
+				l.logger.Debug("cannot reach a peer", "peer", p.node, "error", err)
 				p.held = nil
 				l.partition.Unreachable(p.node)
 			}

@@ -26,6 +26,7 @@ type Lobby struct {
 	onEvict func(guests int)
 	began   time.Time
 	held    atomic.Int64
+	evicted atomic.Uint64
 	// evicting is set while one goroutine makes room.
 	evicting atomic.Bool
 
@@ -38,6 +39,21 @@ func New(budget int64, onEvict func(guests int)) *Lobby {
 	// Connections may use only half of the process's file descriptors, since the disk needs some too.
 	fee := int(max(connectionBytes, 2*budget/openFiles()))
 	return &Lobby{budget: budget, fee: fee, onEvict: onEvict, began: time.Now(), guests: map[*Guest]struct{}{}}
+}
+
+// Usage is a lobby at one moment.
+type Usage struct {
+	Guests       int
+	Held, Budget int64
+	// Evicted counts from the start.
+	Evicted uint64
+}
+
+// Usage is for metrics.
+func (l *Lobby) Usage() Usage {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return Usage{len(l.guests), l.held.Load(), l.budget, l.evicted.Load()}
 }
 
 // Guest is safe for concurrent use.
@@ -100,6 +116,7 @@ func (l *Lobby) makeRoom() {
 			g.evict()
 			evicted++
 		}
+		l.evicted.Add(uint64(evicted))
 		l.onEvict(evicted)
 		l.evicting.Store(false)
 	}

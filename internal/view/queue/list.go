@@ -23,14 +23,21 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListQueues) *api.ListQueuesRes
 		}
 		entry := &api.ListQueuesResult_Entry{Queue: name}
 		entry.Jobs, _ = Describe(tx, slots, &api.DescribeQueue{Queue: name})
-		if item, ok := line(name, "").Oldest(tx, oldestDepth); ok {
-			number := state.Parts(item.Subject)
-			entry.OldestPushedAtMs = mustLoad(tx, number.Uint(), item.Slot).PushedAtMs
-		}
+		entry.OldestPushedAtMs = OldestPush(tx, name, oldestDepth)
 		result.Queues, result.After = append(result.Queues, entry), name
 	}
 	result.More, result.After = page.End(result.After)
 	return result
+}
+
+// OldestPush is the time of the push of the oldest ready job, among up to depth of each priority. It is 0 if none is ready.
+func OldestPush(tx *state.Tx, queue string, depth int) int64 {
+	item, ok := line(queue, "").Oldest(tx, depth)
+	if !ok {
+		return 0
+	}
+	number := state.Parts(item.Subject)
+	return mustLoad(tx, number.Uint(), item.Slot).PushedAtMs
 }
 
 // nextQueue is "" at the end, or if the page is cut.

@@ -26,6 +26,11 @@ type Population struct {
 	Failing int64
 }
 
+// Add adds another partition's share.
+func (p *Population) Add(q Population) {
+	*p = Population{p.Ready + q.Ready, p.Running + q.Running, p.Waiting + q.Waiting, p.Paused + q.Paused, p.Failing + q.Failing}
+}
+
 // PopulationOf reads a workflow's row in the census.
 func PopulationOf(c state.Counts) Population {
 	return Population{

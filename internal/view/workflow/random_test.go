@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view/workflow"
 )
 
 // TestRandomRuns has workers make up their runs' steps as they go, while leases run out, leaders
@@ -23,11 +24,14 @@ func TestRandomRuns(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, seed)
-			for range 2000 {
+			for i := range 2000 {
 				s.disturb()
-				s.work()
+				if s.work(); i%20 == 0 {
+					s.checkCensus()
+				}
 			}
 			s.drain()
+			s.checkCensus()
 			s.audit()
 			s.pass(retention + 1)
 			s.wantNoRows()
@@ -346,13 +350,39 @@ func (s *simulation) live() (ids []string) {
 	return ids
 }
 
-func (s *simulation) allRuns() (runs []*api.RunInfo) {
+func (s *simulation) allRuns() []*api.RunInfo { return s.runsOf(&api.ListRuns{Limit: api.MaxPage}) }
+
+func (s *simulation) runsOf(list *api.ListRuns) (runs []*api.RunInfo) {
 	for _, part := range s.partitions {
-		q := wrap(&api.Query{Namespace: namespace, Slot: part.config.Slot, SlotEnd: part.config.SlotEnd}, &api.ListRuns{Limit: api.MaxPage})
+		q := wrap(&api.Query{Namespace: namespace, Slot: part.config.Slot, SlotEnd: part.config.SlotEnd}, list)
 		reply, _ := part.machine.Query(q)
 		runs = append(runs, s.ok(reply).GetListRuns().Runs...)
 	}
 	return runs
+}
+
+// checkCensus compares the census with the runs themselves.
+func (s *simulation) checkCensus() {
+	var counted, listed workflow.Population
+	for _, part := range s.partitions {
+		var census view.Census
+		for part.machine.TakeCensus(&census, s.at) {
+		}
+		for _, w := range census.Workflows {
+			counted.Add(w.Population)
+		}
+	}
+	byStatus := map[api.RunStatus]*int64{
+		api.RunStatus_RUN_STATUS_READY: &listed.Ready, api.RunStatus_RUN_STATUS_RUNNING: &listed.Running,
+		api.RunStatus_RUN_STATUS_WAITING: &listed.Waiting, api.RunStatus_RUN_STATUS_PAUSED: &listed.Paused,
+	}
+	for _, run := range s.runsOf(&api.ListRuns{Limit: api.MaxPage}) {
+		if !run.Status.Ended() {
+			*byStatus[run.Status]++
+		}
+	}
+	listed.Failing = int64(len(s.runsOf(&api.ListRuns{Limit: api.MaxPage, Failing: true})))
+	want(s.t, "the census", counted, listed)
 }
 
 // audit checks that every run that was asked for exists, and that effects applied exactly if they were recorded.

@@ -1,0 +1,15 @@
+# Prometheus for one secured cluster. Paths are relative to this file. docs/monitoring.md has the steps.
+# Give each further cluster a job of its own, with a name that begins with "keelson".
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: keelson
+    scheme: https
+    tls_config: {ca_file: ca.crt}
+    authorization: {credentials_file: keelson.token}
+    static_configs:
+      - targets: [db1:7420, db2:7420, db3:7420]

@@ -1,0 +1,82 @@
+package metrics
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/workflow"
+)
+
+// maxNames bounds the workflows that get series of their own on one node, and likewise the queues.
+// Users choose those names, and all other labels' values are few.
+const maxNames = 200
+
+// others has the sums of all the rest, so that alerts still see them. No real name is empty.
+var others = state.Subject{}
+
+// census adds up the partitions that the node leads.
+func (s series) census(replicas []hosting.Vitals) {
+	var workflows []view.WorkflowCensus
+	var queues []view.QueueCensus
+	for i := range replicas {
+		workflows, queues = append(workflows, replicas[i].Census.Workflows...), append(queues, replicas[i].Census.Queues...)
+	}
+	for subject, shares := range grouped(workflows, func(w view.WorkflowCensus) state.Subject { return w.Subject }) {
+		s.with("namespace", subject.Namespace).with("workflow", subject.Name).workflow(shares)
+	}
+	for subject, shares := range grouped(queues, func(q view.QueueCensus) state.Subject { return q.Subject }) {
+		s.with("namespace", subject.Namespace).with("queue", subject.Name).queue(shares)
+	}
+}
+
+func (s series) workflow(shares []view.WorkflowCensus) {
+	var sum workflow.Population
+	for _, w := range shares {
+		sum.Add(w.Population)
+	}
+	for status, runs := range map[string]int64{"ready": sum.Ready, "running": sum.Running, "waiting": sum.Waiting, "paused": sum.Paused} {
+		s.with("status", status).gauge("runs", float64(runs), "Runs that have not ended.")
+	}
+	s.gauge("runs_failing", float64(sum.Failing), "Those that are backing off after a panic, or repeating a step that has failed.")
+}
+
+func (s series) queue(shares []view.QueueCensus) {
+	var ready, waiting, held, leased, dead uint64
+	var oldest time.Duration
+	for _, q := range shares {
+		ready, waiting, held, leased, dead = ready+q.Ready, waiting+q.Waiting, held+q.Held, leased+q.Leased, dead+q.Dead
+		oldest = max(oldest, q.Oldest)
+	}
+	for status, jobs := range map[string]uint64{"ready": ready, "waiting": waiting, "held": held, "leased": leased, "dead": dead} {
+		s.with("status", status).gauge("queue_jobs", float64(jobs), "A queue's jobs.")
+	}
+	s.gauge("queue_oldest_seconds", oldest.Seconds(), "How long ago the oldest of the next ready jobs was pushed.")
+}
+
+// grouped sorts items by their subjects, of which it keeps maxNames. Namespaces take turns at
+// those, so that one with a great many names hides none of another's.
+func grouped[T any](items []T, subjectOf func(T) state.Subject) map[state.Subject][]T {
+	groups := map[state.Subject][]T{}
+	for _, item := range items {
+		groups[subjectOf(item)] = append(groups[subjectOf(item)], item)
+	}
+	subjects := slices.SortedFunc(maps.Keys(groups), func(a, b state.Subject) int {
+		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
+	})
+	turns, seen := map[state.Subject]int{}, map[string]int{}
+	for _, subject := range subjects {
+		turns[subject] = seen[subject.Namespace]
+		seen[subject.Namespace]++
+	}
+	slices.SortStableFunc(subjects, func(a, b state.Subject) int { return turns[a] - turns[b] })
+	for _, subject := range subjects[min(len(subjects), maxNames):] {
+		groups[others] = append(groups[others], groups[subject]...)
+		delete(groups, subject)
+	}
+	return groups
+}

@@ -1,0 +1,88 @@
+package metrics
+
+import (
+	"strings"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/replica"
+)
+
+func (s series) node(n *Node) {
+	s.flag("ready", n.Ready, "Whether /readyz says yes.")
+	s.gauge("client_connections", float64(n.Clients.Guests), "Open connections of clients.")
+	s.gauge("client_memory_bytes", float64(n.Clients.Held), "What clients' connections hold together.")
+	s.gauge("client_memory_limit_bytes", float64(n.Clients.Budget), "Past this, the idlest and slowest connections are closed.")
+	s.counter("client_evictions_total", n.Clients.Evicted, "Connections that were closed for that.")
+	for number := range api.Code_name {
+		if code := api.Code(number); code != api.Code_CODE_UNSPECIFIED {
+			s.with("code", code.Name()).counter("refusals_total", n.Refusals.Of(code), "Errors that this node's clients were answered with.")
+		}
+	}
+	if n.Disk != nil {
+		s.gauge("disk_free_bytes", float64(n.Disk.AvailBytes), "Room left on the data folder's file system.")
+		s.gauge("disk_size_bytes", float64(n.Disk.TotalBytes), "The size of that file system.")
+	}
+	if !n.CertificateExpiry.IsZero() {
+		s.gauge("certificate_expiry_timestamp_seconds", float64(n.CertificateExpiry.Unix()), "When the node's certificate, or a CA above it, expires.")
+	}
+	if n.Layout != nil {
+		s.with("cluster_id", n.Layout.ClusterId).with("node_id", n.ID).gauge("node_info", 1, "Which node of which cluster this is.")
+		s.gauge("layout_version", float64(n.Layout.Version), "The newest layout that the node has heard of.")
+		s.gauge("last_backup_timestamp_seconds", float64(n.Layout.BackedUpMs)/1000, "The time of the newest whole backup, or 0.")
+	}
+}
+
+func (s series) replica(v *hosting.Vitals) {
+	s = s.with("partition", v.Partition)
+	s.with("role", v.Role).gauge("replica_role", 1, "The replica's part in its group.")
+	s.flag("replica_leads", v.Backlog != nil, "Whether it leads, and takes commands.")
+	s.flag("replica_troubled", v.Role == replica.RoleStopped || v.Waiting != "", "Whether anything keeps it from full service.")
+	s.counter("replica_failures_total", v.Failures, "Times that it has stopped, and was opened again.")
+	if v.Role == replica.RoleStopped {
+		return
+	}
+	s.gauge("replica_term", float64(v.Term), "Its Raft term, which rises with each election.")
+	s.gauge("replica_unapplied_entries", behind(v.Commit, v.Applied), "Entries that it knows to be committed, and has not applied.")
+	s.flag("replica_mismatch", v.Mismatch != "", "Whether its state differed from a peer's at the last comparison.")
+	s.counter("replica_mismatches_total", v.Mismatches, "Comparisons in which it did.")
+	s.counter("snapshots_installed_total", v.Snapshots, "Snapshots that it has fetched and installed.")
+	s.gauge("snapshot_files_left", float64(v.SnapshotFilesLeft), "Files to go of the one that it is fetching.")
+	s.gauge("state_bytes", float64(v.StateBytes), "The size of its state on disk.")
+	s.gauge("log_bytes", float64(v.LogBytes), "The size of the log that it keeps.")
+	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
+
+	s.histogram("commit_seconds", &v.Commits, "How long the entries that it has led took, from proposed to applied.")
+	s.counter("commands_total", v.Commands, "Commands applied while it led.")
+	s.counter("steps_total", v.Steps, "Workflow steps recorded while it led.")
+	s.counter("runs_started_total", v.Started, "Runs that started while it led.")
+	for number, runs := range v.Ended {
+		if status := api.RunStatus(number); status.Ended() {
+			name := strings.ToLower(strings.TrimPrefix(status.String(), "RUN_STATUS_"))
+			s.with("status", name).counter("runs_ended_total", runs, "Runs that ended while it led.")
+		}
+	}
+	if v.Backlog == nil {
+		return
+	}
+	s.backlog(v.Backlog)
+	s.flag("census_cut", v.CensusCut, "Whether some of the partition's workflows and queues are left out.")
+	for _, m := range v.Members {
+		if m.ID != v.Member {
+			s.with("peer", m.Node).gauge("follower_lag_entries", behind(v.Commit, m.Match), "Committed entries that a follower has not synced.")
+		}
+	}
+}
+
+func (s series) backlog(b *partition.Backlog) {
+	s.gauge("backlog_requests", float64(b.Queued), "Requests that wait for an entry.")
+	s.gauge("backlog_seconds", b.QueuedFor.Seconds(), "How long the first of them has waited.")
+	s.gauge("parked_requests", float64(b.Parked), "Pops, claims, watches and other requests that wait for something to happen.")
+	s.gauge("timers_overdue_seconds", b.Deadlines.Seconds(), "How late the next timer, delay or end of a lease is.")
+	s.gauge("cleanup_overdue_seconds", b.Chores.Seconds(), "How late expiry and retention are.")
+	s.gauge("relay_messages", float64(b.Relay), "Messages on their way to other partitions, as far as they are in memory.")
+	s.gauge("relay_stalled_seconds", b.RelayFor.Seconds(), "How long those for one partition have waited with none arriving.")
+}
+
+func behind(ahead, at uint64) float64 { return float64(ahead - min(at, ahead)) }

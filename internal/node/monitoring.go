@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/metrics"
+	"keelson.dev/keelson/internal/node/rpc"
+)
+
+// readyTime is how long a probe waits for the node to catch up. Kubernetes gives one a second.
+const readyTime = 800 * time.Millisecond
+
+// readiness is whether a rolling restart may go on to the next node: this one is a member, is not
+// stopping, and has caught up since it started.
+//
+// Having caught up is never taken back. If it were, a partition that loses its majority would take
+// its last node out of a load balancer, though that still serves all the other partitions.
+type readiness struct {
+	caughtUp atomic.Bool
+	// looking lets one probe at a time ask other nodes, since anybody may probe.
+	looking sync.Mutex
+}
+
+func (n *Node) ready(ctx context.Context) bool {
+	m, r := n.member.Load(), &n.readiness
+	if m == nil || n.stopping.Load() {
+		return false
+	}
+	if !r.caughtUp.Load() && r.looking.TryLock() {
+		defer r.looking.Unlock()
+		ctx, cancel := context.WithTimeout(ctx, readyTime)
+		defer cancel()
+		if directory.AwaitCaughtUp(ctx, m.lookAtOwnPart, nil) == nil {
+			r.caughtUp.Store(true)
+		}
+	}
+	return r.caughtUp.Load()
+}
+
+// lookAtOwnPart is the status of a cluster that has only this node's replicas, and their leaders. A
+// follower cannot tell by itself how far behind it is, since a heartbeat tells it only of entries that it has.
+func (m *member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) {
+	service, layout := clusterService{m.node}, m.layout.Load()
+	own, err := service.LocalStatus(ctx, &api.Empty{})
+	var leaders []uint32
+	for _, r := range own.GetReplicas() {
+		if r.Leader != m.id {
+			leaders = append(leaders, r.Leader)
+		}
+	}
+	status := &api.ClusterStatus{Layout: new(api.Layout), Nodes: []*api.NodeStatus{own}}
+	for _, leader := range service.askEach(ctx, layout, leaders) {
+		status.Nodes = append(status.Nodes, leader)
+	}
+	for _, p := range layout.Partitions {
+		if slices.Contains(p.Nodes, m.id) {
+			status.Layout.Partitions = append(status.Layout.Partitions, &api.Partition{Id: p.Id, Nodes: []uint32{m.id}})
+		}
+	}
+	return status, err
+}
+
+// serveReady tells strangers nothing but yes or no. `keelson cluster status` says why.
+func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
+	if n.ready(r.Context()) {
+		serveLive(w, r)
+	} else {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	}
+}
+
+// serveLive asks nothing of the replicas. One that fails is opened again without a restart, and
+// a restart would mend neither a lost majority nor a slow disk.
+func serveLive(w http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
+}
+
+// refuse turns a request away at the door.
+func (n *Node) refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
+	n.refusals.Add(refusal.Code)
+	rpc.Refuse(w, r, refusal)
+}
+
+// measure reads all replicas at once, so that one which is stuck costs no other its figures.
+func (n *Node) measure(ctx context.Context) *metrics.Node {
+	reading := &metrics.Node{Layout: n.Layout(), Clients: n.lobby.Usage(), Refusals: &n.refusals}
+	var all sync.WaitGroup
+	if m := n.member.Load(); m != nil {
+		replicas := m.replicas.all()
+		reading.ID, reading.Replicas = m.id, make([]hosting.Vitals, len(replicas))
+		for i, hosted := range replicas {
+			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
+		}
+	}
+	reading.Ready = n.ready(ctx)
+	if usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir); err == nil {
+		reading.Disk = &usage
+	}
+	if n.cfg.Certs != nil {
+		reading.CertificateExpiry = n.cfg.Certs.Expiry()
+	}
+	all.Wait()
+	return reading
+}

@@ -1,0 +1,123 @@
+package node_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/trust"
+)
+
+// fetch gives a page's status and its text.
+func fetch(t *testing.T, addr, path string) string {
+	t.Helper()
+	client, url := trust.Client{}.At(addr)
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url+path, nil)
+	response, err := client.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return fmt.Sprint(response.StatusCode, " ", string(text))
+}
+
+const yes, notReady = "200 ok\n", "503 not ready\n"
+
+func TestANodeWithoutAClusterLivesAndIsNotReady(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n, err := node.Start(node.Config{Dir: t.TempDir(), Listener: listener})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	for path, want := range map[string]string{"/livez": yes, "/readyz": notReady, "/metrics": "\nkeelson_ready 0\n"} {
+		if got := fetch(t, n.Addr(), path); !strings.Contains(got, want) {
+			t.Errorf("%s is %q, and lacks %q", path, got, want)
+		}
+	}
+}
+
+func TestReadyMeansThatTheNodeHasCaughtUpOnce(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	awaitReady := func(i int) {
+		cluster.Await("readiness", func() bool { return fetch(t, cluster.Addrs[i], "/readyz") == yes })
+	}
+	applied := func(i int) uint64 {
+		status, err := apiconnect.NewClusterClient(trust.Client{}.At(cluster.Addrs[i])).LocalStatus(t.Context(), &api.Empty{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return status.Replicas[1].AppliedIndex
+	}
+	awaitReady(0)
+	cluster.Stop(2)
+	c := connect(t, cluster.Addrs[0])
+	for i := range 24 { // A follower is fed at a pace, so this takes it a while.
+		c.put(fmt.Sprint("key", i), strings.Repeat("x", api.MaxValueBytes))
+	}
+	missed := applied(0)
+	cluster.Restart(2)
+	if awaitReady(2); applied(2) < missed {
+		t.Errorf("the node was ready at index %d, and had missed up to %d", applied(2), missed)
+	}
+
+	cluster.Stop(1)
+	cluster.Stop(2)
+	cluster.Await("the loss of the leader", func() bool {
+		return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), "\nkeelson_replica_troubled{partition=\"1\"} 1\n")
+	})
+	if got := fetch(t, cluster.Addrs[0], "/readyz"); got != yes {
+		t.Errorf("a node that has only lost its peers says %q", got)
+	}
+	cluster.Restart(0)
+	if got := fetch(t, cluster.Addrs[0], "/readyz"); got != notReady {
+		t.Errorf("a node that has started without its peers says %q", got)
+	}
+}
+
+func TestManyNamesMakeFewSeriesAndHideNobody(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	c := connect(t, cluster.Addrs...)
+	push := func(namespace string, first, queues int) {
+		cmd := &api.Command{Namespace: namespace}
+		for i := range queues {
+			cmd.Effects = append(cmd.Effects, &api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: fmt.Sprint(`q"\`, first+i), Route: "r"}}})
+		}
+		if _, err := c.Do(c.ctx, cmd); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(lines ...string) {
+		t.Helper()
+		text := fetch(t, cluster.Addrs[0], "/metrics")
+		if n := strings.Count(text, "\nkeelson_queue_oldest_seconds{"); n != 201 {
+			t.Errorf("%d queues have series", n)
+		}
+		for _, line := range lines {
+			if !strings.Contains(text, "\nkeelson_"+line+"\n") {
+				t.Errorf("the metrics lack %s", line)
+			}
+		}
+	}
+	push("small", 0, 1)
+	push("large", 0, 250)
+	expect(`queue_jobs{namespace="small",queue="q\"\\0",status="ready"} 1`, `queue_jobs{namespace="",queue="",status="ready"} 51`,
+		`census_cut{partition="1"} 0`)
+	for i := range 20 {
+		push("large", 250*(i+1), 250)
+	}
+	expect(`census_cut{partition="1"} 1`)
+}
