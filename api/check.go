@@ -100,6 +100,8 @@ func (q *Query) Check() *Error {
 		k.require(len(kind.ListRuns.Page) == 0 || len(kind.ListRuns.Page) >= 8, "the page token is not from a list of runs")
 		k.time("created_after", kind.ListRuns.CreatedAfterMs)
 		k.time("created_before", kind.ListRuns.CreatedBeforeMs)
+	case *Query_CountRuns:
+		k.optionalName("after", kind.CountRuns.After)
 	case *Query_ListSchedules:
 		k.optionalName("after", kind.ListSchedules.After)
 	case *Query_ListLimits:

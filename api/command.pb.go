@@ -1295,6 +1295,7 @@ type Query struct {
 	//	*Query_ListQueues
 	//	*Query_ListStreams
 	//	*Query_ListGroups
+	//	*Query_CountRuns
 	//	*Query_ListLimits
 	//	*Query_ListUsage
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
@@ -1546,6 +1547,15 @@ func (x *Query) GetListGroups() *ListGroups {
 	return nil
 }
 
+func (x *Query) GetCountRuns() *CountRuns {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_CountRuns); ok {
+			return x.CountRuns
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetListLimits() *ListLimits {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_ListLimits); ok {
@@ -1632,6 +1642,10 @@ type Query_ListGroups struct {
 	ListGroups *ListGroups `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
 }
 
+type Query_CountRuns struct {
+	CountRuns *CountRuns `protobuf:"bytes,29,opt,name=count_runs,json=countRuns,proto3,oneof"`
+}
+
 type Query_ListLimits struct {
 	ListLimits *ListLimits `protobuf:"bytes,23,opt,name=list_limits,json=listLimits,proto3,oneof"`
 }
@@ -1672,6 +1686,8 @@ func (*Query_ListStreams) isQuery_Kind() {}
 
 func (*Query_ListGroups) isQuery_Kind() {}
 
+func (*Query_CountRuns) isQuery_Kind() {}
+
 func (*Query_ListLimits) isQuery_Kind() {}
 
 func (*Query_ListUsage) isQuery_Kind() {}
@@ -1705,6 +1721,7 @@ type Reply struct {
 	//	*Reply_ListQueues
 	//	*Reply_ListStreams
 	//	*Reply_ListGroups
+	//	*Reply_CountRuns
 	//	*Reply_ListLimits
 	//	*Reply_ListUsage
 	Kind          isReply_Kind `protobuf_oneof:"kind"`
@@ -1921,6 +1938,15 @@ func (x *Reply) GetListGroups() *ListGroupsResult {
 	return nil
 }
 
+func (x *Reply) GetCountRuns() *CountRunsResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_CountRuns); ok {
+			return x.CountRuns
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetListLimits() *ListLimitsResult {
 	if x != nil {
 		if x, ok := x.Kind.(*Reply_ListLimits); ok {
@@ -2008,6 +2034,10 @@ type Reply_ListGroups struct {
 	ListGroups *ListGroupsResult `protobuf:"bytes,32,opt,name=list_groups,json=listGroups,proto3,oneof"`
 }
 
+type Reply_CountRuns struct {
+	CountRuns *CountRunsResult `protobuf:"bytes,29,opt,name=count_runs,json=countRuns,proto3,oneof"`
+}
+
 type Reply_ListLimits struct {
 	ListLimits *ListLimitsResult `protobuf:"bytes,23,opt,name=list_limits,json=listLimits,proto3,oneof"`
 }
@@ -2047,6 +2077,8 @@ func (*Reply_ListQueues) isReply_Kind() {}
 func (*Reply_ListStreams) isReply_Kind() {}
 
 func (*Reply_ListGroups) isReply_Kind() {}
+
+func (*Reply_CountRuns) isReply_Kind() {}
 
 func (*Reply_ListLimits) isReply_Kind() {}
 
@@ -2379,7 +2411,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\x9f\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xd7\n" +
 	"\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2410,12 +2442,14 @@ const file_api_command_proto_rawDesc = "" +
 	"listQueues\x12<\n" +
 	"\flist_streams\x18\x1f \x01(\v2\x17.keelson.v1.ListStreamsH\x00R\vlistStreams\x129\n" +
 	"\vlist_groups\x18  \x01(\v2\x16.keelson.v1.ListGroupsH\x00R\n" +
-	"listGroups\x129\n" +
+	"listGroups\x126\n" +
+	"\n" +
+	"count_runs\x18\x1d \x01(\v2\x15.keelson.v1.CountRunsH\x00R\tcountRuns\x129\n" +
 	"\vlist_limits\x18\x17 \x01(\v2\x16.keelson.v1.ListLimitsH\x00R\n" +
 	"listLimits\x126\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xef\b\n" +
+	"\x04kind\"\xad\t\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
@@ -2439,7 +2473,9 @@ const file_api_command_proto_rawDesc = "" +
 	"listQueues\x12B\n" +
 	"\flist_streams\x18\x1f \x01(\v2\x1d.keelson.v1.ListStreamsResultH\x00R\vlistStreams\x12?\n" +
 	"\vlist_groups\x18  \x01(\v2\x1c.keelson.v1.ListGroupsResultH\x00R\n" +
-	"listGroups\x12?\n" +
+	"listGroups\x12<\n" +
+	"\n" +
+	"count_runs\x18\x1d \x01(\v2\x1b.keelson.v1.CountRunsResultH\x00R\tcountRuns\x12?\n" +
 	"\vlist_limits\x18\x17 \x01(\v2\x1c.keelson.v1.ListLimitsResultH\x00R\n" +
 	"listLimits\x12<\n" +
 	"\n" +
@@ -2563,29 +2599,31 @@ var file_api_command_proto_goTypes = []any{
 	(*ListQueues)(nil),          // 70: keelson.v1.ListQueues
 	(*ListStreams)(nil),         // 71: keelson.v1.ListStreams
 	(*ListGroups)(nil),          // 72: keelson.v1.ListGroups
-	(*ListLimits)(nil),          // 73: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 74: keelson.v1.ListUsage
-	(*Error)(nil),               // 75: keelson.v1.Error
-	(*StepOutcome)(nil),         // 76: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 77: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 78: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 79: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 80: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 81: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 82: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 83: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 84: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 85: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 86: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 87: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 88: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 89: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 90: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 91: keelson.v1.ListGroupsResult
-	(*ListLimitsResult)(nil),    // 92: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 93: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 94: keelson.v1.Grant
-	(*Layout)(nil),              // 95: keelson.v1.Layout
+	(*CountRuns)(nil),           // 73: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 74: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 75: keelson.v1.ListUsage
+	(*Error)(nil),               // 76: keelson.v1.Error
+	(*StepOutcome)(nil),         // 77: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 78: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 79: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 80: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 81: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 82: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 83: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 84: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 85: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 86: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 87: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 88: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 89: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 90: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 91: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 92: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 93: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 94: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 95: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 96: keelson.v1.Grant
+	(*Layout)(nil),              // 97: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2657,36 +2695,38 @@ var file_api_command_proto_depIdxs = []int32{
 	70, // 66: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
 	71, // 67: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
 	72, // 68: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	73, // 69: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	74, // 70: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	75, // 71: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 72: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	76, // 73: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	77, // 74: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	78, // 75: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	79, // 76: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	80, // 77: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	81, // 78: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	82, // 79: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	83, // 80: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	84, // 81: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	85, // 82: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	86, // 83: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	87, // 84: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	88, // 85: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	89, // 86: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	90, // 87: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	91, // 88: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	92, // 89: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	93, // 90: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	94, // 91: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	95, // 92: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	94, // 93: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	73, // 69: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	74, // 70: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	75, // 71: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	76, // 72: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 73: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	77, // 74: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	78, // 75: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	79, // 76: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	80, // 77: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	81, // 78: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	82, // 79: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	83, // 80: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	84, // 81: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	85, // 82: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	86, // 83: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	87, // 84: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	88, // 85: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	89, // 86: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	90, // 87: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	91, // 88: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	92, // 89: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	93, // 90: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	94, // 91: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	95, // 92: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	96, // 93: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	97, // 94: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	96, // 95: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2764,6 +2804,7 @@ func file_api_command_proto_init() {
 		(*Query_ListQueues)(nil),
 		(*Query_ListStreams)(nil),
 		(*Query_ListGroups)(nil),
+		(*Query_CountRuns)(nil),
 		(*Query_ListLimits)(nil),
 		(*Query_ListUsage)(nil),
 	}
@@ -2784,6 +2825,7 @@ func file_api_command_proto_init() {
 		(*Reply_ListQueues)(nil),
 		(*Reply_ListStreams)(nil),
 		(*Reply_ListGroups)(nil),
+		(*Reply_CountRuns)(nil),
 		(*Reply_ListLimits)(nil),
 		(*Reply_ListUsage)(nil),
 	}

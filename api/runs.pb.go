@@ -1504,6 +1504,121 @@ func (x *ListRunsResult) GetReachedMs() int64 {
 	return 0
 }
 
+// CountRuns lists by name the workflows that have runs in one partition which have not ended.
+type CountRuns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only names above this one.
+	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRuns) Reset() {
+	*x = CountRuns{}
+	mi := &file_api_runs_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRuns) ProtoMessage() {}
+
+func (x *CountRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRuns.ProtoReflect.Descriptor instead.
+func (*CountRuns) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CountRuns) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *CountRuns) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type CountRunsResult struct {
+	state     protoimpl.MessageState   `protogen:"open.v1"`
+	Workflows []*CountRunsResult_Entry `protobuf:"bytes,1,rep,name=workflows,proto3" json:"workflows,omitempty"`
+	// As in a ScanResult.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRunsResult) Reset() {
+	*x = CountRunsResult{}
+	mi := &file_api_runs_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRunsResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRunsResult) ProtoMessage() {}
+
+func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRunsResult.ProtoReflect.Descriptor instead.
+func (*CountRunsResult) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CountRunsResult) GetWorkflows() []*CountRunsResult_Entry {
+	if x != nil {
+		return x.Workflows
+	}
+	return nil
+}
+
+func (x *CountRunsResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *CountRunsResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type ListSchedulesResult_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedule      *Schedule              `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
@@ -1514,7 +1629,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1641,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,6 +1669,101 @@ func (x *ListSchedulesResult_Entry) GetNextAtMs() int64 {
 		return x.NextAtMs
 	}
 	return 0
+}
+
+// For a while around a split, its counts may include runs of other slots.
+type CountRunsResult_Entry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Ready    uint64                 `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	Running  uint64                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
+	Waiting  uint64                 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Paused   uint64                 `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Those of the others that are backing off after a panic, or repeating a step that has failed.
+	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
+	// Whether any live worker serves it.
+	Served        bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRunsResult_Entry) Reset() {
+	*x = CountRunsResult_Entry{}
+	mi := &file_api_runs_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRunsResult_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRunsResult_Entry) ProtoMessage() {}
+
+func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRunsResult_Entry.ProtoReflect.Descriptor instead.
+func (*CountRunsResult_Entry) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *CountRunsResult_Entry) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *CountRunsResult_Entry) GetReady() uint64 {
+	if x != nil {
+		return x.Ready
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetRunning() uint64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetWaiting() uint64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetPaused() uint64 {
+	if x != nil {
+		return x.Paused
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetFailing() uint64 {
+	if x != nil {
+		return x.Failing
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetServed() bool {
+	if x != nil {
+		return x.Served
+	}
+	return false
 }
 
 var File_api_runs_proto protoreflect.FileDescriptor
@@ -1682,7 +1892,22 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x13.keelson.v1.RunInfoR\x04runs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1d\n" +
 	"\n" +
-	"reached_ms\x18\x03 \x01(\x03R\treachedMs*\xe9\x01\n" +
+	"reached_ms\x18\x03 \x01(\x03R\treachedMs\"7\n" +
+	"\tCountRuns\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb6\x02\n" +
+	"\x0fCountRunsResult\x12?\n" +
+	"\tworkflows\x18\x01 \x03(\v2!.keelson.v1.CountRunsResult.EntryR\tworkflows\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x1a\xb7\x01\n" +
+	"\x05Entry\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\x04R\x05ready\x12\x18\n" +
+	"\arunning\x18\x03 \x01(\x04R\arunning\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\x04R\awaiting\x12\x16\n" +
+	"\x06paused\x18\x05 \x01(\x04R\x06paused\x12\x18\n" +
+	"\afailing\x18\x06 \x01(\x04R\afailing\x12\x16\n" +
+	"\x06served\x18\a \x01(\bR\x06served*\xe9\x01\n" +
 	"\tRunStatus\x12\x1a\n" +
 	"\x16RUN_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RUN_STATUS_READY\x10\x01\x12\x16\n" +
@@ -1716,7 +1941,7 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
@@ -1739,28 +1964,32 @@ var file_api_runs_proto_goTypes = []any{
 	(*DescribeRun)(nil),               // 18: keelson.v1.DescribeRun
 	(*ListRuns)(nil),                  // 19: keelson.v1.ListRuns
 	(*ListRunsResult)(nil),            // 20: keelson.v1.ListRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 21: keelson.v1.ListSchedulesResult.Entry
-	(*Limit)(nil),                     // 22: keelson.v1.Limit
+	(*CountRuns)(nil),                 // 21: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 22: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 23: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 24: keelson.v1.CountRunsResult.Entry
+	(*Limit)(nil),                     // 25: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
 	3,  // 1: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	21, // 2: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	23, // 2: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
 	4,  // 3: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
 	1,  // 4: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
 	0,  // 5: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
 	5,  // 6: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
 	16, // 7: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
 	6,  // 8: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	22, // 9: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	25, // 9: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
 	0,  // 10: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
 	17, // 11: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	13, // 12: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 12: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	13, // 13: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -1775,7 +2004,7 @@ func file_api_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

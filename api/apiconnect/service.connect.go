@@ -109,6 +109,8 @@ const (
 	WorkflowsHistoryProcedure = "/keelson.v1.Workflows/History"
 	// WorkflowsListProcedure is the fully-qualified name of the Workflows's List RPC.
 	WorkflowsListProcedure = "/keelson.v1.Workflows/List"
+	// WorkflowsCountProcedure is the fully-qualified name of the Workflows's Count RPC.
+	WorkflowsCountProcedure = "/keelson.v1.Workflows/Count"
 	// WorkflowsCancelProcedure is the fully-qualified name of the Workflows's Cancel RPC.
 	WorkflowsCancelProcedure = "/keelson.v1.Workflows/Cancel"
 	// WorkflowsTerminateProcedure is the fully-qualified name of the Workflows's Terminate RPC.
@@ -1116,6 +1118,8 @@ type WorkflowsClient interface {
 	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
 	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
+	// Count adds up all partitions.
+	Count(context.Context, *api.CountRuns) (*api.CountRunsResult, error)
 	Cancel(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Pause(context.Context, *api.ControlRequest) (*api.Empty, error)
@@ -1172,6 +1176,12 @@ func NewWorkflowsClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(workflowsMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		count: connect.NewClient[api.CountRuns, api.CountRunsResult](
+			httpClient,
+			baseURL+WorkflowsCountProcedure,
+			connect.WithSchema(workflowsMethods.ByName("Count")),
+			connect.WithClientOptions(opts...),
+		),
 		cancel: connect.NewClient[api.ControlRequest, api.Empty](
 			httpClient,
 			baseURL+WorkflowsCancelProcedure,
@@ -1225,6 +1235,7 @@ type workflowsClient struct {
 	await         *connect.Client[api.AwaitRequest, api.RunInfo]
 	history       *connect.Client[api.History, api.HistoryResult]
 	list          *connect.Client[api.ListRuns, api.ListRunsResult]
+	count         *connect.Client[api.CountRuns, api.CountRunsResult]
 	cancel        *connect.Client[api.ControlRequest, api.Empty]
 	terminate     *connect.Client[api.ControlRequest, api.Empty]
 	pause         *connect.Client[api.ControlRequest, api.Empty]
@@ -1282,6 +1293,15 @@ func (c *workflowsClient) History(ctx context.Context, req *api.History) (*api.H
 // List calls keelson.v1.Workflows.List.
 func (c *workflowsClient) List(ctx context.Context, req *api.ListRuns) (*api.ListRunsResult, error) {
 	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Count calls keelson.v1.Workflows.Count.
+func (c *workflowsClient) Count(ctx context.Context, req *api.CountRuns) (*api.CountRunsResult, error) {
+	response, err := c.count.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1362,6 +1382,8 @@ type WorkflowsHandler interface {
 	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
 	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
+	// Count adds up all partitions.
+	Count(context.Context, *api.CountRuns) (*api.CountRunsResult, error)
 	Cancel(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Pause(context.Context, *api.ControlRequest) (*api.Empty, error)
@@ -1412,6 +1434,12 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 		WorkflowsListProcedure,
 		svc.List,
 		connect.WithSchema(workflowsMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowsCountHandler := connect.NewUnaryHandlerSimple(
+		WorkflowsCountProcedure,
+		svc.Count,
+		connect.WithSchema(workflowsMethods.ByName("Count")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workflowsCancelHandler := connect.NewUnaryHandlerSimple(
@@ -1470,6 +1498,8 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 			workflowsHistoryHandler.ServeHTTP(w, r)
 		case WorkflowsListProcedure:
 			workflowsListHandler.ServeHTTP(w, r)
+		case WorkflowsCountProcedure:
+			workflowsCountHandler.ServeHTTP(w, r)
 		case WorkflowsCancelProcedure:
 			workflowsCancelHandler.ServeHTTP(w, r)
 		case WorkflowsTerminateProcedure:
@@ -1515,6 +1545,10 @@ func (UnimplementedWorkflowsHandler) History(context.Context, *api.History) (*ap
 
 func (UnimplementedWorkflowsHandler) List(context.Context, *api.ListRuns) (*api.ListRunsResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.List is not implemented"))
+}
+
+func (UnimplementedWorkflowsHandler) Count(context.Context, *api.CountRuns) (*api.CountRunsResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.Count is not implemented"))
 }
 
 func (UnimplementedWorkflowsHandler) Cancel(context.Context, *api.ControlRequest) (*api.Empty, error) {

@@ -18,6 +18,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/console"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/trust"
 )
@@ -192,6 +193,8 @@ func announce(out io.Writer, opts Options, nodes *nodes) {
 	fmt.Fprintf(out, `Keelson is ready at %s, with its data and logs in %s.
 
 %s
+The console is at http://%s%s
+
 To connect:
 
   export KEELSON_ADDR=%s
@@ -199,5 +202,5 @@ To connect:
   keelson cluster status
 
 Ctrl-C stops it.
-`, nodes.all[0].addr, opts.Dir, &list, strings.Join(addrs, ","))
+`, nodes.all[0].addr, opts.Dir, &list, nodes.all[0].addr, console.Path, strings.Join(addrs, ","))
 }

@@ -66,6 +66,9 @@ func TestASearchFindsAFewRunsAmongMoreThanOneAnswerPassesOver(t *testing.T) {
 		}
 		c.do(&api.Command{Effects: starts})
 	}
+	if counts := must(c.CountRuns(c.ctx, "", &api.CountRuns{}))(t).Workflows; len(counts) != 1 || counts[0].Ready != batches*api.MaxOperations {
+		t.Errorf("counted %v", counts)
+	}
 	found := map[string]int{}
 	for run, err := range c.Runs(c.ctx, "", &api.ListRuns{IdContains: "/7.", Limit: api.MaxPage}) {
 		found[must(run, err)(t).RunId]++

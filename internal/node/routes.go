@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/console"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
@@ -50,6 +51,8 @@ func (n *Node) routes() *access.Mux {
 	mux.HandleFunc("/livez", access.Anyone, serveLive)
 	mux.HandleFunc("/readyz", access.Anyone, n.serveReady)
 	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))
+	mux.Handle("/{$}", access.Anyone, http.RedirectHandler(console.Path, http.StatusFound))
+	mux.Handle(console.Path, access.Anyone, console.Handler())
 	mux.HandleFunc("/debug/pprof/", access.ClusterAdmin, pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", access.ClusterAdmin, pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", access.ClusterAdmin, pprof.Trace)

@@ -24,6 +24,7 @@ var floors = [][]string{
 	{"examples"},
 	{"keelsontest"},
 	{"internal/node"},
+	{"internal/console"},
 	{"internal/backup", "internal/directory"},
 	{"internal/partition"},
 	{"internal/replica"},

@@ -73,6 +73,8 @@ func goOn(q *api.Query, reply *api.Reply) {
 		q.GetListRuns().Page = kind.ListRuns.NextPage
 	case *api.Reply_ListUsage:
 		q.GetListUsage().After = kind.ListUsage.After
+	case *api.Reply_CountRuns:
+		q.GetCountRuns().After = kind.CountRuns.After
 	case *api.Reply_ListQueues:
 		q.GetListQueues().After = kind.ListQueues.After
 	case *api.Reply_ListStreams:
@@ -97,6 +99,8 @@ func join(earlier, next *api.Reply) {
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
 	case *api.Reply_ListUsage:
 		kind.ListUsage.Usages = append(earlier.GetListUsage().Usages, kind.ListUsage.Usages...)
+	case *api.Reply_CountRuns:
+		kind.CountRuns.Workflows = append(earlier.GetCountRuns().Workflows, kind.CountRuns.Workflows...)
 	case *api.Reply_ListQueues:
 		kind.ListQueues.Queues = append(earlier.GetListQueues().Queues, kind.ListQueues.Queues...)
 	case *api.Reply_ListStreams:

@@ -32,7 +32,7 @@ func (p *partition) stock(n int) {
 		name := fmt.Sprintf("{a}%04d", i)
 		p.do(effect(&api.Put{Key: name, Value: []byte(name)}))
 		p.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte(name)}}))
-		p.do(effect(&api.Start{RunId: name, Workflow: fmt.Sprint("w", i%3)}))
+		p.do(effect(&api.Start{RunId: name, Workflow: fmt.Sprint("w", i%20)}))
 		p.do(effect(&api.Push{Queue: "q", Payload: []byte(name), MaxAttempts: 1}))
 		p.do(effect(&api.Release{Lease: p.do(effect(&api.Pop{Queue: "q"})).GetPop().Jobs[0].Lease}))
 		p.do(effect(&api.Push{Queue: name, DelayMs: int64(i%2) * 1e9}), effect(&api.Append{Stream: name, Records: [][]byte{nil}}))
@@ -55,6 +55,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.ListQueues{After: "{a}0003", Limit: limit},
 			&api.ListStreams{Prefix: "{a}", Limit: limit},
 			&api.ListGroups{Stream: "1", Limit: limit},
+			&api.CountRuns{Limit: limit},
 			&api.ListRuns{Limit: limit},
 			&api.ListRuns{IdContains: "7", Limit: limit},
 			&api.ListRuns{Workflow: "w1", Limit: limit},

@@ -44,7 +44,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	})(apiconnect.NewQueuesHandler(queues{}, options...))
 	mux.Service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
 	mux.Service(access.Methods{
-		"Describe": read, "Await": read, "History": read, "List": read, "ListSchedules": read,
+		"Describe": read, "Await": read, "History": read, "List": read, "Count": read, "ListSchedules": read,
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))

@@ -39,6 +39,11 @@ func (workflows) List(ctx context.Context, list *api.ListRuns) (*api.ListRunsRes
 	return c.ListRuns(ctx, c.namespace, list)
 }
 
+func (workflows) Count(ctx context.Context, count *api.CountRuns) (*api.CountRunsResult, error) {
+	c := callerOf(ctx)
+	return c.CountRuns(ctx, c.namespace, count)
+}
+
 func (workflows) Cancel(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
 	return control(ctx, r, api.Control_ACTION_CANCEL)
 }

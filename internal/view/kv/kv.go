@@ -214,7 +214,7 @@ func (e *entry) refuse(code api.Code, format string, args ...any) *api.Error {
 // Scan lists the keys of some slots, in name order.
 func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
 	result, page := &api.ScanResult{After: scan.After}, tx.Page(scan.Limit)
-	for key, value := range tx.Browse(tx.Named(Values, scan.Prefix, scan.After)) {
+	for key, value := range tx.Browse(tx.Key(Values).Named(scan.Prefix, scan.After)) {
 		var row viewpb.KeyWrite
 		state.Decode(value, &row)
 		parts := key.Parts()

@@ -1,10 +1,7 @@
 package queue
 
 import (
-	"cmp"
-
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -12,15 +9,10 @@ import (
 // with no more keys than this, each one's oldest job lies within it.
 const oldestDepth = 256
 
-// List lists the queues that have a job here. A queue has no row of its own, which would cost each
-// push a lookup: it has a line if any job is ready, and counts if any is not.
+// List lists the queues that have a job here.
 func List(tx *state.Tx, slots state.Slots, q *api.ListQueues) *api.ListQueuesResult {
 	result, page := &api.ListQueuesResult{After: q.After}, tx.Page(q.Limit)
-	for {
-		name := nextQueue(tx, q.Prefix, result.After)
-		if name == "" || !page.Visit(true, len(name)) {
-			break
-		}
+	for name := range tx.Counted(Jobs, q.Prefix, q.After) {
 		entry := &api.ListQueuesResult_Entry{Queue: name}
 		entry.Jobs, _ = Describe(tx, slots, &api.DescribeQueue{Queue: name})
 		entry.OldestPushedAtMs = OldestPush(tx, name, oldestDepth)
@@ -38,17 +30,4 @@ func OldestPush(tx *state.Tx, queue string, depth int) int64 {
 	}
 	number := state.Parts(item.Subject)
 	return mustLoad(tx, number.Uint(), item.Slot).PushedAtMs
-}
-
-// nextQueue is "" at the end, or if the page is cut.
-func nextQueue(tx *state.Tx, prefix, after string) string {
-	counted := tx.FirstName(queueCounts, prefix, after)
-	if tx.Room.Cut() {
-		return ""
-	}
-	lined := ready.FirstName(tx, lines, prefix, after)
-	if tx.Room.Cut() {
-		return ""
-	}
-	return min(cmp.Or(counted, lined), cmp.Or(lined, counted))
 }

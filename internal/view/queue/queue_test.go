@@ -42,7 +42,7 @@ func TestTheOldestJobIsFoundWhateverGoesBeforeIt(t *testing.T) {
 	}
 	// They leave in the order 5, 1, 4, 2, 3.
 	for _, age := range []int64{4, 4, 3, 3, 2} {
-		tx.Enter(tx.Namespace)
+		tx.End()
 		if got := queue.List(tx, state.Slots{End: api.Slots}, &api.ListQueues{}).Queues[0]; tx.Now-got.OldestPushedAtMs != age {
 			t.Errorf("at %d the queue is %v, and its oldest job is %d ms old", tx.Now, got, age)
 		}

@@ -4,11 +4,6 @@ import "keelson.dev/keelson/internal/view/state"
 
 // This file is for queries, which look at lines and take nothing.
 
-// FirstName is Tx.FirstName for the lines of some tables that have items.
-func FirstName(tx *state.Tx, base state.Table, prefix, after string) string {
-	return tx.FirstName(base+heads, prefix, after)
-}
-
 // Oldest is the item that joined the line first, among up to depth at the front of each priority.
 func (l Line) Oldest(tx *state.Tx, depth int) (oldest Item, ok bool) {
 	var first uint64

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"keelson.dev/keelson/api"
 )
@@ -111,6 +112,26 @@ func decodeCounts(value []byte) (counts Counts) {
 		counts[i], value = n, value[size:]
 	}
 	return counts
+}
+
+// Counted yields the namespace's subjects of a table for a query's page, as Key.Named bounds them. Unlike
+// Browse, it lets its caller Scan, and it accounts for the page's room.
+func (tx *Tx) Counted(table Table, prefix, after string) iter.Seq2[string, Counts] {
+	return func(yield func(string, Counts) bool) {
+		for {
+			var name string
+			var counts Counts
+			for key, value := range tx.Browse(tx.Key(Census).Uint(uint64(table)).Named(prefix, after)) {
+				parts := key.Parts()
+				parts.Uint()
+				name, counts = parts.Name(), decodeCounts(value)
+				break
+			}
+			if after = name; name == "" || !tx.Room.Visit(true, len(name)) || !yield(name, counts) {
+				return
+			}
+		}
+	}
 }
 
 // NextCounted reads the first census row from a key on, or the very first for nil, and gives the key to go on

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"keelson.dev/keelson/api"
 )
@@ -100,7 +101,7 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 				return
 			}
 		}
-		if bytes.Compare(p.passed, from) > 0 && p.passed.Table() == from.Table() {
+		if bytes.Compare(p.passed, from) > 0 {
 			next = p.passed
 		}
 		visit := func(key, value []byte) bool { return yield(key, value) }
@@ -128,22 +129,14 @@ func (tx *Tx) Glance(table Table, limit int, visit func(key Key, value []byte)) 
 	}) == nil && limit >= 0
 }
 
-// Named bounds the rows of a table whose first part begins with prefix, and is above after.
-func (tx *Tx) Named(table Table, prefix, after string) (from, to Key) {
-	from = tx.Key(table).Prefix(prefix)
+// Named bounds the keys that go on from k with a name which begins with prefix, and is above after.
+func (k Key) Named(prefix, after string) (from, to Key) {
+	k = slices.Clip(k)
+	from = k.Prefix(prefix)
 	if to = from.End(); after >= prefix {
-		from = tx.Key(table).Name(after).End()
+		from = k.Name(after).End()
 	}
 	return from, to
-}
-
-// FirstName is the least name that Named takes in, or "" if there is none or the page is cut.
-func (tx *Tx) FirstName(table Table, prefix, after string) string {
-	for key := range tx.Browse(tx.Named(table, prefix, after)) {
-		parts := key.Parts()
-		return parts.Name()
-	}
-	return ""
 }
 
 // End is how a list by name ends, if last is the last name that it has come to.

@@ -10,7 +10,7 @@ import (
 // List describes some slots' streams, by name.
 func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsResult {
 	result, page := &api.ListStreamsResult{After: q.After}, tx.Page(q.Limit)
-	for key := range tx.Browse(tx.Named(Heads, q.Prefix, q.After)) {
+	for key := range tx.Browse(tx.Key(Heads).Named(q.Prefix, q.After)) {
 		parts := key.Parts()
 		name, wanted := parts.Name(), slots.Has(key.Slot())
 		if !page.Visit(wanted, len(name)) {
@@ -27,7 +27,7 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsR
 // ListGroups describes some slots' consumer groups, by name.
 func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGroupsResult {
 	result, page := &api.ListGroupsResult{After: q.After}, tx.Page(q.Limit)
-	for key := range tx.Browse(tx.Named(groups, q.Prefix, q.After)) {
+	for key := range tx.Browse(tx.Key(groups).Named(q.Prefix, q.After)) {
 		parts := key.Parts()
 		info := DescribeGroup(tx, &api.DescribeGroup{Group: parts.Name()})
 		if q.Stream != "" {

@@ -38,3 +38,17 @@ func PopulationOf(c state.Counts) Population {
 		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED], Failing: c[failingColumn],
 	}
 }
+
+// CountRuns counts the runs that have not ended, by workflow.
+func CountRuns(tx *state.Tx, q *api.CountRuns) *api.CountRunsResult {
+	result, page, w := &api.CountRunsResult{After: q.After}, tx.Page(q.Limit), liveWorkers(tx)
+	for name, counts := range tx.Counted(Runs, "", q.After) {
+		p := PopulationOf(counts)
+		result.After, result.Workflows = name, append(result.Workflows, &api.CountRunsResult_Entry{
+			Workflow: name, Ready: uint64(p.Ready), Running: uint64(p.Running), Waiting: uint64(p.Waiting), Paused: uint64(p.Paused),
+			Failing: uint64(p.Failing), Served: w.served[name],
+		})
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}

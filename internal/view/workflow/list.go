@@ -70,7 +70,7 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 
 func mayMatch(label []byte, q *api.ListRuns) bool {
 	workflow, ended := bytes.CutSuffix(label, []byte(endedMark))
-	return (q.Workflow == "" || q.Workflow == string(workflow)) && !(q.Failing && ended) &&
+	return (q.Workflow == "" || q.Workflow == string(workflow)) && (!q.Failing || !ended) &&
 		(q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status.Ended() == ended)
 }
 

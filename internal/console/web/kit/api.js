@@ -1,0 +1,63 @@
+// The node's JSON API, as docs/http.md describes it. Zero fields are left out, and 64-bit numbers come as strings.
+
+import { word } from "./format.js";
+
+const rights = ["monitor", "read", "write", "worker", "admin"];
+
+export const session = {
+  get token() {
+    return sessionStorage.token;
+  },
+  // What Tokens/WhoAmI said, or null before signing in.
+  rights: null,
+  // Called when the token has been revoked, or has expired.
+  onlapse() {},
+};
+
+export function signIn(token) {
+  sessionStorage.token = token;
+}
+
+export function signOut() {
+  sessionStorage.clear();
+  session.rights = null;
+}
+
+export async function whoAmI(signal) {
+  session.rights = await call("Tokens/WhoAmI", {}, "default", signal);
+}
+
+// lacks says why the token cannot do what needs a right, or "" if it can. It only spares the user a refusal: the node judges.
+export function lacks(right) {
+  const has = word(session.rights.right);
+  return rights.indexOf(has) < rights.indexOf(right) ? `needs a token with the ${right} right, and yours has ${has}` : "";
+}
+
+// A header carries bytes, one for each character.
+export const latin1 = (text) => Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join("");
+
+// sentence leaves out the code and the outcome with which a message ends.
+const sentence = (message) => `${message[0].toUpperCase()}${message.slice(1).replace(/ \(\w+, (not applied|outcome unknown)\)$/, "")}.`;
+
+// call throws an Error with the stable code, and with whether the request may have been applied all the same.
+export async function call(method, request, namespace, signal) {
+  const headers = { "Content-Type": "application/json", "Keelson-Namespace": latin1(namespace) };
+  if (session.token) headers.Authorization = `Bearer ${latin1(session.token)}`;
+  let response, body;
+  try {
+    response = await fetch(`../keelson.v1.${method}`, { method: "POST", headers, body: JSON.stringify(request), signal });
+    body = await response.json();
+  } catch {
+    throw Object.assign(new Error(`No answer from ${location.host}. Any other node serves the same console.`), { unknown: true });
+  }
+  if (response.ok) return body;
+  const code = response.headers.get("Keelson-Code");
+  if (code === "unauthenticated" && session.rights) {
+    session.rights = null;
+    session.onlapse();
+  }
+  throw Object.assign(new Error(sentence(body.message ?? body.code)), { code, unknown: response.headers.get("Keelson-Outcome") === "unknown" });
+}
+
+// unlessAbsent gives null in place of not_found.
+export const unlessAbsent = (answer) => answer.catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));

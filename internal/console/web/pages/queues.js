@@ -1,0 +1,94 @@
+// Queues: how deep they are, and their dead letters.
+
+import { go, link } from "../kit/address.js";
+import { h } from "../kit/dom.js";
+import { ago, clip, count, duration, num, plural } from "../kit/format.js";
+import { plot, Samples } from "../kit/plot.js";
+import { byName, live, paged, pageSize } from "../kit/regions.js";
+import { expandable } from "../kit/value.js";
+import { action, badge, card, confirmed, empty, heading, prefixSearch, table, tiles } from "../kit/widgets.js";
+import { bounds } from "./verdict.js";
+
+const listed = 200;
+
+const oldest = (queue) => (queue.oldestPushedAtMs ? duration(Date.now() - num(queue.oldestPushedAtMs)) : "–");
+
+const columns = [
+  ["Queue", (queue) => link("queue", queue.queue), "wide"],
+  ["Ready", ({ jobs }) => count(jobs.ready), "number"],
+  ["Oldest ready", oldest, "number"],
+  ["Leased", ({ jobs }) => count(jobs.leased), "number"],
+  ["Delayed", ({ jobs }) => count(jobs.waiting), "number"],
+  ["Held by a limit", ({ jobs }) => count(jobs.held), "number"],
+  ["Dead", ({ jobs }) => (jobs.dead ? badge("bad", count(jobs.dead)) : "0"), "number"],
+];
+
+export function queues(page) {
+  // A queue exists only while it has a job. One that keeps up would come and go, so it stays here once it has been seen.
+  let seen = [];
+  const draw = async () => {
+    const { queues = [], more } = await page.call("Queues/List", { prefix: page.params.prefix, limit: listed });
+    const now = new Map(queues.map((queue) => [queue.queue, queue]));
+    seen = more ? [...now.keys()] : [...new Set([...now.keys(), ...seen])].slice(0, listed).sort();
+    if (seen.length === 0) return card(null, empty("No queue here has a job now."));
+    return card(null,
+      h("div.rows", table(columns, seen.map((queue) => now.get(queue) ?? { queue, jobs: {} }))),
+      more && empty(`These are the first ${listed}. Search by name for the others.`));
+  };
+  return [heading("Queues"), prefixSearch("queues", page.params), live(page, draw, () => 2000)];
+}
+
+export function queue(page) {
+  const { name = "" } = page.params;
+  const samples = new Samples();
+  const draw = async () => {
+    const { queues } = await page.call("Queues/List", { prefix: name, limit: 1 });
+    const found = queues?.find((queue) => queue.queue === name) ?? { jobs: {} };
+    const { ready, leased, waiting, held, dead } = found.jobs;
+    samples.add({ ready: num(ready), leased: num(leased), age: ready ? Date.now() - num(found.oldestPushedAtMs) : 0 });
+    return [
+      tiles([
+        ["Ready", count(ready)], ["Oldest ready", oldest(found)], ["Leased", count(leased)], ["Delayed", count(waiting)],
+        ["Held by a limit", count(held), held && "warn"], ["Dead letters", count(dead), dead && "bad"],
+      ]),
+      h("div.pair", plot("Jobs", samples, [["ready", "ready"], ["leased", "leased"]], count), plot("Oldest ready job", samples, [["age", "age"]], duration)),
+      held && (await heldBack(page, name)),
+    ];
+  };
+  return [heading(name, ["Queues", "queues"]), live(page, draw), deadLetters(page, name)];
+}
+
+async function heldBack(page, queue) {
+  const { usages = [], more } = await page.call("Limits/Usage", { queue, held: true, limit: pageSize });
+  return card(more ? `The first ${pageSize} limits that hold jobs back` : "Limits that hold jobs back", h("div.rows", table([
+    ["Fairness key", ({ limit }) => (limit.scope.key ? h("code", limit.scope.key) : "the whole queue"), "wide"],
+    ["Limit", ({ limit }) => bounds(limit)],
+    ["Let through", (usage) => count(usage.active), "number"],
+    ["Held", (usage) => count(usage.held), "number"],
+  ], usages)));
+}
+
+function deadLetters(page, queue) {
+  const redrive = (title, jobId) => () => confirmed({
+    title, verb: "Redrive", text: "A job that is redriven gets fresh attempts, at the back of the queue.",
+    act: async () => {
+      const { jobs } = await page.call("Queues/Redrive", { queue, jobId });
+      go("queue", page.params);
+      return `${plural(jobs, "job")} redriven.`;
+    },
+  });
+  return h("section.card",
+    h("div.heading", h("h2", "Dead letters"), action("Redrive all", "admin", redrive("Redrive every dead letter?"))),
+    paged(page, {
+      load: byName(page, "Queues/ListDead", { queue }, "jobs"),
+      nothing: "No job has used up its attempts.",
+      columns: [
+        ["Job", (job) => h("code", job.id)],
+        ["Pushed", (job) => ago(job.pushedAtMs)],
+        ["Attempts", (job) => count(job.attempt), "number"],
+        ["Last error", (job) => clip(job.lastError ?? "Its lease ran out.", 400), "wide"],
+        ["Payload", (job) => expandable(job.payload), "wide"],
+        ["Action", (job) => action("Redrive", "admin", redrive(`Redrive ${job.id}?`, job.id), "plain"), "number"],
+      ],
+    }));
+}

@@ -1,0 +1,106 @@
+// One run: why it is where it is, what can be done about it, and how it got there.
+
+import { href, link } from "../kit/address.js";
+import { latin1, unlessAbsent } from "../kit/api.js";
+import { h } from "../kit/dom.js";
+import { plural, time, word } from "../kit/format.js";
+import { live } from "../kit/regions.js";
+import { value } from "../kit/value.js";
+import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
+import { timeline } from "./timeline.js";
+import { gist, hasEnded, statusBadge, verdict } from "./verdict.js";
+
+export function run(page) {
+  const runId = page.params.name;
+  // A history may be megabytes, so it is fetched again only when the run has moved.
+  const progress = (run) => [run.createdAtMs, run.generation, run.steps].join();
+  let history;
+  const draw = async () => {
+    let run = await unlessAbsent(page.call("Workflows/Describe", { runId }));
+    if (!run) return absent(runId);
+    if (!history || progress(history.run) !== progress(run)) {
+      // One that is too large to send must not keep the run's state from its reader.
+      history = await page.call("Workflows/History", { runId }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
+      run = history.run;
+    }
+    return [banner(page, run), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
+  };
+  return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw)];
+}
+
+function absent(id) {
+  return card(null, empty(
+    "There is no run with this id: it has not started, or its retention is over. It may still be a job in ",
+    h("a", { href: href("queues") }, "a queue"), ". Or ", h("a", { href: href("runs", { id }) }, "search for it as part of an id"), "."));
+}
+
+function banner(page, run) {
+  const { tone, sentence, advice } = verdict(run);
+  return h(`section.verdict.${tone}`,
+    h("div", statusBadge(run), h("p#verdict", sentence),
+      advice && h("p.quiet", advice),
+      run.cancelRequested && !hasEnded(run) && h("p.quiet", "It has been canceled, and ends when its compensations are done.")),
+    !hasEnded(run) && h("div.actions", actions(page, run)));
+}
+
+// wholeError has what the sentence had no room for, such as a stack.
+function wholeError(run) {
+  const message = run.failure?.message ?? run.openSteps?.find((step) => step.lastError)?.lastError ?? "";
+  return (gist(message) !== message.trim() || run.failure?.kind === "KIND_MISMATCH") && card("The whole error", h("pre.failure", message));
+}
+
+function details(run, { input, incarnation }) {
+  return [
+    card("Details", facts([
+      ["Workflow", h("a", { href: href("runs", { workflow: run.workflow }) }, run.workflow)],
+      ["Created", time(run.createdAtMs)],
+      ["Ended", run.endedAtMs && time(run.endedAtMs)],
+      ["Recorded", plural(run.steps, "step")],
+      ["Worker", run.worker ?? (!hasEnded(run) && (run.served ? "none holds it now" : "none connected"))],
+      ["Fairness key", run.fairnessKey],
+      ["Parent", run.parentRunId && link("run", run.parentRunId)],
+      ["Continued as new", run.generation && plural(run.generation, "time")],
+      ["Trace", run.trace?.traceparent?.split("-")[1]],
+    ])),
+    incarnation && card("Input", value(input, incarnation)),
+    run.result && card("Result", value(run.result, "result")),
+  ];
+}
+
+// Each is the right that it needs, what it will do, and what is said once it is done.
+const controls = {
+  Pause: ["admin", "None of its code runs until it is resumed. Signals and timers are kept for it.", "Paused."],
+  Resume: ["admin", "It goes on from where it stands.", "Resumed."],
+  Cancel: ["write", "What it waits for fails as canceled, and its compensations run. This cannot be undone.", "Canceled."],
+  Terminate: ["admin", "It ends at once, and its compensations do not run. This cannot be undone.", "Terminated."],
+};
+
+function actions(page, run) {
+  const control = (verb) => {
+    const [right, text, done] = controls[verb];
+    const final = verb === "Cancel" || verb === "Terminate";
+    return action(verb, right, () => {
+      const reason = h("input#reason");
+      const act = () => page.call(`Workflows/${verb}`, { runId: run.runId, reason: reason.value }).then(() => done);
+      confirmed({ title: `${verb} this run?`, text, verb: `${verb} run`, danger: final, fields: verb !== "Resume" && field("Reason (optional)", reason), act });
+    });
+  };
+  const paused = word(run.status) === "paused";
+  const crashed = !paused && run.failure?.kind === "KIND_PANIC";
+  return [action("Signal", "write", () => signal(page, run)), control(paused ? "Resume" : "Pause"), control("Cancel"), control("Terminate"), crashed && control("Resume")];
+}
+
+function signal(page, run) {
+  const name = h("input#signal", { value: run.openSteps?.find((step) => step.signal)?.signal, required: true, spellcheck: "false" });
+  const payload = h("textarea#payload", { rows: 4, spellcheck: "false" });
+  // With a key, trying again after an unknown outcome cannot deliver it twice.
+  const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  const act = async () => {
+    const { accepted } = await page.call("Workflows/Signal", { runId: run.runId, name: name.value, payload: btoa(latin1(payload.value)), key });
+    return accepted ? "Signal sent." : "The signal was dropped: the run has ended, or has it already.";
+  };
+  confirmed({
+    title: "Send a signal", verb: "Send signal", act, fields: [field("Name", name), field("Payload", payload)],
+    text: "The run keeps it until it waits for this name. The payload is sent as you type it: plain text for a string, and JSON for other types.",
+  });
+}

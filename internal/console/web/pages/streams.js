@@ -1,0 +1,95 @@
+// Streams: their ends as they grow, and who reads them.
+
+import { href, link } from "../kit/address.js";
+import { h, patch } from "../kit/dom.js";
+import { count, duration, num, size, time } from "../kit/format.js";
+import { byName, live, paged, pageSize, rest } from "../kit/regions.js";
+import { expandable } from "../kit/value.js";
+import { card, choices, empty, heading, loading, prefixSearch, problem, row, table, tiles } from "../kit/widgets.js";
+
+export const streamsOrGroups = (path) =>
+  choices("List", [["streams", href("streams"), path === "streams"], ["consumer groups", href("groups"), path === "groups"]]);
+
+const kept = (info) => count(num(info.end) - num(info.firstOffset));
+
+const retention = (info) => [info.maxAgeMs && duration(num(info.maxAgeMs)), info.maxBytes && size(info.maxBytes)].filter(Boolean).join(", ") || "for ever";
+
+// lag is how many records a reader at offset has yet to read.
+export const lag = (info, offset) => Math.max(num(info.end) - num(offset), 0);
+
+export function streams(page) {
+  return [
+    heading("Streams"), prefixSearch("streams", page.params), streamsOrGroups("streams"),
+    card(null, paged(page, {
+      load: byName(page, "Streams/List", { prefix: page.params.prefix }, "streams"),
+      nothing: page.params.prefix ? "No stream’s name begins with that." : "This namespace has no streams yet.",
+      columns: [
+        ["Stream", (info) => link("stream", info.stream), "wide"],
+        ["Records", kept, "number"],
+        ["Next offset", (info) => count(info.end), "number"],
+        ["Size", (info) => size(info.bytes), "number"],
+        ["Kept", retention, "number"],
+      ],
+    })),
+  ];
+}
+
+const recordColumns = [
+  ["Offset", (record) => count(record.offset), "number"],
+  ["Time", (record) => time(record.timeMs)],
+  ["Data", (record) => expandable(record.data), "wide"],
+];
+
+export function stream(page) {
+  const { name = "", offset } = page.params;
+  const draw = async () => {
+    const { groups, more } = await page.call("Streams/ListGroups", { stream: name, limit: pageSize });
+    const info = await page.call("Streams/Describe", { stream: name });
+    return [
+      tiles([["Records", kept(info)], ["Next offset", count(info.end)], ["Size", size(info.bytes)], ["Kept", retention(info)]]),
+      groups && card(more ? `The first ${pageSize} consumer groups` : "Consumer groups", h("div.rows", table([
+        ["Group", (group) => link("group", group.group), "wide"],
+        ["Read by", (group) => group.streams[0].owner ?? h("span.quiet", "nobody")],
+        ["Position", (group) => count(group.streams[0].offset), "number"],
+        ["Lag", (group) => count(lag(info, group.streams[0].offset)), "number"],
+      ], groups))),
+    ];
+  };
+  return [heading(name, ["Streams", "streams"]), live(page, draw, () => 2000), offset === undefined ? tail(page, name) : recordsFrom(page, name, offset)];
+}
+
+function recordsFrom(page, stream, first) {
+  const load = async (offset = first) => {
+    const { records, nextOffset, end } = await page.call("Streams/Read", { stream, offset, limit: pageSize });
+    return { items: records, next: num(nextOffset) < num(end) && nextOffset };
+  };
+  return h("section.card",
+    h("div.heading", h("h2", `Records from offset ${first}`), h("a", { href: href("stream", { name: stream }) }, "Follow the live tail")),
+    paged(page, { columns: recordColumns, load, nothing: "The stream has not come this far." }));
+}
+
+// tail shows the latest records, newest first. It skips ahead rather than fall behind a stream that outruns it.
+function tail(page, stream) {
+  const [rows, foot] = [table(recordColumns, []), h("div.foot", loading())];
+  const body = rows.tBodies[0];
+  let paused = false;
+  const toggle = h("button", { onclick: () => patch(toggle, (paused = !paused) ? "Follow" : "Pause") }, "Pause");
+  const readOn = async (next) => {
+    const info = await page.call("Streams/Describe", { stream });
+    const offset = Math.max(next, num(info.firstOffset), num(info.end) - pageSize);
+    patch(foot, body.rows.length === 0 && offset === num(info.end) && empty("No records yet. New ones appear here."));
+    const { records = [] } = await page.call("Streams/Read", { stream, offset, limit: pageSize, waitMs: 20_000 });
+    if (paused || records.length === 0) return next;
+    if (offset > next) body.replaceChildren(); // so that what is shown has no gap
+    body.prepend(...records.map((record) => row(recordColumns, record)).reverse());
+    while (body.rows.length > pageSize) body.lastChild.remove();
+    patch(foot);
+    return offset + records.length;
+  };
+  (async () => {
+    for (let next = 0; !page.signal.aborted; await rest(500)) {
+      if (!paused) next = await readOn(next).catch((error) => (patch(foot, problem(error)), next));
+    }
+  })();
+  return h("section.card", h("div.heading", h("h2", "Live tail"), toggle), h("div.rows", foot, rows));
+}

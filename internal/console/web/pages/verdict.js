@@ -1,0 +1,79 @@
+// Why is this run stuck? One sentence, from what Workflows/Describe says.
+
+import { link } from "../kit/address.js";
+import { h } from "../kit/dom.js";
+import { ago, clip, count, duration, num, plural, time, word } from "../kit/format.js";
+import { badge } from "../kit/widgets.js";
+
+const name = (text) => h("code", text);
+
+export const gist = (message) => clip(message.split("\n")[0].trim(), 160);
+
+const quote = (message = "") => h("q", gist(message));
+
+const when = (ms) => [time(ms), " (", ago(ms), ")"];
+
+export const hasEnded = (run) => run.endedAtMs !== undefined;
+
+const isFailing = (run) => !hasEnded(run) && (run.failure?.kind === "KIND_PANIC" || run.openSteps?.some((step) => step.attempts));
+
+const tones = { ready: "idle", running: "busy", waiting: "idle", paused: "warn", completed: "good", failed: "bad", canceled: "warn", terminated: "warn" };
+
+export function statusBadge(run) {
+  const status = word(run.status);
+  return isFailing(run) && status !== "paused" ? badge("bad", "failing") : badge(tones[status], status);
+}
+
+// verdict gives a tone, the sentence, and perhaps what to do. The first cause that would hold the run up by itself wins.
+export function verdict(run) {
+  const [status, steps] = [word(run.status), run.openSteps ?? []];
+  const say = (tone, sentence, advice) => ({ tone, sentence, advice });
+  const failing = steps.find((step) => step.attempts);
+  if (hasEnded(run)) return say(tones[status], ending(run, status));
+  if (status === "paused" && run.failure?.kind === "KIND_MISMATCH") {
+    return say("bad", "Paused, because the worker’s code no longer matches its history.", "Deploy code that matches, then resume it.");
+  }
+  if (status === "paused") {
+    const reason = run.failure?.message;
+    return say("warn", reason === "paused" ? "Paused by hand." : ["Paused, because ", quote(reason), "."], "None of its code runs until it is resumed.");
+  }
+  if (run.heldBy) return say("warn", heldBy(run.heldBy), "It begins when the limit lets it through. “keelson limit” shows and changes limits.");
+  if (status === "ready" && !run.served) {
+    return say("bad", ["No worker serves ", name(run.workflow), ", so nothing can run it."], "It goes on as soon as one connects to this namespace.");
+  }
+  if (run.failure?.kind === "KIND_PANIC") {
+    return say("bad", ["Its code crashed with ", quote(run.failure.message), ", and ", retry(run.wakeAtMs)], "Deploy a fix. Resuming it cuts the wait short.");
+  }
+  const unserved = !run.served && ["No worker serves ", name(run.workflow), " now, so it could not go on after that."];
+  if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing)], unserved);
+  if (status === "ready") return say("idle", "Ready, and in line for a worker.", "If this lasts, the workers are full: add more.");
+  if (run.wakeAtMs) return say("idle", ["Waiting to start at ", when(run.wakeAtMs), "."], unserved);
+  if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved);
+  return say("busy", run.worker ? ["Running on the worker ", name(run.worker), "."] : "Its worker has gone, and another is about to take over.");
+}
+
+function ending(run, status) {
+  const after = ` after ${duration(num(run.endedAtMs) - num(run.createdAtMs))}`;
+  const reason = run.failure?.message;
+  return [status[0].toUpperCase() + status.slice(1), " ", ago(run.endedAtMs), ",", after, reason && reason !== status && [": ", quote(reason)], "."];
+}
+
+const retry = (ms) => (ms ? ["will be tried again at ", when(ms), "."] : "is being tried again now.");
+
+export const bounds = ({ concurrency, rate }) => [concurrency && `${count(concurrency)} at once`, rate && `${rate} a second`].filter(Boolean).join(" and ");
+
+function heldBy(limit) {
+  const { scope } = limit;
+  return ["Held back by the limit of ", bounds(limit), " on ", name(scope.workflow ?? scope.queue), scope.key && [" for ", name(scope.key)], "."];
+}
+
+// awaited says what keeps a step open. For one that has failed, it goes on from the step's name.
+export function awaited(step) {
+  if (step.attempts) {
+    return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(step.wakeAtMs)];
+  }
+  if (step.remote) return ["Committing ", name(step.name), " in another partition."];
+  const causes = [step.signal && ["the signal ", name(step.signal)], step.childRunId && ["the child ", link("run", step.childRunId)]].filter(Boolean);
+  if (causes.length === 0) return step.wakeAtMs ? ["Sleeping until ", when(step.wakeAtMs), "."] : "Waiting until it is canceled.";
+  return ["Waiting for ", causes[0], causes[1] && [" or ", causes[1]], step.wakeAtMs ? [" until ", when(step.wakeAtMs), "."] : ", with no deadline."];
+}
