@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -222,6 +223,9 @@ func TestARestoredDirectoryGoesOnFromTheNewestLayout(t *testing.T) {
 	cluster.Restart(keeper)
 	setDuty(t, cluster, via, from, api.Duty_DUTY_DRAIN)
 	cluster.Await("the old copy to go", func() bool { return glob(cluster.Dir(via), "partition-*") == nil })
+	_, err := apiconnect.NewTokensClient(cluster.Client.At(cluster.Addrs[via])).
+		Create(t.Context(), &api.CreateToken{Name: "kept", Right: api.Right_RIGHT_READ, Namespace: "ns"})
+	check(t, err)
 	before := cluster.Node(via).Layout()
 
 	cluster.Stop(keeper)
@@ -233,5 +237,8 @@ func TestARestoredDirectoryGoesOnFromTheNewestLayout(t *testing.T) {
 	after := cluster.Node(via).Layout()
 	if was, is := before.Partition(2).Nodes, after.Partition(2).Nodes; !slices.Equal(was, is) || after.Version < 2*before.Version {
 		t.Fatalf("version %d had the partition on %v, and version %d has it on %v", before.Version, was, after.Version, is)
+	}
+	if len(after.Tokens) != 1 {
+		t.Fatalf("the tokens are %v", after.Tokens)
 	}
 }
