@@ -30,7 +30,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [the wire protocol](wire-protocol.md) ·
 [finding the leader](gateway.md) ·
 [calls and errors](client-api.md) ·
-[one queue over many partitions](pops-across-partitions.md)
+[one queue over many partitions](pops-across-partitions.md) ·
+[tokens](tokens.md)
 
 **Workflows**
 [how a run is stored](workflow-journaling.md) ·

@@ -316,6 +316,22 @@ func transact(t *testing.T, client *http.Client, addr string, cmd *api.Command) 
 	return driver.WireRefusal(err)
 }
 
+func TestNoClientCanSendWhatOnlyNodesSendEachOther(t *testing.T) {
+	t.Parallel()
+	raw, fields := dialRaw(t, nodetest.Start(t, nodetest.Options{}).Addrs[0]), new(api.Call).ProtoReflect().Descriptor().Fields()
+	get := &api.Query{Namespace: ours, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
+	get.Address()
+	for i := range fields.Len() {
+		if f := fields.Get(i); f.Kind() == protoreflect.BytesKind && f.Name() != "command" && f.Name() != "query" {
+			for _, query := range [][]byte{nil, api.Encode(get)} {
+				call := &api.Call{Tag: 1, Slot: get.Slot, Query: query}
+				call.ProtoReflect().Set(f, protoreflect.ValueOf([]byte{8, 1}))
+				mustMention(t, raw.ask(call).Error, "either a command or a query")
+			}
+		}
+	}
+}
+
 // A session's id is never shown to anyone. Here it has got out all the same.
 func TestASessionIsOfNoUseToAnotherToken(t *testing.T) {
 	t.Parallel()

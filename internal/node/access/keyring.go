@@ -114,7 +114,7 @@ func standingOf(token *api.Token) (s standing) {
 // catchUp reports whether the layout is now as new as any that there was when it was called. Callers who wait together share a fetch.
 func (k *Keyring) catchUp(ctx context.Context) bool {
 	called := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catchUpTime) // or a caller could spoil the others' fetch by leaving
 	defer cancel()
 	select {
 	case k.fetching <- struct{}{}:
