@@ -97,7 +97,9 @@ type Layout struct {
 	// The backup that the cluster was founded from, or 0.
 	RestoredFrom uint64 `protobuf:"fixed64,20,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// The time of the newest whole backup, or 0 if there has been none.
-	BackedUpMs    int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
+	BackedUpMs int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
+	// The format that its groups should have. A node whose build does not know it stops.
+	Format        uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Layout) GetRestoredFrom() uint64 {
 func (x *Layout) GetBackedUpMs() int64 {
 	if x != nil {
 		return x.BackedUpMs
+	}
+	return 0
+}
+
+func (x *Layout) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -605,7 +614,9 @@ type ReplicaStatus struct {
 	// The node that it knows to lead its group, or 0.
 	Leader uint32 `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Unless its disk is empty, or it is stopped.
-	Holding       *Holding `protobuf:"bytes,30,opt,name=holding,proto3" json:"holding,omitempty"`
+	Holding *Holding `protobuf:"bytes,30,opt,name=holding,proto3" json:"holding,omitempty"`
+	// That of its last applied entry.
+	Format        uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +798,13 @@ func (x *ReplicaStatus) GetHolding() *Holding {
 	return nil
 }
 
+func (x *ReplicaStatus) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
 type Work struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -914,6 +932,7 @@ type NodeStatus struct {
 	// It has been told to stop, and is handing over what it leads.
 	Stopping      bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	Build         *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1009,74 @@ func (x *NodeStatus) GetLayoutVersion() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+// Build is the program that a node runs.
+type Build struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	NewestFormat  uint32                 `protobuf:"varint,3,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_api_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Build) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Build) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Build) GetNewestFormat() uint32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
+}
+
 type ClusterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -1001,7 +1088,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1100,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1113,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterStatus) GetLayout() *Layout {
@@ -1067,7 +1154,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1166,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1179,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operation) GetKind() string {
@@ -1133,7 +1220,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1232,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1245,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operations) GetLayoutVersion() uint64 {
@@ -1189,7 +1276,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1288,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1301,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -1256,7 +1343,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1355,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1368,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -1360,7 +1447,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1459,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1472,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1419,7 +1506,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1518,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1531,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1467,7 +1554,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1566,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1579,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1516,6 +1603,51 @@ func (x *Split) GetIfSlotEnd() uint32 {
 	return 0
 }
 
+// Upgrade raises the cluster's format for good. It is refused unless every node answers, and knows it.
+type Upgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_api_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Upgrade) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // HandOver asks a partition's leader to pass the lead on.
 type HandOver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1527,7 +1659,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1671,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1684,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -1579,7 +1711,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1723,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1736,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -1622,7 +1754,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1766,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1779,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -1655,7 +1787,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xbb\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xd3\x03\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1674,7 +1806,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12#\n" +
 	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x12 \n" +
 	"\fbacked_up_ms\x18\x15 \x01(\x03R\n" +
-	"backedUpMs\"x\n" +
+	"backedUpMs\x12\x16\n" +
+	"\x06format\x18\x1f \x01(\rR\x06format\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -1710,7 +1843,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\x86\x05\n" +
+	"splitBytes\"\x9e\x05\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -1735,14 +1868,15 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x14smaller_half_percent\x18\x12 \x01(\rR\x12smallerHalfPercent\x12\"\n" +
 	"\x03led\x18\x13 \x01(\v2\x10.keelson.v1.WorkR\x03led\x12\x16\n" +
 	"\x06leader\x18\x14 \x01(\rR\x06leader\x12-\n" +
-	"\aholding\x18\x1e \x01(\v2\x13.keelson.v1.HoldingR\aholding\"g\n" +
+	"\aholding\x18\x1e \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x16\n" +
+	"\x06format\x18\x1f \x01(\rR\x06format\"g\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
 	"\acommits\x18\x03 \x01(\v2\x13.keelson.v1.LatencyR\acommits\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe1\x01\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x8a\x02\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -1751,7 +1885,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.ReplicaStatusR\breplicas\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
-	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\"\xa0\x01\n" +
+	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12'\n" +
+	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\"^\n" +
+	"\x05Build\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12#\n" +
+	"\rnewest_format\x18\x03 \x01(\rR\fnewestFormat\"\xa0\x01\n" +
 	"\rClusterStatus\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.keelson.v1.NodeStatusR\x05nodes\x125\n" +
@@ -1804,7 +1943,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x1e\n" +
-	"\vif_slot_end\x18\x03 \x01(\rR\tifSlotEnd\"A\n" +
+	"\vif_slot_end\x18\x03 \x01(\rR\tifSlotEnd\"!\n" +
+	"\aUpgrade\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"A\n" +
 	"\bHandOver\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
 	"\ato_node\x18\x02 \x01(\rR\x06toNode\"%\n" +
@@ -1815,7 +1956,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
-	"\vDUTY_REMOVE\x10\x022\x8e\x05\n" +
+	"\vDUTY_REMOVE\x10\x022\xc2\x05\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
@@ -1827,7 +1968,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\aSetDuty\x12\x13.keelson.v1.SetDuty\x1a\x12.keelson.v1.Layout\x12:\n" +
 	"\vSetReplicas\x12\x17.keelson.v1.SetReplicas\x1a\x12.keelson.v1.Layout\x12.\n" +
 	"\x05Split\x12\x11.keelson.v1.Split\x1a\x12.keelson.v1.Layout\x12;\n" +
-	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.Operations\x124\n" +
+	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.Operations\x122\n" +
+	"\aUpgrade\x12\x13.keelson.v1.Upgrade\x1a\x12.keelson.v1.Layout\x124\n" +
 	"\aRecover\x12\x13.keelson.v1.Recover\x1a\x14.keelson.v1.RecoveryB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
@@ -1843,7 +1985,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -1854,67 +1996,72 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Work)(nil),          // 6: keelson.v1.Work
 	(*Latency)(nil),       // 7: keelson.v1.Latency
 	(*NodeStatus)(nil),    // 8: keelson.v1.NodeStatus
-	(*ClusterStatus)(nil), // 9: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 10: keelson.v1.Operation
-	(*Operations)(nil),    // 11: keelson.v1.Operations
-	(*Init)(nil),          // 12: keelson.v1.Init
-	(*Configure)(nil),     // 13: keelson.v1.Configure
-	(*SetDuty)(nil),       // 14: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 15: keelson.v1.SetReplicas
-	(*Split)(nil),         // 16: keelson.v1.Split
-	(*HandOver)(nil),      // 17: keelson.v1.HandOver
-	(*Vouch)(nil),         // 18: keelson.v1.Vouch
-	(*Empty)(nil),         // 19: keelson.v1.Empty
-	(*Token)(nil),         // 20: keelson.v1.Token
-	(*Holding)(nil),       // 21: keelson.v1.Holding
-	(*Recover)(nil),       // 22: keelson.v1.Recover
-	(*Recovery)(nil),      // 23: keelson.v1.Recovery
+	(*Build)(nil),         // 9: keelson.v1.Build
+	(*ClusterStatus)(nil), // 10: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 11: keelson.v1.Operation
+	(*Operations)(nil),    // 12: keelson.v1.Operations
+	(*Init)(nil),          // 13: keelson.v1.Init
+	(*Configure)(nil),     // 14: keelson.v1.Configure
+	(*SetDuty)(nil),       // 15: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 16: keelson.v1.SetReplicas
+	(*Split)(nil),         // 17: keelson.v1.Split
+	(*Upgrade)(nil),       // 18: keelson.v1.Upgrade
+	(*HandOver)(nil),      // 19: keelson.v1.HandOver
+	(*Vouch)(nil),         // 20: keelson.v1.Vouch
+	(*Empty)(nil),         // 21: keelson.v1.Empty
+	(*Token)(nil),         // 22: keelson.v1.Token
+	(*Holding)(nil),       // 23: keelson.v1.Holding
+	(*Recover)(nil),       // 24: keelson.v1.Recover
+	(*Recovery)(nil),      // 25: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	3,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	20, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	22, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
 	6,  // 5: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	21, // 6: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	23, // 6: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
 	7,  // 7: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
 	2,  // 8: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
 	5,  // 9: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	1,  // 10: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	8,  // 11: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	10, // 12: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	10, // 13: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 14: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	12, // 15: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	19, // 16: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	19, // 17: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	19, // 18: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	13, // 19: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	18, // 20: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	17, // 21: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	14, // 22: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	15, // 23: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	16, // 24: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	19, // 25: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	22, // 26: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	1,  // 27: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	9,  // 28: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	8,  // 29: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 30: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 31: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	19, // 32: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	19, // 33: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 34: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 35: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 36: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	11, // 37: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	23, // 38: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 10: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	1,  // 11: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	8,  // 12: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	11, // 13: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	11, // 14: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 15: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	13, // 16: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	21, // 17: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	21, // 18: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	21, // 19: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	14, // 20: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	20, // 21: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	19, // 22: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	15, // 23: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	16, // 24: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	17, // 25: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	21, // 26: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	18, // 27: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	24, // 28: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	1,  // 29: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	10, // 30: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	8,  // 31: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 32: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 33: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	21, // 34: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	21, // 35: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 36: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 37: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 38: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	12, // 39: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 40: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	25, // 41: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	29, // [29:42] is the sub-list for method output_type
+	16, // [16:29] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -1924,14 +2071,14 @@ func file_api_cluster_proto_init() {
 	}
 	file_api_access_proto_init()
 	file_api_recovery_proto_init()
-	file_api_cluster_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

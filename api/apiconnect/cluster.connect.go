@@ -55,6 +55,8 @@ const (
 	ClusterSplitProcedure = "/keelson.v1.Cluster/Split"
 	// ClusterListOperationsProcedure is the fully-qualified name of the Cluster's ListOperations RPC.
 	ClusterListOperationsProcedure = "/keelson.v1.Cluster/ListOperations"
+	// ClusterUpgradeProcedure is the fully-qualified name of the Cluster's Upgrade RPC.
+	ClusterUpgradeProcedure = "/keelson.v1.Cluster/Upgrade"
 	// ClusterRecoverProcedure is the fully-qualified name of the Cluster's Recover RPC.
 	ClusterRecoverProcedure = "/keelson.v1.Cluster/Recover"
 )
@@ -79,6 +81,7 @@ type ClusterClient interface {
 	Split(context.Context, *api.Split) (*api.Layout, error)
 	// ListOperations is a part of Status, and asks only the nodes that are concerned.
 	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
+	Upgrade(context.Context, *api.Upgrade) (*api.Layout, error)
 	// Recover returns once each group's heir has been told to go on. It needs no directory.
 	Recover(context.Context, *api.Recover) (*api.Recovery, error)
 }
@@ -160,6 +163,12 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(clusterMethods.ByName("ListOperations")),
 			connect.WithClientOptions(opts...),
 		),
+		upgrade: connect.NewClient[api.Upgrade, api.Layout](
+			httpClient,
+			baseURL+ClusterUpgradeProcedure,
+			connect.WithSchema(clusterMethods.ByName("Upgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		recover: connect.NewClient[api.Recover, api.Recovery](
 			httpClient,
 			baseURL+ClusterRecoverProcedure,
@@ -182,6 +191,7 @@ type clusterClient struct {
 	setReplicas    *connect.Client[api.SetReplicas, api.Layout]
 	split          *connect.Client[api.Split, api.Layout]
 	listOperations *connect.Client[api.Empty, api.Operations]
+	upgrade        *connect.Client[api.Upgrade, api.Layout]
 	recover        *connect.Client[api.Recover, api.Recovery]
 }
 
@@ -284,6 +294,15 @@ func (c *clusterClient) ListOperations(ctx context.Context, req *api.Empty) (*ap
 	return nil, err
 }
 
+// Upgrade calls keelson.v1.Cluster.Upgrade.
+func (c *clusterClient) Upgrade(ctx context.Context, req *api.Upgrade) (*api.Layout, error) {
+	response, err := c.upgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Recover calls keelson.v1.Cluster.Recover.
 func (c *clusterClient) Recover(ctx context.Context, req *api.Recover) (*api.Recovery, error) {
 	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
@@ -313,6 +332,7 @@ type ClusterHandler interface {
 	Split(context.Context, *api.Split) (*api.Layout, error)
 	// ListOperations is a part of Status, and asks only the nodes that are concerned.
 	ListOperations(context.Context, *api.Empty) (*api.Operations, error)
+	Upgrade(context.Context, *api.Upgrade) (*api.Layout, error)
 	// Recover returns once each group's heir has been told to go on. It needs no directory.
 	Recover(context.Context, *api.Recover) (*api.Recovery, error)
 }
@@ -390,6 +410,12 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(clusterMethods.ByName("ListOperations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterUpgradeHandler := connect.NewUnaryHandlerSimple(
+		ClusterUpgradeProcedure,
+		svc.Upgrade,
+		connect.WithSchema(clusterMethods.ByName("Upgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterRecoverHandler := connect.NewUnaryHandlerSimple(
 		ClusterRecoverProcedure,
 		svc.Recover,
@@ -420,6 +446,8 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterSplitHandler.ServeHTTP(w, r)
 		case ClusterListOperationsProcedure:
 			clusterListOperationsHandler.ServeHTTP(w, r)
+		case ClusterUpgradeProcedure:
+			clusterUpgradeHandler.ServeHTTP(w, r)
 		case ClusterRecoverProcedure:
 			clusterRecoverHandler.ServeHTTP(w, r)
 		default:
@@ -473,6 +501,10 @@ func (UnimplementedClusterHandler) Split(context.Context, *api.Split) (*api.Layo
 
 func (UnimplementedClusterHandler) ListOperations(context.Context, *api.Empty) (*api.Operations, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.ListOperations is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Upgrade(context.Context, *api.Upgrade) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Upgrade is not implemented"))
 }
 
 func (UnimplementedClusterHandler) Recover(context.Context, *api.Recover) (*api.Recovery, error) {

@@ -69,7 +69,9 @@ func (s *session) recover(wish *api.Recover) error {
 	if err := s.print(recovery, "%s", describeRecovery(recovery)); err != nil || !wish.Confirm {
 		return err
 	}
-	if err := s.awaitHeirs(recovery); err != nil || s.json {
+	if err := s.awaitStatus("not every group has a leader yet", func(status *api.ClusterStatus) bool {
+		return !slices.ContainsFunc(recovery.Groups, func(g *api.StrickenGroup) bool { return leaderOf(status, g.Partition) == nil })
+	}); err != nil || s.json {
 		return err
 	}
 	return s.print(recovery, "Every group has a leader again. Each gets its other replicas back by itself, as soon as there are enough nodes.")
@@ -134,25 +136,4 @@ func describeRecovery(recovery *api.Recovery) string {
 			choose(nodes == "", "lost disks", "silent nodes"), strings.TrimSpace(nodes+" --force"))
 	}
 	return text.String()
-}
-
-func (s *session) awaitHeirs(recovery *api.Recovery) error {
-	leaderless := func(status *api.ClusterStatus) bool {
-		return slices.ContainsFunc(recovery.Groups, func(g *api.StrickenGroup) bool {
-			return !slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool {
-				return slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Partition == g.Partition && r.Role == "leader" })
-			})
-		})
-	}
-	for began := time.Now(); time.Since(began) < 2*s.timeout; {
-		select {
-		case <-time.After(followEvery):
-		case <-s.ctx.Done():
-			return goesOn("interrupted")
-		}
-		if status, _ := administer(s, apiconnect.ClusterClient.Status, &api.Empty{}); !leaderless(status) {
-			return nil
-		}
-	}
-	return goesOn("not every group has a leader yet")
 }

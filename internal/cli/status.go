@@ -30,7 +30,7 @@ func (g *globals) clusterStatus() *cobra.Command {
 }
 
 func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
-	if err := s.print(status, "%s", summary(status.Layout)); err != nil || s.json {
+	if err := s.print(status, "%s, format %d", summary(status.Layout), status.Layout.Format); err != nil || s.json {
 		return err
 	}
 	if at := status.Layout.BackedUpMs; at != 0 {
@@ -78,7 +78,7 @@ func (l *listing) print(s *session, all bool) error {
 }
 
 func nodeListing(status *api.ClusterStatus) listing {
-	l := listing{of: "nodes", header: []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "PROBLEM"}}
+	l := listing{of: "nodes", header: []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "BUILD", "PROBLEM"}}
 	replicas := map[uint32]int{}
 	for _, p := range status.Layout.Partitions {
 		for _, id := range slices.Concat(p.Nodes, p.Leaving) {
@@ -91,9 +91,16 @@ func nodeListing(status *api.ClusterStatus) listing {
 			leads += choose(r.Role == "leader", 1, 0)
 		}
 		state := nodeState(n, replicas[n.Node.Id])
-		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, n.Error)
+		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), n.Error)
 	}
 	return l
+}
+
+func buildName(b *api.Build) string {
+	if b == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%s (format %d)", b.Version, b.NewestFormat)
 }
 
 func nodeState(n *api.NodeStatus, replicas int) string {

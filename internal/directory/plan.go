@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/format"
 )
 
 // ID is the directory's own partition id.
@@ -36,6 +37,7 @@ func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	}
 	layout := &api.Layout{
 		ClusterId: strings.ToLower(rand.Text()[:16]), Version: 1, LastNode: nodes, Replicas: replicas, Settings: api.DefaultSettings(),
+		Format: format.Newest,
 	}
 	for i, addr := range init.Addrs {
 		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Addr: addr})

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"sync"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/hosting"
 )
 
@@ -15,6 +17,11 @@ func (n *Node) clusterClient(addr string) apiconnect.ClusterClient {
 	return apiconnect.NewClusterClient(n.peers.At(addr))
 }
 
+var build = sync.OnceValue(func() *api.Build {
+	version, commit := format.Build()
+	return &api.Build{Version: version, Commit: commit, NewestFormat: format.Newest}
+})
+
 func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, error) {
 	if layout := s.Layout(); layout != nil {
 		return layout, nil
@@ -23,7 +30,7 @@ func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, err
 }
 
 func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.NodeStatus, error) {
-	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr(), Zone: s.cfg.Zone}, Stopping: s.stopping.Load()}
+	status := &api.NodeStatus{Node: &api.Node{Addr: s.Addr(), Zone: s.cfg.Zone}, Stopping: s.stopping.Load(), Build: build()}
 	m := s.member.Load()
 	if m == nil {
 		return status, nil

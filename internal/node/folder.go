@@ -125,7 +125,8 @@ func loadIdentity(disk vfs.FS, dir string) (*nodepb.Identity, error) {
 	return identity, nil
 }
 
-// saveIdentity is atomic and durable.
+// saveIdentity is atomic and durable. Every format must keep the checksum, and the layout's id and format,
+// where they are, or an older program would take a newer folder for a damaged one.
 func saveIdentity(disk vfs.FS, dir string, identity *nodepb.Identity) error {
 	body := api.Encode(identity)
 	path := disk.PathJoin(dir, identityFile)

@@ -154,6 +154,9 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb
 	if layout := f.Layout(); layout != nil {
 		return nil, fmt.Errorf("the node already belongs to cluster %s", layout.ClusterId)
 	}
+	if err := checkFormat(identity.Layout); err != nil {
+		return nil, err
+	}
 	if addr := identity.Layout.Addr(identity.Node); addr != f.Addr() {
 		return nil, fmt.Errorf("the node advertises %s, so name it by that and not by %q", f.Addr(), addr)
 	}

@@ -85,6 +85,9 @@ func (n *Node) join(addr string) error {
 	if len(layout.GetNodes()) == 0 {
 		return errors.New("that node belongs to no cluster yet: found one with `keelson cluster init`")
 	}
+	if err := checkFormat(layout); err != nil {
+		return err
+	}
 	if slices.Contains(n.cfg.Join, addr) {
 		// The directory knows better whether the address is still part of the cluster. But it may
 		// be waiting for this very node, so a place can be taken up without it.

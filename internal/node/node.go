@@ -20,6 +20,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
@@ -171,7 +172,11 @@ func (n *Node) checkPlace(id uint32, layout *api.Layout) error {
 	case known != n.Addr() && len(layout.Nodes) > 1:
 		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s", n.cfg.Dir, known, n.Addr())
 	}
-	return nil
+	return checkFormat(layout)
+}
+
+func checkFormat(layout *api.Layout) error {
+	return format.Check("cluster "+layout.ClusterId, layout.Format)
 }
 
 // Done is closed when the node cannot go on, and should be closed. Err then says why.

@@ -82,6 +82,12 @@ func (s clusterService) Split(ctx context.Context, wish *api.Split) (*api.Layout
 	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Split(layout, statuses, wish) })
 }
 
+func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.Layout, error) {
+	known := s.Layout()
+	statuses := s.askEach(ctx, known, nodeIDs(known))
+	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
+}
+
 func (s clusterService) ListOperations(ctx context.Context, _ *api.Empty) (*api.Operations, error) {
 	layout := s.Layout()
 	if layout == nil {
@@ -106,7 +112,7 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 }
 
 func nodeIDs(layout *api.Layout) (ids []uint32) {
-	for _, node := range layout.Nodes {
+	for _, node := range layout.GetNodes() {
 		ids = append(ids, node.Id)
 	}
 	return ids

@@ -31,7 +31,8 @@ func (n *Node) routes() *access.Mux {
 	mux.Service(access.Methods{
 		"Status": access.Monitor, "LocalStatus": access.Monitor, "GetLayout": access.Monitor, "ListOperations": access.Monitor,
 		"Init": access.ClusterAdmin, "Configure": access.ClusterAdmin, "Vouch": access.ClusterAdmin, "HandOver": access.ClusterAdmin,
-		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin, "Recover": access.ClusterAdmin,
+		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin,
+		"Upgrade": access.ClusterAdmin, "Recover": access.ClusterAdmin,
 	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,

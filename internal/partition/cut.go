@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -33,7 +32,7 @@ func (l *leader) submitCut(r *Request) {
 
 // cutEntry ends the pause.
 func (l *leader) cutEntry() *batch {
-	b := &batch{entry: &viewpb.Entry{Version: view.Version, DeadlineRows: minDeadlines}, cut: l.cut, proposedAt: l.host.Mono()}
+	b := &batch{entry: &viewpb.Entry{DeadlineRows: minDeadlines}, cut: l.cut, proposedAt: l.host.Mono()}
 	l.cut, l.pausedUntil = nil, 0
 	return b
 }

@@ -143,7 +143,7 @@ func (l *leader) gather() (*batch, time.Duration) {
 	if b := l.splitEntry(); b != nil {
 		return b, 0
 	}
-	entry := &viewpb.Entry{Version: view.Version, Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
+	entry := &viewpb.Entry{Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
 	b := &batch{entry: entry, proposedAt: l.host.Mono()}
 	fed := l.takeQueued(b, entry)
 	l.takePolls(b, entry, fed)

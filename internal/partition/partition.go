@@ -54,12 +54,14 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
 		return nil, err
 	}
+	p.Raise(layout.Format)
 	return p, nil
 }
 
 // SetLayout takes a newer layout.
 func (p *Partition) SetLayout(layout *api.Layout) {
 	p.layout = layout
+	p.Raise(layout.Format)
 	p.expectSplit()
 	if place := layout.Partition(p.id); place != nil {
 		p.Place(placement(place))
@@ -89,6 +91,8 @@ func (p *Partition) Submit(r *Request) {
 		p.refuse(r, errNotLeader)
 	case r.cut != nil:
 		p.leader.submitCut(r)
+	case r.format > p.Format():
+		p.refuse(r, errTooNew(r.format, p.layout.Format))
 	default:
 		p.leader.submit(r)
 	}
@@ -172,6 +176,13 @@ var (
 	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
 )
 
+func errTooNew(needed, clusters uint32) *api.Error {
+	if needed <= clusters {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the partition is about to be raised to format %d, which the command needs", needed)
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "the command uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", needed, clusters)
+}
+
 // machine is the Partition as its replica sees it.
 type machine Partition
 
@@ -181,7 +192,7 @@ func (m *machine) Load(s *store.Store) {
 }
 
 func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
-	applied, err := m.views.Apply(viewTime(at), at.Term, data)
+	applied, err := m.views.Apply(ViewTime(at, m.Format()), at.Term, data)
 	if err != nil {
 		panic(store.Failure{Err: err})
 	}
@@ -206,6 +217,9 @@ func (m *machine) Lead(leading bool) {
 
 func (m *machine) Leap(times uint64) { m.views.Leap(times * replica.LeapSize) }
 
-func viewTime(at replica.Stamp) state.Time {
-	return state.Time{Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000}
+// ViewTime is the stamp of an entry as views see it.
+func ViewTime(at replica.Stamp, format uint32) state.Time {
+	return state.Time{
+		Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000, Format: format,
+	}
 }

@@ -13,11 +13,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -147,6 +144,15 @@ func (d *desk) reply(tag uint64) *api.Reply {
 	return reply
 }
 
+func (d *desk) refusal(tag uint64) *api.Error {
+	d.t.Helper()
+	var reply api.Reply
+	if answer := d.answers[tag]; answer == nil || reply.UnmarshalVT(answer.Reply) != nil {
+		d.t.Fatalf("call %d has no answer", tag)
+	}
+	return reply.Error
+}
+
 func (d *desk) jobs(tag uint64) int {
 	d.t.Helper()
 	if reply := d.reply(tag); reply != nil {
@@ -197,7 +203,7 @@ func TestRequestsShareAnEntryAndDoNotWaitLongForTheOneInFlight(t *testing.T) {
 func TestAnEntryThatTheLogHasNoRoomForWaitsAndGoesFirst(t *testing.T) {
 	d := newDesk(t)
 	const unknownField = 1000
-	padded := protowire.AppendTag(api.Encode(&viewpb.Entry{Version: view.Version}), unknownField, protowire.BytesType)
+	padded := protowire.AppendTag(nil, unknownField, protowire.BytesType)
 	for size := 1 << 20; size > 0; {
 		if _, err := d.p.Propose(protowire.AppendBytes(padded, make([]byte, size))); err != nil {
 			want(t, "refused for want of room", errors.Is(err, replica.ErrBusy), true)
@@ -289,18 +295,22 @@ func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
 	want(t, "turn on a key that has calmed down", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
 }
 
-// A damaged replica is set aside and rebuilt, which a node that only needs an upgrade must not be.
-func TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage(t *testing.T) {
-	d := newDesk(t)
-	_, err := d.p.Propose(api.Encode(&viewpb.Entry{Version: view.Version + 1}))
-	want(t, "error of the proposal", err, nil)
-	for ; err == nil; _, err = d.p.Advance() {
-		for ; len(d.work) > 0; d.work = d.work[1:] {
-			d.work[0]()
-		}
+func TestACommandWithAFieldFromANewerClientIsNotLogged(t *testing.T) {
+	d, cmd := newDesk(t), push()
+	cmd.Effects[0].GetPush().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 900, protowire.VarintType), 1))
+	before, tag := d.p.Applied(), d.send(cmd)
+	d.commit()
+	if refusal := d.refusal(tag); !strings.Contains(refusal.GetMessage(), "keelson.v1.Push has no field 900") || d.p.Applied() != before {
+		t.Errorf("the reply was %v, and the log went from %d to %d", refusal, before, d.p.Applied())
 	}
-	if !strings.Contains(err.Error(), "upgrade it") || store.IsDamage(err) || errors.Is(err, raftlog.ErrDamaged) {
-		t.Errorf("the replica stopped with %v", err)
+}
+
+func TestARelayBatchOfALaterFormatWaitsForTheRaise(t *testing.T) {
+	d := newDesk(t)
+	for sent, code := range map[uint32]api.Code{d.p.Format(): 0, d.p.Format() + 1: api.Code_CODE_UNAVAILABLE} {
+		tag := d.submit(&api.Call{Relay: api.Encode(&viewpb.RelayBatch{SlotEnd: api.Slots, Format: sent})})
+		d.pass(time.Second)
+		want(t, "refusal", d.refusal(tag).GetCode(), code)
 	}
 }
 

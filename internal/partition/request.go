@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 )
@@ -21,6 +22,8 @@ type Request struct {
 	tag    uint64
 	// body is a command or a relay batch as it goes into the log.
 	body []byte
+	// format is the oldest that has all which the command uses.
+	format uint32
 
 	// At most one of these is set. With none, the request withdraws the parked one with its tag.
 	command *api.Command
@@ -55,6 +58,11 @@ type Request struct {
 	sum uint64
 }
 
+var (
+	commandShape = format.ShapeOf(new(api.Command).ProtoReflect().Descriptor())
+	queryShape   = format.ShapeOf(new(api.Query).ProtoReflect().Descriptor())
+)
+
 // Decode needs no partition, so that connections can do this work beside its loop.
 func Decode(caller Caller, call *api.Call) *Request {
 	r := &Request{caller: caller, tag: call.Tag}
@@ -64,12 +72,12 @@ func Decode(caller Caller, call *api.Call) *Request {
 			len(call.Command), api.MaxCommandBytes)
 	case len(call.Command) > 0:
 		command := new(api.Command)
-		if r.refusal = decode(call.Command, command, call); r.refusal == nil {
+		if r.format, r.refusal = decode(call.Command, commandShape, command, call); r.refusal == nil {
 			r.command, r.body, r.line = command, call.Command, lineOf(command)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
-		if r.refusal = decode(call.Query, query, call); r.refusal == nil {
+		if _, r.refusal = decode(call.Query, queryShape, query, call); r.refusal == nil {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
@@ -84,23 +92,28 @@ func Decode(caller Caller, call *api.Call) *Request {
 }
 
 // decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
-func decode(data []byte, body interface {
+func decode(data []byte, shape *format.Shape, body interface {
 	UnmarshalVTUnsafe([]byte) error
 	Check() *api.Error
 	Permitted(*api.Grant) *api.Error
 	GetNamespace() string
-}, call *api.Call) *api.Error {
+}, call *api.Call) (needs uint32, refusal *api.Error) {
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
-		return api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}
 	// A gateway keeps clients from the directory's slot. But a command without a route can be sent to any.
 	if body.GetNamespace() == api.DirectoryNamespace && call.Slot != api.DirectorySlot {
-		return api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
 	}
 	if refusal := body.Permitted(call.Grant); refusal != nil {
-		return refusal
+		return 0, refusal
 	}
-	return body.Check()
+	needs, err := shape.Needs(data)
+	if err != nil {
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, "+
+			"so the client may be newer than the cluster: %v", err)
+	}
+	return needs, body.Check()
 }
 
 func waitOf(ms uint32) time.Duration {

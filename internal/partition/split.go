@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -63,7 +62,7 @@ func (l *leader) splitEntry() *batch {
 	if split == nil || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.child != 0 }) {
 		return nil
 	}
-	return &batch{entry: &viewpb.Entry{Version: view.Version, Split: split}, child: split.Partition, proposedAt: l.host.Mono()}
+	return &batch{entry: &viewpb.Entry{Split: split}, child: split.Partition, proposedAt: l.host.Mono()}
 }
 
 // afterSplit ends every wait, since what it is for may now happen in the other half.

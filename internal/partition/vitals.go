@@ -71,7 +71,7 @@ func (p *Partition) TakeCensus(c *view.Census) (more bool) {
 		return false
 	}
 	defer p.failOnBadRead()
-	for end := p.host.Mono() + browseSlice; p.views.TakeCensus(c, viewTime(p.Now())); {
+	for end := p.host.Mono() + browseSlice; p.views.TakeCensus(c, ViewTime(p.Now(), p.Format())); {
 		if p.host.Mono() >= end {
 			return true
 		}

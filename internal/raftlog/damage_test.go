@@ -170,11 +170,11 @@ func TestDamageAfterOpenIsFoundByEntries(t *testing.T) {
 // A replica would wipe a damaged log, and this one is merely newer.
 func TestUnknownVersionIsNotDamage(t *testing.T) {
 	_, err := Open(newSample(t).edit(t, manifestName, func(data []byte) []byte {
-		byteOrder.PutUint32(data[sumSize:], formatVersion+1)
+		byteOrder.PutUint32(data[sumSize:], 200)
 		byteOrder.PutUint32(data, crc32.Checksum(data[sumSize:], castagnoli))
 		return data
 	}), testDir, tiny)
-	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "version 2") {
+	if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 200") {
 		t.Fatalf("Open gave %v", err)
 	}
 }

@@ -2,13 +2,14 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
 	"sort"
+
+	"keelson.dev/keelson/internal/format"
 )
 
 const (
-	// formatVersion covers the manifest and the segments that it describes.
+	// formatVersion is the last format to have changed the manifest, or the segments that it describes.
 	formatVersion = 1
 	// maxSpanBytes ends a span, and so bounds what is read to find one entry.
 	maxSpanBytes = 256 << 10
@@ -135,8 +136,8 @@ func decodeLayout(buf []byte) (l layout, err error) {
 	if len(buf) < prefixSize || byteOrder.Uint32(buf) != crc32.Checksum(buf[sumSize:], castagnoli) {
 		return l, damaged("the manifest fails its checksum")
 	}
-	if version := byteOrder.Uint32(buf[sumSize:]); version != formatVersion {
-		return l, fmt.Errorf("its format is version %d and this program reads version %d: run the release that wrote it", version, formatVersion)
+	if err := format.Check("it", byteOrder.Uint32(buf[sumSize:])); err != nil {
+		return l, err
 	}
 	n, err := binary.Decode(buf[prefixSize:], byteOrder, &l.summary)
 	if err == nil {

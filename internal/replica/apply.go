@@ -9,14 +9,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // An entry is: format, kind, time, steady, lag, ceiling (8 bytes each), body.
-const (
-	format      = 1 // of entries and of the replica's row; raised when their meaning changes
-	headerBytes = 2 + 4*8
-)
+const headerBytes = 2 + 4*8
 
 type kind byte
 
@@ -28,8 +26,8 @@ const (
 	kindCopy                 // the body says who copies the state here, and then is the Machine's
 )
 
-func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
-	b = append(b, format, byte(k))
+func appendEntry(b []byte, format uint32, k kind, at stamp, body []byte) []byte {
+	b = append(b, byte(format), byte(k))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.time))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.steady))
 	b = binary.BigEndian.AppendUint64(b, uint64(at.lag))
@@ -37,9 +35,9 @@ func appendEntry(b []byte, k kind, at stamp, body []byte) []byte {
 	return append(b, body...)
 }
 
-func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
-	if b[0] > format {
-		return 0, at, nil, newerFormat(uint32(b[0]))
+func parseEntry(b []byte, knows uint32) (k kind, at stamp, body []byte, err error) {
+	if err := format.CheckUpTo(knows, "the entry", uint32(b[0])); err != nil {
+		return 0, at, nil, err
 	}
 	if len(b) < headerBytes || kind(b[1]) > kindCopy {
 		return 0, at, nil, fmt.Errorf("%w: malformed entry", errDamaged)
@@ -49,10 +47,6 @@ func parseEntry(b []byte) (k kind, at stamp, body []byte, err error) {
 	at.lag = int64(binary.BigEndian.Uint64(b[18:]))
 	at.ceiling = int64(binary.BigEndian.Uint64(b[26:]))
 	return kind(b[1]), at, b[headerBytes:], nil
-}
-
-func newerFormat(got uint32) error {
-	return fmt.Errorf("it has format %d, and this program knows only up to %d: upgrade this node", got, format)
 }
 
 // backlogged keeps a follower that logs faster than it applies from filling its disk, and from looking
@@ -126,11 +120,11 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 		r.applied = here
 		return nil
 	}
-	k, at, body, err := parseEntry(data)
+	k, at, body, err := parseEntry(data, r.cfg.Knows)
 	if err != nil {
 		return err
 	}
-	r.applied = here
+	r.applied, r.format = here, uint32(data[0])
 	r.clock.observe(here, at, r.host.Mono())
 	switch k {
 	case kindProposal:

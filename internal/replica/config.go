@@ -68,9 +68,11 @@ type Config struct {
 
 	// Witness lets a restarted replica take part without hearing from all its peers.
 	Witness Witness
-	Logger  *slog.Logger
-	Store   store.Options
-	Log     raftlog.Options
+	// Knows is the newest format that the Machine can apply, by default format.Newest.
+	Knows  uint32
+	Logger *slog.Logger
+	Store  store.Options
+	Log    raftlog.Options
 	// FlushBytes is about how much changed state waits in memory for a flush.
 	FlushBytes int
 	// KeepLogBytes is how much log is kept for followers that are away.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -106,7 +107,7 @@ func VerifyCopy(fs vfs.FS, dir string, index uint64) error {
 		return err
 	}
 	return useStore(fs, dir, func(s *store.Store) error {
-		state, err := getState(s)
+		state, err := getState(s, format.Newest)
 		if err == nil && state.Applied.GetIndex() != index {
 			return fmt.Errorf("%w: the copy is of index %d, not %d", errDamaged, state.Applied.GetIndex(), index)
 		}
@@ -125,7 +126,7 @@ func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from string)
 	var state *replicapb.State
 	stateDir := f.path(scratchName, "founding")
 	err = useStore(fs, from, func(s *store.Store) error {
-		if state, err = getState(s); err != nil {
+		if state, err = getState(s, format.Newest); err != nil {
 			return err
 		}
 		state.Members, state.Forks = members, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -90,7 +91,7 @@ func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb
 // found makes the folder of a member that has applied nothing.
 func (f folder) found(h home, state *replicapb.State) error {
 	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
-	state.Format, state.Applied = format, start.proto()
+	state.Format, state.Applied = format.Oldest, start.proto()
 	err := useStore(f.fs, stateDir, func(s *store.Store) error {
 		flush, err := flushState(s, state)
 		if err == nil {
@@ -287,11 +288,11 @@ func (r *Replica) openHome() (err error) {
 
 // loadState takes the applied index, the members and the clock from a store that has just been opened.
 func (r *Replica) loadState() error {
-	state, err := getState(r.store)
+	state, err := getState(r.store, r.cfg.Knows)
 	if err != nil {
 		return err
 	}
-	r.applied = positionOf(state.Applied)
+	r.applied, r.format = positionOf(state.Applied), state.Format
 	if r.log.HardState().GetTerm() == 0 {
 		return fmt.Errorf("%w: the log is missing", errDamaged)
 	}

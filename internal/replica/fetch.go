@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -49,7 +50,9 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) {
 		return
 	}
-	if r.wants(offer) {
+	if err := format.CheckUpTo(r.cfg.Knows, "the offered snapshot", offer.State.Format); err != nil {
+		r.Fail(err)
+	} else if r.wants(offer) {
 		r.startIncoming(offer)
 	} else if offer.To == r.home.member {
 		r.commitHeldFork(offer)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sort"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
 )
@@ -117,7 +118,7 @@ func (r *Replica) indexLeaving(bytes int64) uint64 {
 func (r *Replica) state() *replicapb.State {
 	last := r.clock.last
 	return &replicapb.State{
-		Format: format, Applied: r.applied.proto(), Members: r.members,
+		Format: r.format, Applied: r.applied.proto(), Members: r.members,
 		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
 	}
 }
@@ -127,12 +128,12 @@ func putState(s *store.Store, state *replicapb.State) {
 	s.Put(stateKey, value)
 }
 
-func getState(s *store.Store) (*replicapb.State, error) {
+func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
 	value, _ := s.Get(stateKey)
 	state := new(replicapb.State)
 	err := state.UnmarshalVT(value)
-	if state.Format > format {
-		return nil, fmt.Errorf("read the state: %w", newerFormat(state.Format))
+	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil {
+		return nil, err
 	}
 	if err != nil || len(state.Members.GetList()) == 0 {
 		return nil, fmt.Errorf("%w: the state has no applied index", errDamaged)

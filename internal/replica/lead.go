@@ -11,10 +11,12 @@ import (
 // leader is what the replica keeps while Raft has it as leader. The Machine is
 // told later: once the whole log is applied and a majority's clocks are heard.
 type leader struct {
-	term     uint64 // the last term that Raft elected this replica for
-	leading  bool   // the Machine was told so
-	proposed uint64 // the index of the last entry given to Raft
-	scratch  []byte // Raft copies each proposal, so one buffer does for all
+	term      uint64 // the last term that Raft elected this replica for
+	leading   bool   // the Machine was told so
+	proposed  uint64 // the index of the last entry given to Raft
+	format    uint32 // of that entry
+	lastTable uint64 // the index of the last that changes the members
+	scratch   []byte // Raft copies each proposal, so one buffer does for all
 
 	unsent    []func(error) // barriers since the last Advance
 	reads     []read        // oldest first
@@ -49,7 +51,7 @@ func (r *Replica) proposeForMachine(k kind, body []byte) (index uint64, err erro
 
 func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	l := &r.leader
-	l.scratch = appendEntry(l.scratch[:0], k, r.clock.stamp(r.host), body)
+	l.scratch = appendEntry(l.scratch[:0], l.format, k, r.clock.stamp(r.host), body)
 	var err error
 	if k == kindMembers {
 		err = r.proposeMembers(l.scratch)
@@ -57,7 +59,9 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 		err = r.raft.Propose(l.scratch)
 	}
 	if err == nil {
-		l.proposed++
+		if l.proposed++; k == kindMembers {
+			l.lastTable = l.proposed
+		}
 		r.stir()
 		r.catchUp.allow(2 * len(l.scratch))
 		return l.proposed, nil
@@ -131,13 +135,14 @@ func (r *Replica) followLeadership() {
 	if l.term != r.term {
 		l.term = r.term
 		for _, p := range r.peers {
-			p.heard, p.applied = r.ticks, 0 // one that died is not to be handed the lead
+			p.heard, p.applied, p.knows = r.ticks, 0, 0 // one that died is not to be handed the lead
 		}
 		l.keepingUp, r.clock.heard = nil, false
 		r.askClocks()
 	}
 	if !l.leading && r.clock.heard && r.applied == r.last() {
 		l.leading, l.proposed, l.caughtUp = true, r.applied.index, r.applied.index
+		l.format, l.lastTable = r.format, 0
 		r.clock.takeOver(r.host.Mono())
 		r.logger.Info("leading", "term", r.term, "index", r.applied.index)
 		r.machine.Lead(true)
@@ -181,6 +186,7 @@ func (r *Replica) tickLeader() {
 	progress := r.progress()
 	r.offerSnapshots(progress) // the term's first commit may depend on one
 	if r.leader.leading {
+		r.raise()
 		r.tendMembers(progress)
 		r.requestDigests()
 	}

@@ -61,6 +61,7 @@ type peer struct {
 	id       uint64
 	heard    int64  // the tick of its last sign of life
 	applied  uint64 // as of its last message
+	knows    uint32 // the newest format, as of the same
 	learner  bool
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
 	snapshot *outgoing

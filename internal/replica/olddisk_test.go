@@ -364,7 +364,7 @@ func TestNewerEntryFormatStopsTheReplicaAndKeepsItsData(t *testing.T) {
 	g.Net.Isolate(2)
 	g.procs[2].Do(func() { g.procs[2].r.Receive(1, &replicapb.Message{Raft: future}) })
 	g.await("node 2 to stop", func() bool { return g.procs[2].r == nil })
-	if g.requireWaiting(2, "upgrade this node"); len(g.files(2, "damaged")) > 0 {
+	if g.requireWaiting(2, "upgrade this program"); len(g.files(2, "damaged")) > 0 {
 		t.Fatal("a newer format was taken for damage")
 	}
 }

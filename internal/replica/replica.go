@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -55,6 +56,9 @@ type Replica struct {
 	newest  *replicapb.Members // the same, or a later one that another node has applied
 	peers   []*peer            // the other members, in the table's order
 
+	// format is as of applied, and wanted is the one that it has been told to raise the group to.
+	format, wanted uint32
+
 	applied    position
 	unapplied  *raftpb.Message // a batch of committed entries, partly applied
 	applying   bool            // on a follower: from ApplyNow until it has caught up
@@ -87,6 +91,7 @@ func Open(cfg Config, host Host, m Machine) (*Replica, error) {
 	cfg.KeepLogBytes = cmp.Or(cfg.KeepLogBytes, defaultKeepLogBytes)
 	cfg.BacklogBytes = cmp.Or(cfg.BacklogBytes, defaultBacklogBytes)
 	cfg.ExtraLogBytes = cmp.Or(cfg.ExtraLogBytes, defaultExtraLogBytes)
+	cfg.Knows = cmp.Or(cfg.Knows, format.Newest)
 	if cfg.Witness == nil {
 		cfg.Witness = noWitness{}
 	}

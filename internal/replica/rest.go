@@ -93,7 +93,7 @@ func (r *Replica) checkRest() {
 }
 
 func (r *Replica) hasNoWork() bool {
-	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running && r.leader.barriers == 0 && !r.isMoving() &&
+	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running && r.leader.barriers == 0 && !r.isMoving() && !r.isRaising() &&
 		r.soft.Lead != raft.None && r.applied == r.last() && r.raft.BasicStatus().LeadTransferee == raft.None
 }
 

@@ -112,7 +112,7 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Member: r.home.member, Members: r.newest}
+	call := &replicapb.RollCall{Member: r.home.member, Members: r.newest, Knows: r.cfg.Knows}
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
@@ -196,7 +196,7 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 		}
 	}
 	r.send(from, &replicapb.Message{Report: report})
-	if call.Ticket != 0 && r.leader.leading {
+	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
 		r.admit(from, call.Ticket)
 	}
 }

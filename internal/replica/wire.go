@@ -98,7 +98,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		}
 	}
 	if p := r.peer(w.From); p != nil {
-		p.heard, p.applied = r.ticks, w.Applied
+		p.heard, p.applied, p.knows = r.ticks, w.Applied, w.Knows
 	}
 	r.step(fromWire(w))
 }
@@ -112,7 +112,7 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 		return
 	}
 	w := toWire(m)
-	w.Applied = r.applied.index
+	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.mayCampaign() {

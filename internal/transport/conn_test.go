@@ -260,7 +260,7 @@ func TestDialGivesUpOnAServerThatNeverAnswers(t *testing.T) {
 func TestAcceptExplainsItselfToPlainHTTP(t *testing.T) {
 	w := httptest.NewRecorder()
 	_, err := Accept(w, httptest.NewRequest(http.MethodGet, "/connect", nil))
-	if err == nil || w.Code != http.StatusUpgradeRequired || !strings.Contains(w.Body.String(), protocol) {
+	if err == nil || w.Code != http.StatusUpgradeRequired || !strings.Contains(w.Body.String(), Protocol) {
 		t.Fatalf("got %v, and answered %d %q", err, w.Code, w.Body)
 	}
 }
@@ -269,7 +269,7 @@ func TestMessageThatArrivesWithTheHandshakeIsKept(t *testing.T) {
 	client, server := net.Pipe()
 	go func() {
 		_, _ = server.Read(make([]byte, 4096))
-		_, _ = io.WriteString(server, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: "+protocol+"\r\n\r\n\x05hello")
+		_, _ = io.WriteString(server, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: "+Protocol+"\r\n\r\n\x05hello")
 		server.Close()
 	}()
 	early, err := upgrade(client, "http://node/", nil)

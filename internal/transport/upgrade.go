@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// protocol names this framing, and its version, in the Upgrade header.
-	protocol = "keelson/1"
+	// Protocol names this framing, and its version, in the Upgrade header.
+	Protocol = "keelson/1"
 	// dialTimeout bounds Dial. A paused process still accepts connections.
 	dialTimeout = 3 * time.Second
 	// maxResponseBytes bounds the answer to an upgrade, headers and body together.
@@ -69,7 +69,7 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 	}
 	maps.Copy(request.Header, header)
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", protocol)
+	request.Header.Set("Upgrade", Protocol)
 	if err := request.Write(socket); err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != protocol {
+	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
 		body, _ := io.ReadAll(response.Body) // part of the reason is better than none
 		return nil, &Refusal{Status: response.StatusCode, Message: strings.TrimSpace(string(body))}
 	}
@@ -90,9 +90,9 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 // outlive the handler. If it fails, it has answered the request. To refuse a
 // connection, call http.Error instead.
 func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
-	if asked := r.Header.Get("Upgrade"); asked != protocol {
-		reason := fmt.Sprintf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, protocol, asked)
-		w.Header().Set("Upgrade", protocol)
+	if asked := r.Header.Get("Upgrade"); asked != Protocol {
+		reason := fmt.Sprintf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, Protocol, asked)
+		w.Header().Set("Upgrade", Protocol)
 		http.Error(w, reason, http.StatusUpgradeRequired)
 		return nil, errors.New(reason)
 	}
@@ -102,7 +102,7 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	const answer = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n"
+	const answer = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(socket, answer); err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)

@@ -38,7 +38,7 @@ func newBatcher(b *testing.B) *batcher {
 
 // entry applies one command for each effect.
 func (p *batcher) entry(effects []*api.Effect) [][]byte {
-	entry, doneBelow := &viewpb.Entry{Version: view.Version}, p.requests+1
+	entry, doneBelow := new(viewpb.Entry), p.requests+1
 	for _, e := range effects {
 		cmd := &api.Command{Effects: []*api.Effect{e}}
 		if err := p.prepare(cmd); err != nil {

@@ -221,7 +221,7 @@ func TestSlotsOfOtherPartitionsAreRefused(t *testing.T) {
 func TestAnEntryThatCannotBeAppliedChangesNothing(t *testing.T) {
 	p := newPartition(t)
 	before := p.store.Digest()
-	for _, data := range [][]byte{{0xFF}, api.Encode(&viewpb.Entry{Version: view.Version + 1, Config: p.config()})} {
+	for _, data := range [][]byte{{0xFF}, append(api.Encode(&viewpb.Entry{Config: p.config()}), 0xFF)} {
 		if _, err := p.Apply(p.at, p.term, data); err == nil || p.store.Digest() != before {
 			t.Errorf("the entry %x gave %v", data, err)
 		}

@@ -101,7 +101,6 @@ func (p *partition) pass(ms int64) {
 }
 
 func (p *partition) apply(entry *viewpb.Entry) logged {
-	entry.Version = view.Version
 	done := p.replay(logged{at: p.at, term: p.term, data: api.Encode(entry)})
 	p.log = append(p.log, done)
 	return done

@@ -18,9 +18,6 @@ import (
 	"keelson.dev/keelson/internal/view/workflow"
 )
 
-// Version is the newest Entry.Version that this code can apply.
-const Version = 1
-
 // An entry handles dueRowsPerEntry rows of chores, and more for the rows that it has added, so that
 // they keep up with any load. Deadlines make work for others, so their pace is for the leader to set.
 const (
@@ -87,9 +84,6 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	defer func() { clear(m.commands[:min(len(entry.Commands), len(m.commands))]) }()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
-	}
-	if entry.Version > Version {
-		return nil, fmt.Errorf("the entry has version %d, and this node knows only %d: upgrade it", entry.Version, Version)
 	}
 	tx, out := m.tx, &m.applied
 	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0]}

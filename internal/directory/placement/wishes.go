@@ -75,6 +75,24 @@ func Split(layout *api.Layout, statuses Statuses, wish *api.Split) *api.Error {
 	}
 }
 
+// Upgrade raises the format. It needs the status of every node, since one without a replica may get one.
+func Upgrade(layout *api.Layout, statuses Statuses, to uint32) *api.Error {
+	if to < layout.Format {
+		return api.Errorf(api.Code_CODE_INVALID, "the cluster has format %d, and cannot go back to %d: only a backup from before can", layout.Format, to)
+	}
+	for _, n := range layout.Nodes {
+		switch build := statuses[n.Id].GetBuild(); {
+		case to == layout.Format:
+		case build == nil:
+			return api.Errorf(api.Code_CODE_CONFLICT, "node %d does not say whether it knows format %d: start it, or remove it", n.Id, to)
+		case build.NewestFormat < to:
+			return api.Errorf(api.Code_CODE_CONFLICT, "node %d knows only up to format %d: restart it with a newer build", n.Id, build.NewestFormat)
+		}
+	}
+	layout.Format = to
+	return nil
+}
+
 // capacity counts the nodes that may hold replicas, apart from one, and their zones.
 func capacity(layout *api.Layout, apartFrom *api.Node) (nodes, zones int) {
 	seen := map[string]bool{}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,6 +23,8 @@ type Node struct {
 	Addr  string
 	Dir   string
 	Admin apiconnect.ClusterClient
+	// Program, if set, is another build for its next starts.
+	Program string
 
 	cluster *Cluster
 	zone    string
@@ -79,13 +82,13 @@ func (n *Node) spawn() error {
 		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
 	}
 	if n.control == nil {
-		return n.Process.Start(n.cluster.program, append([]string{"node"}, args...)...)
+		return n.Process.Start(cmp.Or(n.Program, n.cluster.program), append([]string{"node"}, args...)...)
 	}
 	if n.cluster.opts.ShortLog {
 		args = append(args, "--short-log")
 	}
 	conditions, _ := json.Marshal(n.conditions()) // it has nothing that JSON cannot hold
-	return n.Process.Start(n.cluster.program, append(args, "--control", n.control.Addr, "--conditions", string(conditions))...)
+	return n.Process.Start(cmp.Or(n.Program, n.cluster.program), append(args, "--control", n.control.Addr, "--conditions", string(conditions))...)
 }
 
 // Kill sends SIGKILL, and returns once the process is gone. Writes that were not synced survive.

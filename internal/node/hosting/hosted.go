@@ -159,7 +159,7 @@ func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 				status.Behind = append(status.Behind, m.Node)
 			}
 		}
-		status.Leader, status.Holding = s.Leader, holding(l.partition.Holding())
+		status.Holding, status.Format = holding(l.partition.Holding()), l.partition.Format()
 		if s.Mismatch != "" {
 			status.Problem = s.Mismatch
 		}

@@ -142,6 +142,8 @@ type Raft struct {
 	Entries []*Entry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	// How far the sender has applied.
 	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The newest format that the sender knows.
+	Knows uint32 `protobuf:"varint,13,opt,name=knows,proto3" json:"knows,omitempty"`
 	// In a heartbeat: the group is idle, and the next may be a rest away.
 	Rest          bool `protobuf:"varint,15,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -262,6 +264,13 @@ func (x *Raft) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Raft) GetKnows() uint32 {
+	if x != nil {
+		return x.Knows
+	}
+	return 0
+}
+
 func (x *Raft) GetRest() bool {
 	if x != nil {
 		return x.Rest
@@ -339,7 +348,9 @@ type RollCall struct {
 	// The member that the caller's disk belongs to, if any.
 	Member uint64 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	// The newest table that the caller has heard of.
-	Members       *Members `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	Members *Members `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	// The newest format that the caller knows.
+	Knows         uint32 `protobuf:"varint,5,opt,name=knows,proto3" json:"knows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +411,13 @@ func (x *RollCall) GetMembers() *Members {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *RollCall) GetKnows() uint32 {
+	if x != nil {
+		return x.Knows
+	}
+	return 0
 }
 
 // Report answers a RollCall.
@@ -970,10 +988,11 @@ func (x *Digest) GetSum() uint64 {
 
 // State is the replica's own row in the store, written in every flush.
 type State struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Format  uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Applied *Position              `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Members *Members               `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last applied entry. Every format must keep this field, and the row's key.
+	Format  uint32    `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Applied *Position `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Members *Members  `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
 	// The stamp of the last applied entry.
 	Time    int64 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Steady  int64 `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`
@@ -1388,7 +1407,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xce\x02\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xe4\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1403,17 +1422,19 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acontext\x18\n" +
 	" \x01(\fR\acontext\x120\n" +
 	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x12\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05knows\x18\r \x01(\rR\x05knows\x12\x12\n" +
 	"\x04rest\x18\x0f \x01(\bR\x04rest\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x84\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9a\x01\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\x122\n" +
-	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\"\x94\x03\n" +
+	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x14\n" +
+	"\x05knows\x18\x05 \x01(\rR\x05knows\"\x94\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +

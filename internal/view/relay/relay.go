@@ -64,6 +64,9 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 		return api.Errorf(api.Code_CODE_MOVED, "partition %d owns the slots %d to %d, not %d to %d",
 			config.Partition, config.Slot, config.SlotEnd-1, batch.Slot, batch.SlotEnd-1)
 	}
+	if batch.Format > tx.Format {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the batch has format %d, and the partition is still at %d", batch.Format, tx.Format)
+	}
 	if batch.After > mark(tx, batch.AfterFrom, batch.AfterTerm) {
 		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.AfterFrom)
 	}

@@ -11,7 +11,7 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// Time is an entry's stamp, in milliseconds.
+// Time is an entry's stamp. Its clocks are in milliseconds.
 type Time struct {
 	// Now is log time: Unix time that never goes back, but may jump ahead.
 	Now int64
@@ -23,6 +23,8 @@ type Time struct {
 	// Ceiling is no earlier than the true time. It lies beyond Lag while clocks disagree and no
 	// majority can tell which is wrong.
 	Ceiling int64
+	// Format says by which rules the entry is applied. Whatever a later format changes must look at it.
+	Format uint32
 }
 
 // After is the first log time by which a delay has surely passed. The stamp was rounded down.
@@ -91,7 +93,7 @@ func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
-	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs}
+	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs, Format: tx.head.Format}
 	return tx
 }
 
@@ -99,7 +101,7 @@ func Open(s *store.Store) *Tx {
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.gapMs = at.Now - tx.head.NowMs
-	tx.head.NowMs, tx.head.SteadyMs = at.Now, at.Steady
+	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format
 	if tx.head.Term != term {
 		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
 	}

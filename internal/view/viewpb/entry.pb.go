@@ -72,10 +72,8 @@ func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
 // whatever is due between the commands and the polls. An empty entry only lets time pass.
 type Entry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rules by which it must be applied. A replica that does not know them stops.
-	Version uint32  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Config  *Config `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Config *Config                `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// Encoded RelayBatches from other partitions.
 	Relayed [][]byte `protobuf:"bytes,3,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	// Numbers of this partition's outgoing messages that have been applied where they were going.
@@ -120,13 +118,6 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
 	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Entry) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
 }
 
 func (x *Entry) GetConfig() *Config {
@@ -363,8 +354,10 @@ type Head struct {
 	// Some namespace has had a limit. Until then, nothing looks for one.
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
 	// At the last recovery, the counter leapt from the one to the other.
-	LeaptFrom     uint64 `protobuf:"varint,20,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
-	LeaptTo       uint64 `protobuf:"varint,21,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	LeaptFrom uint64 `protobuf:"varint,20,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
+	LeaptTo   uint64 `protobuf:"varint,21,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	// That of the last entry.
+	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +465,13 @@ func (x *Head) GetLeaptFrom() uint64 {
 func (x *Head) GetLeaptTo() uint64 {
 	if x != nil {
 		return x.LeaptTo
+	}
+	return 0
+}
+
+func (x *Head) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -752,10 +752,12 @@ type RelayBatch struct {
 	Slot    uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	SlotEnd uint32                 `protobuf:"varint,3,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	// The message for this range before the first one here, or 0 if that is known to have been applied.
-	After         uint64          `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	AfterFrom     uint32          `protobuf:"varint,1,opt,name=after_from,json=afterFrom,proto3" json:"after_from,omitempty"`
-	AfterTerm     uint64          `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
-	Messages      []*RelayMessage `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	After     uint64          `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	AfterFrom uint32          `protobuf:"varint,1,opt,name=after_from,json=afterFrom,proto3" json:"after_from,omitempty"`
+	AfterTerm uint64          `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	Messages  []*RelayMessage `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender's. A receiver that has yet to be raised to it refuses the batch.
+	Format        uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,13 +834,19 @@ func (x *RelayBatch) GetMessages() []*RelayMessage {
 	return nil
 }
 
+func (x *RelayBatch) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x89\x02\n" +
-	"\x05Entry\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xef\x01\n" +
+	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
 	"\tdelivered\x18\x04 \x03(\x04R\tdelivered\x12\x1a\n" +
@@ -860,7 +868,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xd1\x02\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xe9\x02\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -875,7 +883,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	" \x01(\bR\alimited\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x01(\x04R\tleaptFrom\x12\x19\n" +
-	"\bleapt_to\x18\x15 \x01(\x04R\aleaptTo\";\n" +
+	"\bleapt_to\x18\x15 \x01(\x04R\aleaptTo\x12\x16\n" +
+	"\x06format\x18\t \x01(\rR\x06format\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
@@ -900,7 +909,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04View\x12\x11\n" +
 	"\rVIEW_WORKFLOW\x10\x00\x12\x0e\n" +
 	"\n" +
-	"VIEW_LIMIT\x10\x01\"\xc7\x01\n" +
+	"VIEW_LIMIT\x10\x01\"\xdf\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -911,7 +920,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"after_term\x18\n" +
 	" \x01(\x04R\tafterTerm\x126\n" +
-	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessagesB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessages\x12\x16\n" +
+	"\x06format\x18\v \x01(\rR\x06formatB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_entry_proto_rawDescOnce sync.Once

@@ -1,0 +1,48 @@
+// Package format numbers what Keelson writes to disks and sends between nodes.
+//
+// One number covers the meaning of entries, the rows that they write, the files and the messages. A
+// program reads and writes every format up to its Newest, and keeps to the cluster's until an operator
+// raises that. So a change of any of them begins with raising Newest, and acts only where the format at
+// hand allows it. docs/upgrades.md is for operators, and journal/formats.md for whoever makes such a change.
+package format
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+)
+
+const (
+	// Oldest is the format in which every group begins.
+	Oldest = 1
+	// Newest is the last that this program knows.
+	Newest = 1
+)
+
+// ErrNewer is never damage: what it is about must be left as it is.
+var ErrNewer = errors.New("upgrade this program")
+
+// Check refuses something that has a format above Newest.
+func Check(what string, format uint32) error { return CheckUpTo(Newest, what, format) }
+
+// CheckUpTo is Check for a part of the program that is told what it knows.
+func CheckUpTo(newest uint32, what string, format uint32) error {
+	if format > newest {
+		return fmt.Errorf("%s has format %d, and this build knows only up to %d: %w", what, format, newest, ErrNewer)
+	}
+	return nil
+}
+
+// Build names this program by its module's version, and the commit that it was built from if that is known.
+func Build() (version, commit string) {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "", ""
+	}
+	for _, setting := range info.Settings {
+		if setting.Key == "vcs.revision" {
+			commit = setting.Value
+		}
+	}
+	return info.Main.Version, commit
+}

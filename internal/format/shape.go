@@ -1,0 +1,110 @@
+package format
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Since gives the format that brought in a field of a command or a value of one of its enums, by its full
+// name, unless that is Oldest. The test of the saved formats fails for a new one that is not listed.
+var Since = map[protoreflect.FullName]uint32{}
+
+// Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one
+// replica would apply what another ignores. A leader therefore logs only what its group's format has.
+type Shape struct {
+	name   protoreflect.FullName
+	fields []field // by number
+}
+
+type field struct {
+	since  uint32 // 0 if there is no such field
+	inner  *Shape
+	values []uint32 // of an enum: since, by number
+}
+
+// ShapeOf is slow, and Needs is not.
+func ShapeOf(message protoreflect.MessageDescriptor) *Shape {
+	return shapeOf(message, map[protoreflect.FullName]*Shape{})
+}
+
+func shapeOf(message protoreflect.MessageDescriptor, known map[protoreflect.FullName]*Shape) *Shape {
+	if s := known[message.FullName()]; s != nil {
+		return s
+	}
+	s := &Shape{name: message.FullName()}
+	known[s.name] = s
+	for i := range message.Fields().Len() {
+		d := message.Fields().Get(i)
+		f := field{since: since(d)}
+		if d.Message() != nil {
+			f.inner = shapeOf(d.Message(), known)
+		}
+		for j := 0; d.Enum() != nil && j < d.Enum().Values().Len(); j++ {
+			value := d.Enum().Values().Get(j)
+			f.values = put(f.values, int(value.Number()), since(value))
+		}
+		s.fields = put(s.fields, int(d.Number()), f)
+	}
+	return s
+}
+
+func since(d protoreflect.Descriptor) uint32 { return max(Since[d.FullName()], Oldest) }
+
+func put[T any](list []T, i int, item T) []T {
+	list = append(list, make([]T, max(i+1-len(list), 0))...)
+	list[i] = item
+	return list
+}
+
+// Needs gives the oldest format that has all which an encoded message uses. It fails for a field or a
+// value that this program does not know. It takes no memory.
+func (s *Shape) Needs(data []byte) (format uint32, err error) {
+	for format = Oldest; len(data) > 0; {
+		tag, n := varint(data)
+		number, kind := protowire.DecodeTag(tag)
+		if n < 0 || number <= 0 || int(number) >= len(s.fields) || s.fields[number].since == 0 {
+			return 0, fmt.Errorf("%s has no field %d", s.name, number)
+		}
+		f, needs := &s.fields[number], uint32(Oldest)
+		if n, needs, err = f.consume(kind, data[n:], n); err != nil {
+			return 0, fmt.Errorf("in field %d of %s: %w", number, s.name, err)
+		}
+		data, format = data[n:], max(format, f.since, needs)
+	}
+	return format, nil
+}
+
+// consume reads one value, and adds its length to that of its tag.
+func (f *field) consume(kind protowire.Type, data []byte, tagBytes int) (length int, needs uint32, err error) {
+	var n int
+	switch kind {
+	case protowire.VarintType:
+		var value uint64
+		if value, n = varint(data); f.values != nil {
+			if value >= uint64(len(f.values)) || f.values[value] == 0 {
+				return 0, 0, fmt.Errorf("there is no value %d", int64(value))
+			}
+			needs = f.values[value]
+		}
+	case protowire.BytesType:
+		var body []byte
+		if body, n = protowire.ConsumeBytes(data); f.inner != nil {
+			needs, err = f.inner.Needs(body)
+		}
+	default:
+		n = protowire.ConsumeFieldValue(0, kind, data)
+	}
+	if n < 0 {
+		return 0, 0, protowire.ParseError(n)
+	}
+	return tagBytes + n, needs, err
+}
+
+func varint(data []byte) (value uint64, n int) {
+	if len(data) > 0 && data[0] < 0x80 {
+		return uint64(data[0]), 1
+	}
+	return protowire.ConsumeVarint(data)
+}

@@ -1,0 +1,112 @@
+package trials
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+const nextFormat = format.Newest + 1
+
+// nextRelease is built from this source with one more format. In that, every entry takes a number from
+// the counter, so replicas that disagreed on the format would differ at once, and a put can have a TTL.
+var nextRelease = map[string][2]string{
+	"internal/format/format.go": {fmt.Sprint("Newest = ", format.Newest), fmt.Sprint("Newest = ", nextFormat)},
+	"internal/format/shape.go":  {"]uint32{", `]uint32{"keelson.v1.Put.ttl_ms": Newest,`},
+	"internal/view/machine.go":  {"tx.Begin(at, term)", fmt.Sprintf("if tx.Begin(at, term); tx.Format == %d { tx.Next() }", nextFormat)},
+}
+
+func (t *trial) buildNextRelease() (program string) {
+	t.Helper()
+	root, err := filepath.Abs("../../..")
+	t.check(err)
+	dir, replace := t.TempDir(), map[string]string{}
+	for name, edit := range nextRelease {
+		source, err := os.ReadFile(filepath.Join(root, name))
+		if t.check(err); !strings.Contains(string(source), edit[0]) {
+			t.Fatalf("%s no longer has %q", name, edit[0])
+		}
+		edited := filepath.Join(dir, filepath.Base(name))
+		replace[filepath.Join(root, name)] = edited
+		t.check(os.WriteFile(edited, []byte(strings.Replace(string(source), edit[0], edit[1], 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	t.check(err, os.WriteFile(filepath.Join(dir, "overlay"), overlay, 0o600))
+	program = filepath.Join(dir, "keelson")
+	if output, err := exec.Command("go", "build", "-C", root, "-overlay", filepath.Join(dir, "overlay"), "-o", program, "./"+process.Keelson).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return program
+}
+
+func (t *trial) restartAs(program string, nodes ...*cluster.Node) {
+	t.Helper()
+	for _, n := range nodes {
+		n.Program = program
+		t.check(n.Terminate(), n.Start(t.ctx), t.AwaitCaughtUp(t.ctx))
+	}
+}
+
+func (t *trial) awaitFormat(want uint32) {
+	t.Helper()
+	t.await(fmt.Sprint("every replica has format ", want), func() bool {
+		return !slices.ContainsFunc(t.status().Nodes, func(n *api.NodeStatus) bool {
+			return n.Error != "" || slices.ContainsFunc(n.Replicas, func(r *api.ReplicaStatus) bool { return r.Format != want })
+		})
+	})
+}
+
+func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Partitions: 2})
+	next := t.buildNextRelease()
+	load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues, chaos.Errands, t.work())
+	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.connect(t.Nodes[0]).With(t.ctx), "k", "v") }
+
+	t.restartAs(next, t.Nodes[:2]...)
+	t.progress(load)
+	t.requireSays(t.command("upgrade", nextFormat, "--force"), "node 3 knows only up to format")
+	t.restartAs(next, t.Nodes[2])
+	t.progress(load)
+	if err := useNewField(); !errors.Is(err, keelson.ErrInvalid) || !strings.Contains(err.Error(), "keelson cluster upgrade") {
+		t.Fatalf("a command of the next format gave %v", err)
+	}
+	t.restartAs("", t.Nodes[:2]...)
+	t.progress(load)
+	t.awaitFormat(format.Newest)
+
+	t.restartAs(next, t.Nodes[:2]...)
+	t.check(t.Nodes[2].Kill())
+	t.requireSays(t.command("upgrade", nextFormat, "--force"), "node 3 does not say")
+	t.check(t.Nodes[2].Start(t.ctx))
+	t.operate("upgrade", nextFormat, "--force")
+	t.check(useNewField())
+	t.awaitFormat(nextFormat)
+	t.progress(load)
+
+	// Going back is now refused, and harms nothing.
+	n := t.Nodes[0]
+	member := t.replica(n).MemberId
+	old, err := process.Program(process.Keelson)
+	t.check(err, n.Terminate())
+	t.requireSays(exec.CommandContext(t.ctx, old, "node", "--dir", n.Dir, "--listen", n.Addr), "upgrade this program")
+	t.check(n.Start(t.ctx), t.AwaitCaughtUp(t.ctx))
+	if t.replica(n).MemberId != member {
+		t.Error("the replica was rebuilt")
+	}
+	t.judge(load, history.Durable, history.Linearizable)
+}
