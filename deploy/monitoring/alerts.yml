@@ -161,13 +161,13 @@ groups:
           summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} are ready, and no worker takes any"
           runbook: docs/monitoring.md#keelsonnoworker
 
-      - alert: KeelsonRunsFailing
-        expr: sum by (job, namespace, workflow) (keelson_runs_failing) > 0
-        for: 15m
+      - alert: KeelsonRunsStuck
+        expr: sum by (job, namespace, workflow) (keelson_runs_stuck) > 0
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} keep failing"
-          runbook: docs/monitoring.md#keelsonrunsfailing
+          runbook: docs/monitoring.md#keelsonrunsstuck
 
       - alert: KeelsonRunsPaused
         expr: sum by (job, namespace, workflow) (keelson_runs{status="paused"}) > 0

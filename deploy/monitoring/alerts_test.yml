@@ -203,12 +203,12 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'keelson_runs_failing{workflow="bad"}', values: 3x30}
-      - {series: 'keelson_runs_failing{workflow="good"}', values: 3x10 0 3x18}
+      - {series: 'keelson_runs_stuck{workflow="bad"}', values: 3x30}
+      - {series: 'keelson_runs_stuck{workflow="good"}', values: 3x15 0 3x13}
     promql_expr_test:
       - expr: count by (alertname, workflow) (ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{labels: '{alertname="KeelsonRunsFailing",workflow="bad"}', value: 1}]
+        exp_samples: [{labels: '{alertname="KeelsonRunsStuck",workflow="bad"}', value: 1}]
 
   - interval: 1m
     input_series:

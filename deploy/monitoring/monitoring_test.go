@@ -119,9 +119,10 @@ func runErrand(run *keelson.Run, fate string) (string, error) {
 	if fate == "wait" {
 		return "", keelson.Sleep(run, "wait", time.Hour)
 	}
+	notYet := errors.New("not yet")
 	return keelson.Call(run, "call", func(context.Context, string) (string, error) {
-		return "", map[string]error{"fail": keelson.Permanent(errors.New("no")), "retry": errors.New("not yet")}[fate]
-	}, keelson.StepOptions{FirstDelay: time.Hour})
+		return "", map[string]error{"fail": keelson.Permanent(errors.New("no")), "retry": notYet, "stick": notYet}[fate]
+	}, map[string]keelson.StepOptions{"retry": {FirstDelay: time.Hour}, "stick": {FirstDelay: time.Millisecond}}[fate])
 }
 
 // populate leaves something of each kind to count.
@@ -133,7 +134,7 @@ func populate(t *testing.T, cluster *nodetest.Cluster) {
 	var working sync.WaitGroup
 	working.Go(func() { _ = worker.Run(t.Context()) })
 	t.Cleanup(working.Wait)
-	for i, fate := range []string{"complete", "complete", "fail", "retry", "wait", "wait", "wait"} {
+	for i, fate := range []string{"complete", "complete", "fail", "retry", "stick", "wait", "wait"} {
 		must(errand.Start(now, fmt.Sprint("errand-", i), fate, keelson.StartOptions{}).Get())
 	}
 	must(keelson.NewWorkflow[string, string]("unserved").Start(now, "lonely", "", keelson.StartOptions{}).Get())
@@ -160,11 +161,12 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 		`sum(up) == 3`, `sum(keelson_ready) == 3`, `sum(keelson_replica_leads) == 3`, `sum(keelson_replica_role{role="follower"}) == 6`,
 		`sum(keelson_runs_started_total) > 0 <= 8`, `sum(keelson_steps_total) > 0 <= 10`,
 		`sum(keelson_runs_ended_total{status=~"completed|failed"}) > 0 <= 3`,
-		`sum(keelson_runs{workflow="errand"}) == 4`, `sum(keelson_runs_failing) == 1`, `sum(keelson_runs{status="ready"}) == 1`,
+		`sum(keelson_runs{workflow="errand"}) == 4`, `sum(keelson_runs_failing) == 2`, `sum(keelson_runs_stuck) == 1`,
+		`sum(keelson_runs{status="ready"}) == 1`,
 		`sum(keelson_queue_jobs{status="ready"}) == 4`, `sum(keelson_queue_jobs{status="dead"}) == 1`, `max(keelson_queue_oldest_seconds) > 1`,
 		`sum(keelson_refusals_total{code="lease_lost"}) > 0`, `sum(keelson_commit_seconds_sum) > 0`, `min(keelson_fsync_seconds_count) > 0`,
 		`min(keelson_certificate_expiry_timestamp_seconds) > time()`, `min(keelson_disk_free_bytes) > 0`,
-		`count(ALERTS{alertname=~"Keelson(NoWorker|RunsFailing|DeadLetters)"}) == 3`, `count(rate(keelson_ready[1m])) == 3`,
+		`count(ALERTS{alertname=~"Keelson(NoWorker|RunsStuck|DeadLetters)"}) == 3`, `count(rate(keelson_ready[1m])) == 3`,
 	} {
 		cluster.Await(fact, func() bool { return p.query(fact) != "" })
 	}

@@ -31,6 +31,7 @@ func (g *globals) workflowDescribe() *cobra.Command {
 				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
 				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
 				field{"steps done", run.Steps}, field{"generation", unlessZero(run.Generation)}, field{"parent", run.ParentRunId},
+				field{"trace", run.Trace.GetTraceparent()},
 				field{"created", stamp(run.CreatedAtMs)}, field{"ended", stamp(run.EndedAtMs)}, field{"result", brief(run.Result)})...)
 			if err != nil || s.json || run.Failure.GetKind() != api.Failure_KIND_PANIC {
 				return err

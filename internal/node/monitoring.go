@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node/hosting"
@@ -16,8 +18,12 @@ import (
 	"keelson.dev/keelson/internal/node/rpc"
 )
 
-// readyTime is how long a probe waits for the node to catch up. Kubernetes gives one a second.
-const readyTime = 800 * time.Millisecond
+const (
+	// probeTime is how long a probe waits for the node to catch up. Kubernetes gives one a second.
+	probeTime = 800 * time.Millisecond
+	// lookTime is how long the node goes on looking after that, since distant leaders take longer to ask.
+	lookTime = 10 * time.Second
+)
 
 // readiness is whether a rolling restart may go on to the next node: this one is a member, is not
 // stopping, and has caught up since it started.
@@ -26,22 +32,28 @@ const readyTime = 800 * time.Millisecond
 // its last node out of a load balancer, though that still serves all the other partitions.
 type readiness struct {
 	caughtUp atomic.Bool
-	// looking lets one probe at a time ask other nodes, since anybody may probe.
-	looking sync.Mutex
+	// looking has all probes share the questions to other nodes, since anybody may probe.
+	looking singleflight.Group
 }
 
-func (n *Node) ready(ctx context.Context) bool {
+func (n *Node) ready() bool {
 	m, r := n.member.Load(), &n.readiness
 	if m == nil || n.stopping.Load() {
 		return false
 	}
-	if !r.caughtUp.Load() && r.looking.TryLock() {
-		defer r.looking.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, readyTime)
+	if r.caughtUp.Load() {
+		return true
+	}
+	looked := r.looking.DoChan("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(n.ctx, lookTime)
 		defer cancel()
-		if directory.AwaitCaughtUp(ctx, m.lookAtOwnPart, nil) == nil {
-			r.caughtUp.Store(true)
-		}
+		err := directory.AwaitCaughtUp(ctx, m.lookAtOwnPart, nil)
+		r.caughtUp.CompareAndSwap(false, err == nil)
+		return nil, err
+	})
+	select {
+	case <-looked:
+	case <-time.After(probeTime):
 	}
 	return r.caughtUp.Load()
 }
@@ -71,7 +83,7 @@ func (m *member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) 
 
 // serveReady tells strangers nothing but yes or no. `keelson cluster status` says why.
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
-	if n.ready(r.Context()) {
+	if n.ready() {
 		serveLive(w, r)
 	} else {
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
@@ -101,7 +113,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}
 	}
-	reading.Ready = n.ready(ctx)
+	reading.Ready = n.ready()
 	if usage, err := n.cfg.FS.GetDiskUsage(n.cfg.Dir); err == nil {
 		reading.Disk = &usage
 	}

@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -120,4 +122,22 @@ func TestManyNamesMakeFewSeriesAndHideNobody(t *testing.T) {
 		push("large", 250*(i+1), 250)
 	}
 	expect(`census_cut{partition="1"} 1`)
+}
+
+func TestAScrapeReportsALoopThatHangs(t *testing.T) {
+	t.Parallel()
+	var clock sync.RWMutex // A lone leader reads it at every turn.
+	cluster := nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) {
+		cfg.Now = func() time.Time {
+			clock.RLock()
+			defer clock.RUnlock()
+			return time.Now()
+		}
+	}})
+	connect(t, cluster.Addrs...).put("key", "there is a leader")
+	clock.Lock()
+	defer clock.Unlock()
+	if text := fetch(t, cluster.Addrs[0], "/metrics"); !strings.Contains(text, `keelson_replica_role{partition="1",role="stopped"} 1`) {
+		t.Errorf("the metrics are:\n%s", text)
+	}
 }

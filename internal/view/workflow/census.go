@@ -1,12 +1,21 @@
 package workflow
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// Until it ends, a run is in the census column that has the number of its status, and may be in this one too.
-const failingColumn = 0
+// Until it ends, a run is in the census column that has the number of its status, and may be in these too.
+const (
+	failingColumn = 0
+	stuckColumn   = 7
+)
+
+// stuckAfter is how many failures in a row are more than bad luck. A busy workflow always has runs with fewer.
+const stuckAfter = 5
 
 func (r *run) columns() state.Columns {
 	if !r.started() || r.ended() {
@@ -15,6 +24,9 @@ func (r *run) columns() state.Columns {
 	columns := state.Columns(1) << r.status()
 	if r.failing() {
 		columns |= 1 << failingColumn
+		if r.Panics >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter }) {
+			columns |= 1 << stuckColumn
+		}
 	}
 	return columns
 }
@@ -22,20 +34,21 @@ func (r *run) columns() state.Columns {
 // Population is one workflow's runs that have not ended.
 type Population struct {
 	Ready, Running, Waiting, Paused int64
-	// Failing are those of them that are backing off, or repeating a step that has failed.
-	Failing int64
+	// Failing are those of them that are backing off, or repeating a step that has failed. Stuck ones have failed again and again.
+	Failing, Stuck int64
 }
 
 // Add adds another partition's share.
 func (p *Population) Add(q Population) {
-	*p = Population{p.Ready + q.Ready, p.Running + q.Running, p.Waiting + q.Waiting, p.Paused + q.Paused, p.Failing + q.Failing}
+	*p = Population{p.Ready + q.Ready, p.Running + q.Running, p.Waiting + q.Waiting, p.Paused + q.Paused, p.Failing + q.Failing, p.Stuck + q.Stuck}
 }
 
 // PopulationOf reads a workflow's row in the census.
 func PopulationOf(c state.Counts) Population {
 	return Population{
 		Ready: c[api.RunStatus_RUN_STATUS_READY], Running: c[api.RunStatus_RUN_STATUS_RUNNING],
-		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED], Failing: c[failingColumn],
+		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED],
+		Failing: c[failingColumn], Stuck: c[stuckColumn],
 	}
 }
 
