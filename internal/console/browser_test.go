@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -81,49 +80,53 @@ func (b *browser) open(page string, params ...string) {
 	b.do(chromedp.Navigate(b.site + console.Path + "#/" + page + "?" + query.Encode()))
 }
 
-// see waits until the page has all of the texts, with any white space as one blank. Then each of its controls must have a name.
-func (b *browser) see(texts ...string) {
+// await waits until a function of the page's text and of args holds. Then each control on the page must have a name.
+func (b *browser) await(holds string, args ...string) {
 	b.t.Helper()
-	complaint := eval[string](b, `(texts, patience) => new Promise((resolve) => {
+	complaint := eval[string](b, `(args, patience) => new Promise((resolve) => {
 		const shown = () => document.body.innerText.replace(/\s+/g, " ");
 		const observer = new MutationObserver(look);
 		observer.observe(document, { subtree: true, childList: true, characterData: true, attributes: true });
-		setTimeout(() => resolve("it shows: " + shown().slice(0, 4000)), patience);
+		setTimeout(() => resolve("the page shows: " + shown().slice(0, 4000)), patience);
 		look();
 		function look() {
-			if (!texts.every((text) => shown().includes(text))) return;
+			if (!(`+holds+`)(shown(), args)) return;
 			observer.disconnect();
-			const controls = [...document.querySelectorAll("a, button, input, select, textarea")];
-			const nameless = controls.find((control) => !(control.labels?.length || control.textContent));
+			const nameless = [...`+controls+`].find((control) => !(control.labels?.length || control.textContent));
 			resolve(nameless ? "this has no name: " + nameless.outerHTML : "");
 		}
-	})`, texts, patience.Milliseconds())
+	})`, args, patience.Milliseconds())
 	if complaint != "" {
-		b.t.Fatalf("looked for %q, and %s", texts, complaint)
+		b.t.Fatalf("waited for %q, and %s", args, complaint)
 	}
 }
 
-func (b *browser) text() string {
+const (
+	controls = `document.querySelectorAll("a, button, input, select, textarea")`
+	nameOf   = `((control) => (control.labels?.[0] ?? control).innerText.trim())`
+)
+
+// see waits until the page has all of the texts, with any white space as one blank, and none of those that begin with "no:".
+func (b *browser) see(texts ...string) {
 	b.t.Helper()
-	return eval[string](b, `() => document.body.innerText`)
+	b.await(`(shown, texts) => texts.every((text) => (text.startsWith("no:") ? !shown.includes(text.slice(3)) : shown.includes(text)))`, texts...)
 }
 
 // reach presses Tab until the control with this name has the focus, and shows it.
 func (b *browser) reach(name string) {
 	b.t.Helper()
-	b.see(name)
+	b.await(`(_, [name]) => [...`+controls+`].map(`+nameOf+`).includes(name)`, name)
 	const mostStops = 200
 	for range mostStops {
 		if eval[bool](b, `(name) => {
 			const control = document.activeElement;
-			return control.matches(":not(h1):focus-visible") && getComputedStyle(control).outlineStyle !== "none" &&
-				(control.labels?.[0] ?? control).innerText.trim() === name;
+			return control.matches(":not(h1):focus-visible") && getComputedStyle(control).outlineStyle !== "none" && `+nameOf+`(control) === name;
 		}`, name) {
 			return
 		}
 		b.do(chromedp.KeyEvent(kb.Tab))
 	}
-	b.t.Fatalf("Tab does not lead to %q in: %s", name, b.text())
+	b.t.Fatalf("Tab does not lead to %q", name)
 }
 
 func (b *browser) press(name string) {
@@ -143,11 +146,4 @@ func (b *browser) fill(label, text string) {
 func (b *browser) submit(label, text string) {
 	b.t.Helper()
 	b.fill(label, text+kb.Enter)
-}
-
-func (b *browser) lacks(text string) {
-	b.t.Helper()
-	if shown := b.text(); strings.Contains(shown, text) {
-		b.t.Fatalf("the page should not have %q: %s", text, shown)
-	}
 }

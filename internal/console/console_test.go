@@ -102,8 +102,7 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 	s.do(chromedp.Navigate(s.site)) // which leads to the console
 	s.see("booking 0 0 0 0 3")
 	s.do(chromedp.KeyEvent("der-1" + kb.Enter))
-	s.see("Waiting for the signal accepted until")
-	s.lacks("order-2")
+	s.see("Waiting for the signal accepted until", "no:order-2")
 	s.press("{truck-1}/order-1")
 	s.see("Timeline", "reserve commit", "put free/{truck-1} version", "announce commit", "append shipper/acme at offset", "binary")
 
@@ -187,8 +186,7 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 	s.press("Runs")
 	s.see("unserved no worker")
 	s.press("Failing")
-	s.see("panic flow failing")
-	s.lacks("lonely")
+	s.see("panic flow failing", "no:lonely")
 	s.press("Terminated")
 	s.see("No run matches.")
 }
@@ -223,8 +221,7 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 		s.check(keelson.NewKeys[int]("k").Put(s.now, fmt.Sprint(100+i), i))
 	}
 	s.press("Keys")
-	s.see("k149 49")
-	s.lacks("k150")
+	s.see("k149 49", "no:k150")
 	s.press("Show more")
 	s.see("k149 49", "k150 50", "k159 59")
 	s.submit("Namespace", "другой")
@@ -249,10 +246,7 @@ func TestThePlotsShowWhatTheClusterDoes(t *testing.T) {
 		}
 	}()
 	t.Cleanup(func() { <-stopped })
-	s.cluster.Await("a rate and a latency", func() bool {
-		shown := strings.Join(strings.Fields(s.text()), " ")
-		return !strings.Contains(shown, "commands 0") && !strings.Contains(shown, "p99 –")
-	})
+	s.see("no:commands 0", "no:p99 –")
 	if paths := eval[[]string](s.browser, `() => [...document.querySelectorAll(".plot path")].map((path) => path.getAttribute("d"))`); len(paths) != 4 ||
 		strings.Count(strings.Join(paths, ""), "M") < 4 {
 		t.Errorf("the lines are %q", paths)

@@ -45,7 +45,7 @@ func TestUsersDataIsOnlyEverText(t *testing.T) {
 	inert("has failed once with "+shown, "put "+shown, "append "+shown)
 	// Each list must also lead to its item, whatever the name has in it.
 	for list, item := range map[string]string{
-		"runs": "has failed once with " + shown, "queues": "1 " + shown, "streams": "Records 1", "groups": "Lag 1", "keys": "Value " + shown,
+		"runs": "Timeline", "queues": "1 " + shown, "streams": "Records 1", "groups": "Lag 1", "keys": "Value " + shown,
 	} {
 		s.open(list)
 		inert(shown)
@@ -103,8 +103,7 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 
 	s.open("run", "name", "r1")
 	s.submit("Token", "a guess")
-	s.see("Sign in", "This cluster has no such token.")
-	s.lacks("flow")
+	s.see("Sign in", "This cluster has no such token.", "no:flow")
 	s.submit("Token", secret)
 	s.see("night shift · read", "No worker serves flow")
 	if kept := eval[string](s.browser, `() => location.href + document.cookie + JSON.stringify(localStorage) + document.documentElement.outerHTML`); strings.Contains(kept, secret) {
@@ -125,6 +124,5 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	s.submit("Token", secret)
 	s.see("Timeline")
 	must(tokens.Revoke(t.Context(), &api.RevokeToken{Name: "night shift"}))(t)
-	s.see("Sign in", "revoked")
-	s.lacks("Timeline")
+	s.see("Sign in", "revoked", "no:Timeline")
 }

@@ -4,3 +4,5 @@ import "time"
 
 // SkewClock makes the Driver's clock wrong.
 func (d *Driver) SkewClock(by time.Duration) { d.clockMs.Store(by.Milliseconds()) }
+
+const SearchTime = searchTime

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -57,7 +58,8 @@ func TestStreamsAndGroupsAreListedByName(t *testing.T) {
 
 func TestASearchFindsAFewRunsAmongMoreThanOneAnswerPassesOver(t *testing.T) {
 	t.Parallel()
-	c := connect(t, nil, nodetest.Start(t, nodetest.Options{Partitions: 2}).Addrs...)
+	cluster := nodetest.Start(t, nodetest.Options{Partitions: 2})
+	c := connect(t, nil, cluster.Addrs...)
 	const batches = 100
 	for batch := range batches {
 		var starts []*api.Effect
@@ -69,13 +71,31 @@ func TestASearchFindsAFewRunsAmongMoreThanOneAnswerPassesOver(t *testing.T) {
 	if counts := must(c.CountRuns(c.ctx, "", &api.CountRuns{}))(t).Workflows; len(counts) != 1 || counts[0].Ready != batches*api.MaxOperations {
 		t.Errorf("counted %v", counts)
 	}
-	found := map[string]int{}
-	for run, err := range c.Runs(c.ctx, "", &api.ListRuns{IdContains: "/7.", Limit: api.MaxPage}) {
-		found[must(run, err)(t).RunId]++
+	slow := connect(t, &tap{onAnswer: func(*request, *api.Answer) bool {
+		time.Sleep(driver.SearchTime / 2)
+		return true
+	}}, cluster.Addrs...)
+	search, found := &api.ListRuns{IdContains: "/7.", Limit: api.MaxPage}, map[string]int{}
+	first := must(slow.ListRuns(slow.ctx, "", search))(t)
+	if search.Page = first.NextPage; len(search.Page) == 0 || first.ReachedMs == 0 {
+		t.Fatalf("a slow search did not stop to tell how far it had come: %v", first)
+	}
+	for _, run := range append(first.Runs, must(laterRuns(c, search))(t)...) {
+		found[run.RunId]++
 	}
 	for batch := range batches {
 		if id := fmt.Sprintf("{%d}/7.", batch); found[id] != 1 || len(found) != batches {
 			t.Fatalf("found %s %d times, among %d", id, found[id], len(found))
 		}
 	}
+}
+
+// laterRuns follows a page token to the end.
+func laterRuns(c client, list *api.ListRuns) (runs []*api.RunInfo, err error) {
+	for len(list.Page) > 0 && err == nil {
+		var page *api.ListRunsResult
+		page, err = c.ListRuns(c.ctx, "", list)
+		runs, list.Page = append(runs, page.GetRuns()...), page.GetNextPage()
+	}
+	return runs, err
 }

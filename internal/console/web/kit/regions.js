@@ -35,11 +35,11 @@ export function live(page, draw, everyMs = () => 1000) {
 }
 
 // paged is a table that grows on request. load takes a cursor, or nothing at first, and gives
-// {items, next, progress}. It may give no items and still have a next.
+// {items, next, progress, enough}. It may give no items and still have a next, and is then called again unless that is enough.
 export function paged(page, { columns, load, nothing }) {
   const [rows, foot] = [table(columns, []), h("div.foot")];
   const body = rows.tBodies[0];
-  let cursor, progress;
+  let cursor, progress, enough;
   const more = async () => {
     const [before, began, asked] = [body.rows.length, Date.now(), foot.contains(document.activeElement)];
     let failure;
@@ -48,9 +48,9 @@ export function paged(page, { columns, load, nothing }) {
         patch(foot, loading(progress));
         rows.hidden = body.rows.length === 0;
         const got = await load(cursor);
-        ({ next: cursor, progress } = got);
+        ({ next: cursor, progress, enough } = got);
         body.append(...(got.items ?? []).map((item) => row(columns, item)));
-      } while (cursor && body.rows.length - before < pageSize && Date.now() - began < patienceMs);
+      } while (cursor && !enough && body.rows.length - before < pageSize && Date.now() - began < patienceMs);
     } catch (error) {
       failure = problem(error);
     }

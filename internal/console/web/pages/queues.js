@@ -24,16 +24,17 @@ const columns = [
 ];
 
 export function queues(page) {
+  const { prefix } = page.params;
   // A queue exists only while it has a job. One that keeps up would come and go, so it stays here once it has been seen.
   let seen = [];
   const draw = async () => {
-    const { queues = [], more } = await page.call("Queues/List", { prefix: page.params.prefix, limit: listed });
+    const { queues = [], more } = await page.call("Queues/List", { prefix, limit: listed });
     const now = new Map(queues.map((queue) => [queue.queue, queue]));
     seen = more ? [...now.keys()] : [...new Set([...now.keys(), ...seen])].slice(0, listed).sort();
-    if (seen.length === 0) return card(null, empty("No queue here has a job now."));
+    if (seen.length === 0) return card(null, empty("No queue here has a job now.", prefix && [" You can watch ", link("queue", prefix), " all the same."]));
     return card(null,
       h("div.rows", table(columns, seen.map((queue) => now.get(queue) ?? { queue, jobs: {} }))),
-      more && empty(`These are the first ${listed}. Search by name for the others.`));
+      h("p.foot.quiet", more ? `These are the first ${listed}. Search by name for the others.` : "A queue shows here once it has a job."));
   };
   return [heading("Queues"), prefixSearch("queues", page.params), live(page, draw, () => 2000)];
 }

@@ -3,7 +3,7 @@
 import { href, link } from "../kit/address.js";
 import { latin1, unlessAbsent } from "../kit/api.js";
 import { h } from "../kit/dom.js";
-import { plural, time, word } from "../kit/format.js";
+import { num, plural, time, word } from "../kit/format.js";
 import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
@@ -12,20 +12,21 @@ import { gist, hasEnded, statusBadge, verdict } from "./verdict.js";
 
 export function run(page) {
   const runId = page.params.name;
-  // A history may be megabytes, so it is fetched again only when the run has moved.
+  // A history may be megabytes, so it is fetched again only when the run has moved, and a long one less often.
   const progress = (run) => [run.createdAtMs, run.generation, run.steps].join();
-  let history;
+  let history, fetchedSteps;
   const draw = async () => {
+    fetchedSteps = 0;
     let run = await unlessAbsent(page.call("Workflows/Describe", { runId }));
     if (!run) return absent(runId);
     if (!history || progress(history.run) !== progress(run)) {
       // One that is too large to send must not keep the run's state from its reader.
       history = await page.call("Workflows/History", { runId }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
-      run = history.run;
+      [run, fetchedSteps] = [history.run, num(history.run.steps)];
     }
     return [banner(page, run), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
   };
-  return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw)];
+  return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw, () => 1000 + fetchedSteps)];
 }
 
 function absent(id) {

@@ -76,7 +76,7 @@ function search(page) {
   return async (cursor) => {
     if (lookUp && !cursor) {
       const run = await unlessAbsent(page.call("Workflows/Describe", { runId: id }));
-      return { items: run && [run], next: {}, progress: "Searching…" };
+      return run ? { items: [run], next: {}, enough: true, progress: "Other ids may contain this one." } : { next: {}, progress: "Searching…" };
     }
     const { runs = [], nextPage, reachedMs } = await page.call("Workflows/List", { ...request, ...cursor });
     return {

@@ -48,7 +48,7 @@ export function verdict(run) {
   if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing)], unserved);
   if (status === "ready") return say("idle", "Ready, and in line for a worker.", "If this lasts, the workers are full: add more.");
   if (run.wakeAtMs) return say("idle", ["Waiting to start at ", when(run.wakeAtMs), "."], unserved);
-  if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved);
+  if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved || (steps.length > 1 && "Other branches wait too: the timeline has them."));
   return say("busy", run.worker ? ["Running on the worker ", name(run.worker), "."] : "Its worker has gone, and another is about to take over.");
 }
 
@@ -73,6 +73,7 @@ export function awaited(step) {
     return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(step.wakeAtMs)];
   }
   if (step.remote) return ["Committing ", name(step.name), " in another partition."];
+  if (word(step.kind) !== "wait") return ["Step ", name(step.name), " was put off until ", when(step.wakeAtMs), ": ", quote(step.lastError), "."];
   const causes = [step.signal && ["the signal ", name(step.signal)], step.childRunId && ["the child ", link("run", step.childRunId)]].filter(Boolean);
   if (causes.length === 0) return step.wakeAtMs ? ["Sleeping until ", when(step.wakeAtMs), "."] : "Waiting until it is canceled.";
   return ["Waiting for ", causes[0], causes[1] && [" or ", causes[1]], step.wakeAtMs ? [" until ", when(step.wakeAtMs), "."] : ", with no deadline."];
