@@ -137,7 +137,7 @@ func TestAScrapeReportsALoopThatHangs(t *testing.T) {
 	connect(t, cluster.Addrs...).put("key", "there is a leader")
 	clock.Lock()
 	defer clock.Unlock()
-	if text := fetch(t, cluster.Addrs[0], "/metrics"); !strings.Contains(text, `keelson_replica_role{partition="1",role="stopped"} 1`) {
-		t.Errorf("the metrics are:\n%s", text)
-	}
+	cluster.Await("the replica to count as stopped", func() bool { // The first scrape may be answered in the turn that hangs.
+		return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), `keelson_replica_role{partition="1",role="stopped"} 1`)
+	})
 }
