@@ -121,7 +121,7 @@ func TestTheStatusOfAThousandNodesShowsWhatNeedsAttention(t *testing.T) {
 		return strings.Join(strings.FieldsFunc(out.String(), func(r rune) bool { return r == ' ' }), " ")
 	}
 	brief := show(false)
-	for _, want := range []string{"777 node:777 - silent 1 0 connection refused", "501 node:501 - draining", " 777 unreachable", "drain node 501"} {
+	for _, want := range []string{"777 node:777 - silent 1 0 - connection refused", "501 node:501 - draining", " 777 unreachable", "drain node 501"} {
 		if !strings.Contains(brief, want) {
 			t.Errorf("it lacks %q:\n%s", want, brief)
 		}
