@@ -218,7 +218,7 @@ func (x *Limit) GetBurst() uint32 {
 
 type SetLimitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the changes to the namespace's limits. See ListLimits.min_version.
+	// Rises with each change to the namespace's limits. See ListLimits.min_version.
 	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

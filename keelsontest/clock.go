@@ -85,6 +85,7 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 	e.mu.Lock()
 	queues := maps.Clone(e.queues)
 	e.mu.Unlock()
+	var held uint64
 	for _, queue := range queues {
 		if queue == "" {
 			continue
@@ -94,6 +95,7 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 			return s, err
 		}
 		s.busy, s.delayed = s.busy || jobs.Ready > 0, s.delayed+jobs.Waiting
+		held += jobs.Held
 	}
 	for run, err := range e.Client.Runs(ctx, keelson.RunFilter{}) {
 		if err != nil {
@@ -101,8 +103,15 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 		}
 		_, handled := queues[run.Workflow]
 		s.busy = s.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
-		s.runs = append(s.runs, run)
+		if s.runs = append(s.runs, run); run.HeldBy != nil {
+			held++
+		}
 	}
+	stopped, err := e.stoppedByLimits(ctx, s.runs, queues)
+	if err != nil {
+		return s, err
+	}
+	s.busy = s.busy || held > stopped // The rest are about to go on.
 	for schedule, err := range e.Client.Schedules(ctx) {
 		if err != nil {
 			return s, err
@@ -110,6 +119,28 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 		s.schedules = append(s.schedules, schedule)
 	}
 	return s, nil
+}
+
+// stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
+// run's end a moment later, so one that counts more runs than there are has not.
+func (e *Env) stoppedByLimits(ctx context.Context, runs []keelson.RunInfo, queues map[string]string) (stopped uint64, err error) {
+	for usage, err := range e.Client.Usage(ctx, keelson.UsageFilter{Held: true}) {
+		if err != nil {
+			return 0, err
+		}
+		var active uint64
+		for _, run := range runs {
+			under := run.Workflow == usage.Workflow || usage.Queue != "" && queues[run.Workflow] == usage.Queue
+			held := run.HeldBy != nil && *run.HeldBy == usage.LimitInfo
+			if under && !held && run.EndedAt.IsZero() && (usage.Key == "" || usage.Key == run.FairnessKey) {
+				active++
+			}
+		}
+		if usage.AtRate || usage.AtConcurrency && active >= usage.Active {
+			stopped += usage.Held
+		}
+	}
+	return stopped, nil
 }
 
 func (s scene) hasEnded(runID string) bool {

@@ -180,3 +180,20 @@ func TestForkKeepsTheTimeAndRandomnessOfItsPrefixAndGetsNewKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestTheClockWaitsForARunThatALimitIsAboutToLetBegin(t *testing.T) {
+	env := keelsontest.New(t, keelsontest.Options{})
+	ctx, report := t.Context(), hoursSince(env.Now())
+	flow.Handle(env.Worker, func(run *keelson.Run, in string) (string, error) {
+		began, err := report(run, in)
+		return began, errors.Join(err, keelson.Sleep(run, "rest", 2*time.Hour))
+	})
+	check(t, flow.SetLimit(ctx, env.Client, keelson.Limit{Concurrency: 1}))
+	for _, id := range []string{"first", "second", "third"} {
+		check(t, flow.Start(env.Client.With(ctx), id, id, keelson.StartOptions{}).Err())
+	}
+	env.Sleep(24 * time.Hour)
+	got, err := flow.Await(ctx, env.Client, "third")
+	check(t, err)
+	want(t, "the third run", got, "third after 4")
+}

@@ -236,6 +236,7 @@ func configure(tx *state.Tx, config *viewpb.Config) {
 	}
 	if tx.Config().Recovered != recovered {
 		workflow.OpenInquest(tx)
+		limit.AskAgain(tx)
 	}
 }
 
@@ -264,7 +265,7 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Sweep(tx, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
-	case limit.Gates, limit.Reviews:
+	case limit.Gates, limit.Reviews, limit.Reminders:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Inquests:
 		return workflow.Due(tx, row, at, executeGuarded)

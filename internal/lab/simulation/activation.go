@@ -38,12 +38,18 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 		if i == len(steps)-1 {
 			a.ending = finish
 		}
+		if a.ending != nil && s.kind == call {
+			t.c.noteEnding(r)
+		}
 		event := a.take(t, s, &api.Place{Number: uint32(i)})
 		if event.GetFailure().GetKind() == api.Failure_KIND_CANCELED {
 			finish.Outcome = &api.Finish_Failure{Failure: event.Failure}
 			a.take(t, r.undo, &api.Place{Number: uint32(i + 1)})
 			break
 		}
+	}
+	if !a.left {
+		t.c.noteEnding(r)
 	}
 	a.leave(t, &api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
 }

@@ -45,6 +45,7 @@ const (
 	requestsOnce = "requests apply once"
 	timers       = "no early timers"
 	oneInstant   = "backups are of one instant"
+	bounds       = "limits hold"
 	agreement    = "replicas agree"
 	progress     = "progress"
 	protocol     = "expected answers"
@@ -89,6 +90,7 @@ type cluster struct {
 	jobs    jobs
 	runs    runs
 	backups backups
+	limits  limits
 
 	// serial numbers tags, tokens and moments.
 	serial uint64

@@ -33,12 +33,15 @@ type jobLease struct {
 func newJobs() jobs { return jobs{all: map[string]*job{}} }
 
 func (t *task) pushJob() {
+	if t.c.crowded() {
+		return
+	}
 	c, payload := t.c, t.c.token("job")
 	j := &job{route: pick(c, c.routes)}
 	c.jobs.all[payload] = j
 	push := &api.Push{
 		Queue: jobQueue, Payload: []byte(payload), Route: j.route, MaxAttempts: 1 << 20,
-		DelayMs: pick(c, []int64{0, 0, 0, 300}), Priority: c.Rand.Uint32N(2), FairnessKey: pick(c, []string{"", "a", "b"}),
+		DelayMs: pick(c, []int64{0, 0, 0, 300}), Priority: c.Rand.Uint32N(2), FairnessKey: pick(c, fairnessKeys),
 	}
 	if c.Chance(0.2) {
 		push.OrderKey = within(j.route, "order")
@@ -71,6 +74,7 @@ func (t *task) popJobs(p *api.Partition) {
 	for _, popped := range reply.Results[0].GetPop().Jobs {
 		j, lease := c.sawJob(string(popped.Payload), popped.Id), &jobLease{token: popped.FencingToken, from: c.Now(), until: sent + length}
 		j.leases = append(j.leases, lease)
+		c.limits.stints = append(c.limits.stints, &stint{queue: jobQueue, key: popped.FairnessKey, asked: sent, from: lease.from, until: &lease.until})
 		t.work(func(t *task) { t.holdJob(j, lease, popped.Lease, length) })
 	}
 }
@@ -106,21 +110,24 @@ func (t *task) jobsLeft(p *api.Partition, queue string) uint64 {
 	describe := &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}
 	for {
 		if info := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: describe}).GetQueue(); !info.Overcounted {
-			return info.Ready + info.Waiting + info.Leased + info.Dead
+			return info.Ready + info.Waiting + info.Held + info.Leased + info.Dead
 		}
 		t.sleep(10 * time.Millisecond)
 	}
 }
 
+// drainJobs pops from all partitions at once, since one's ready jobs may have all of a limit's permits.
 func (t *task) drainJobs() {
 	for _, p := range t.c.layout.DataPartitions() {
-		for t.jobsLeft(p, jobQueue) > 0 {
-			t.c.awaited = fmt.Sprint("the last jobs of partition ", p.Id)
-			t.popJobs(p)
-			t.sleep(10 * time.Millisecond)
-		}
+		t.work(func(t *task) {
+			for t.jobsLeft(p, jobQueue) > 0 {
+				t.c.awaited = fmt.Sprint("the last jobs of partition ", p.Id)
+				t.popJobs(p)
+				t.sleep(10 * time.Millisecond)
+			}
+			t.c.awaited = ""
+		})
 	}
-	t.c.awaited = ""
 }
 
 func (c *cluster) auditJobs() {

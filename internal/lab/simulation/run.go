@@ -30,6 +30,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	c.verbose = verbose
 	err := c.play(func() {
 		c.await(c.unwell)
+		c.asAuditor((*task).setLimits)
 		c.startLoad()
 		newNemesis(c).rage()
 		c.windDown()
@@ -76,6 +77,7 @@ func (c *cluster) startLoad() {
 		stream, from := streamOf(pick(c, c.routes)), uint64(0)
 		user.repeat(streamGap, func(t *task) { from = t.readStream(stream, from, t.someConsistency(), 500).NextOffset })
 	}
+	c.clients[firstUserID].repeat(4*time.Second, (*task).squeezeLimit)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {
 		c.startWorker(id)
 	}
@@ -126,6 +128,7 @@ func (c *cluster) audit() {
 	c.asAuditor((*task).auditKeys)
 	c.auditJobs()
 	c.auditBackups()
+	c.asAuditor((*task).auditLimits)
 	c.asAuditor((*task).auditStreams)
 	c.asAuditor((*task).auditReplicas)
 	// A new leader would have sent whatever its outbox held.

@@ -30,6 +30,8 @@ type run struct {
 	undo *step
 	// restless is the chance that a worker lets go of the run before a step.
 	restless float64
+	// queue is empty unless it is started from one.
+	queue, key string
 
 	// started is set once the run is sure to exist.
 	started      bool
@@ -37,6 +39,8 @@ type run struct {
 	// epoch is the highest that a worker has been given.
 	epoch                uint64
 	canceled, terminated bool
+	// livedUntil is a time before which it cannot have ended.
+	livedUntil time.Duration
 	// signaled holds when each copy of its one signal was known to be accepted.
 	signaled []time.Duration
 }
@@ -130,11 +134,14 @@ func (r *run) input() []byte {
 }
 
 func (r *run) start() *api.Effect {
-	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: r.input()}}}
+	return &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: r.id, Workflow: workflow, Input: r.input(), FairnessKey: r.key}}}
 }
 
 // useWorkflows starts a few runs at once, so that keys get busy.
 func (t *task) useWorkflows() {
+	if t.c.crowded() {
+		return
+	}
 	for range pick(t.c, []int{1, 1, 1, 1, 6}) {
 		t.work((*task).useWorkflow)
 	}
@@ -146,8 +153,9 @@ func (t *task) useWorkflow() {
 	for range 2 {
 		t.work(func(t *task) { t.signal(r) })
 	}
-	if c.Chance(0.5) {
-		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: r.input()}}}))
+	if r.key = pick(c, fairnessKeys); c.Chance(0.5) {
+		r.queue = runQueue
+		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: r.input(), FairnessKey: r.key}}}))
 	} else {
 		c.require(t.do(command(r.start())).Results[0].GetStart().Created, requestsOnce, "the start of %s met itself", r.id)
 	}
@@ -172,6 +180,7 @@ func (t *task) meddle(r *run) {
 		t.control(r, api.Control_ACTION_CANCEL)
 	case 1:
 		r.terminated = true
+		t.c.noteEnding(r)
 		t.control(r, api.Control_ACTION_TERMINATE)
 	default:
 		t.control(r, api.Control_ACTION_PAUSE)

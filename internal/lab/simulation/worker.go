@@ -70,13 +70,16 @@ func (t *task) claim(l *lease) {
 		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}}}
 		cmd := command(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
 		cmd.Slot, cmd.WaitMs = l.slot, 1000
+		asked := t.c.Now()
 		reply := t.do(cmd, leaseLost)
 		if reply.Error != nil {
 			l.ended = true
 			return
 		}
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
-			l.users++
+			if l.users++; claimed.First {
+				t.c.sawBegin(t.c.runs.byID[claimed.Hold.RunId], asked)
+			}
 			t.spawn(func(t *task) {
 				t.activate(l, claimed)
 				l.users--

@@ -23,6 +23,8 @@ type gate struct {
 	key    state.Key
 	stored bool
 
+	// version is that of the last change that has arrived here.
+	version            uint64
 	concurrency, burst int64
 	// interval is in nanoseconds, and 0 if there is no rate.
 	interval int64
@@ -59,8 +61,8 @@ func gateAt(tx *state.Tx, key state.Key) *gate {
 func (g *gate) catchUp() {
 	l := ruleFor(g.tx, g.Scope).Limit
 	interval, burst := l.Pace()
-	g.concurrency, g.interval, g.burst = int64(l.GetConcurrency()), int64(interval), burst
-	passed := min(g.tx.Steady-g.AsOfMs, g.OwedNs/nsPerMs+1) * nsPerMs
+	g.version, g.concurrency, g.interval, g.burst = versionOf(g.tx), int64(l.GetConcurrency()), int64(interval), burst
+	passed := min(max(g.tx.Steady-g.AsOfMs, 0), g.OwedNs/nsPerMs+1) * nsPerMs
 	// A debt from a slower rate would keep the gate shut for longer than this one ever can.
 	g.OwedNs, g.AsOfMs = min(max(g.OwedNs-passed, 0), g.burst*g.interval), g.tx.Steady
 }
@@ -73,18 +75,25 @@ func (g *gate) line() ready.Line {
 }
 
 func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
+	if recovered := max(ask.Recovered, g.tx.Config().Recovered); recovered > g.Recovered {
+		g.Recovered, g.Out, g.Unused = recovered, 0, 0
+	}
 	g.Version = max(g.Version, ask.Version)
 	g.line().Add(g.tx, uint8(ask.Priority), ask.FairnessKey, ready.Item{Subject: g.tx.Encode(ask.Asker), Slot: g.key.Slot()})
 	g.save()
 }
 
-func (g *gate) used() {
-	g.Unused--
-	g.OwedNs += g.interval
+func (g *gate) used(p *viewpb.Permit) {
+	if g.OwedNs += g.interval; p.Recovered == g.Recovered {
+		g.Unused--
+	}
 	g.save()
 }
 
 func (g *gate) returned(p *viewpb.Permit) {
+	if p.Recovered != g.Recovered {
+		return
+	}
 	if g.Out--; p.Unused {
 		g.Unused--
 	}
@@ -94,7 +103,7 @@ func (g *gate) returned(p *viewpb.Permit) {
 // places is how many more permits the concurrency allows.
 func (g *gate) places() int64 {
 	switch {
-	case g.Version > versionOf(g.tx):
+	case g.Version > g.version:
 		return 0
 	case g.concurrency == 0:
 		return math.MaxInt64
@@ -112,6 +121,7 @@ func (g *gate) tokens() int64 {
 
 func (g *gate) save() (rows int) {
 	tx, line := g.tx, g.line()
+	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
 	held := line.Len(tx)
 	granted := g.grant(line, int(min(g.places(), g.tokens(), int64(held), state.StepRows)))
 	held -= granted
@@ -135,11 +145,12 @@ func (g *gate) grant(line ready.Line, n int) int {
 		return 0
 	}
 	items := line.TakeWhile(g.tx, n, func(ready.Item) bool { return true })
+	permit := &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0, Version: g.version, Recovered: g.Recovered}
 	for _, item := range items {
-		grant := &Grant{Permit: &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0}, Asker: new(viewpb.Asker)}
+		grant := &Grant{Permit: permit, Asker: new(viewpb.Asker)}
 		state.Decode(item.Subject, grant.Asker)
 		send(g.tx, grant.Asker.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Grant_{Grant: grant}})
-		if g.Out++; grant.Permit.Unused {
+		if g.Out++; permit.Unused {
 			g.Unused++
 		}
 	}

@@ -16,6 +16,7 @@
 //     overcount, and never undercounts, however late a message is.
 //   - Permits are asked for one at a time and in one order: a queue's before a workflow's, and a key's
 //     before the one that all keys share. So no two pieces of work wait for each other.
+//   - Work is handed out only with permits that are no older than their rules. Otherwise it asks again.
 //   - Gates and permits lie in rows of one slot, and the relay delivers each message once. So a split
 //     or a new leader changes nothing.
 //
@@ -32,11 +33,13 @@ import (
 
 // The tables, and their keys' parts between the namespace and the slot. The exported ones are on an agenda.
 const (
-	rules    = state.LimitTables + iota // scope
-	versions                            // none
-	Gates                               // scope
-	Reviews                             // version, the last gate that was looked at; only ever on the agenda
-	lines                               // and the rest of ready.Tables
+	rules     = state.LimitTables + iota // scope
+	versions                             // none
+	Gates                                // scope
+	asks                                 // number
+	Reviews                              // version, the last gate that was looked at; it has no rows but on the agenda
+	Reminders                            // likewise: recovery, the next ask
+	lines                                // and the rest of ready.Tables
 )
 
 // Grant is a permit on its way to the work that asked for it.
@@ -50,15 +53,15 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 	}
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Change:
-		Set(tx, kind.Change)
+		change(tx, kind.Change)
 	case *viewpb.LimitMessage_Ask_:
 		loadGate(tx, kind.Ask.Scope).ask(kind.Ask)
 	case *viewpb.LimitMessage_Grant_:
-		if !offer(tx, kind.Grant) {
+		if tx.Delete(askKey(tx, kind.Grant.Asker)); !offer(tx, kind.Grant) {
 			giveBack(tx, kind.Grant.Permit)
 		}
 	case *viewpb.LimitMessage_Used:
-		loadGate(tx, kind.Used.Scope).used()
+		loadGate(tx, kind.Used.Scope).used(kind.Used)
 	case *viewpb.LimitMessage_Returned:
 		loadGate(tx, kind.Returned.Scope).returned(kind.Returned)
 	}
@@ -70,8 +73,11 @@ func send(tx *state.Tx, slot uint32, message *viewpb.LimitMessage) {
 
 // Due is the state.Due of this view's tables.
 func Due(tx *state.Tx, row state.Key, at int64) (rows int) {
-	if row.Table() == Reviews {
+	switch row.Table() {
+	case Reviews:
 		return review(tx, row)
+	case Reminders:
+		return remind(tx, row)
 	}
 	g := gateAt(tx, row)
 	if g.DueMs != at {

@@ -30,22 +30,21 @@ func Ask(tx *state.Tx, permits []*viewpb.Permit, w Work) []*viewpb.Permit {
 	for _, key := range [...]string{w.Key, ""} {
 		scope := state.Borrow[api.LimitScope](tx)
 		scope.Queue, scope.Workflow, scope.Key = w.Queue, w.Workflow, key
-		if slices.ContainsFunc(permits, func(p *viewpb.Permit) bool { return p.Scope.Queue == w.Queue && p.Scope.Key == key }) {
-			continue
-		}
 		rule := ruleFor(tx, scope)
-		if rule.Limit == nil {
+		good := func(p *viewpb.Permit) bool {
+			return p.Scope.Queue == w.Queue && p.Scope.Key == key && p.Version >= rule.Version
+		}
+		if rule.Limit == nil || slices.ContainsFunc(permits, good) {
 			continue
 		}
-		// If the key's limit is newer than the work's other permit, that must not be kept while it waits.
-		if key != "" {
-			permits = giveUp(tx, permits, w.Queue)
-		}
+		// After a change of rules it may have this permit already, or one that must come after it.
+		permits = returnFrom(tx, permits, func(p *viewpb.Permit) bool { return p.Scope.Queue == w.Queue && (key != "" || p.Scope.Key == "") })
 		ask := &viewpb.LimitMessage_Ask{
 			Scope: scope, Asker: &viewpb.Asker{Slot: w.Slot, Job: w.Job, RunId: w.RunID, Ask: tx.Next()},
 			FairnessKey: w.Key, Priority: w.Priority, Version: rule.Version,
 		}
-		send(tx, gateSlot(tx, scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Ask_{Ask: ask}})
+		sendAsk(tx, ask)
+		tx.Create(askKey(tx, ask.Asker), ask)
 		return append(permits, &viewpb.Permit{Scope: scope, Ask: ask.Asker.Ask})
 	}
 	return permits
@@ -94,12 +93,12 @@ func Return(tx *state.Tx, permits []*viewpb.Permit) []*viewpb.Permit {
 
 // Withdraw gives up a run's own permits, and leaves those of the job that it came from.
 func Withdraw(tx *state.Tx, permits []*viewpb.Permit) []*viewpb.Permit {
-	return giveUp(tx, permits, "")
+	return returnFrom(tx, permits, func(p *viewpb.Permit) bool { return p.Scope.Workflow != "" })
 }
 
-// giveUp gives up the permits of a queue, or with "" those of the workflow.
-func giveUp(tx *state.Tx, permits []*viewpb.Permit, queue string) []*viewpb.Permit {
-	i := slices.IndexFunc(permits, func(p *viewpb.Permit) bool { return p.Scope.Queue == queue })
+// returnFrom gives up the first permit that matches, and all after it.
+func returnFrom(tx *state.Tx, permits []*viewpb.Permit, first func(*viewpb.Permit) bool) []*viewpb.Permit {
+	i := slices.IndexFunc(permits, first)
 	if i < 0 {
 		return permits
 	}

@@ -4,33 +4,48 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// Set changes a rule, and passes the change on to the partition with the next slots. Changes begin at
-// slot 0, so every partition applies the same ones in the same order, and counts them alike. The new
-// half of a split has either inherited a change, or is next in line for it.
+// Set begins a change, in the partition that has slot 0.
 func Set(tx *state.Tx, l *api.Limit) *api.SetLimitResult {
-	version := versionOf(tx) + 1
-	tx.Put(versionKey(tx), binary.BigEndian.AppendUint64(nil, version))
-	tx.Wake(changed(tx))
-	if l.Lifted() {
-		tx.Delete(ruleKey(tx, l.Scope))
-	} else {
-		tx.NoteLimit()
-		tx.Save(ruleKey(tx, l.Scope), &viewpb.Rule{Limit: l, Version: version})
-	}
-	if l.Scope.EachKey {
-		scheduleReview(tx, version, l.Scope)
-	} else if tx.Owns(gateSlot(tx, l.Scope)) {
-		loadGate(tx, l.Scope).save()
-	}
-	if next := tx.Config().SlotEnd; next < api.Slots {
-		send(tx, next, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Change{Change: l}})
-	}
+	// By the time, it rises even if this partition has been recovered without its last entries.
+	version := max(versionOf(tx)+1, uint64(tx.Now))
+	change(tx, &viewpb.Rule{Limit: l, Version: version})
 	return &api.SetLimitResult{Version: version}
+}
+
+// change also passes the rule on to the partition with the next slots. So all apply the same changes
+// in the same order, and the new half of a split has either inherited one, or is next in line for it.
+func change(tx *state.Tx, rule *viewpb.Rule) {
+	tx.Put(versionKey(tx), binary.BigEndian.AppendUint64(nil, rule.Version))
+	tx.Wake(changed(tx))
+	if next := tx.Config().SlotEnd; next < api.Slots {
+		send(tx, next, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Change{Change: rule}})
+	}
+	scope, old := rule.Limit.Scope, new(viewpb.Rule)
+	switch had := tx.Load(ruleKey(tx, scope), old); {
+	case had && rule.Limit.Lifted():
+		tx.Delete(ruleKey(tx, scope))
+		if heir := ruleFor(tx, scope); heir.Limit != nil { // The key's permits are not good for that.
+			heir.Version, scope = rule.Version, heir.Limit.Scope
+			tx.Save(ruleKey(tx, scope), heir)
+		}
+	case rule.Limit.Lifted() || proto.Equal(rule.Limit, old.Limit):
+		return // A program may set its limits each time it starts, at no cost to the permits.
+	default:
+		tx.NoteLimit()
+		tx.Save(ruleKey(tx, scope), rule)
+	}
+	if scope.EachKey {
+		scheduleReview(tx, rule.Version, scope)
+	} else if tx.Owns(gateSlot(tx, scope)) {
+		loadGate(tx, scope).save()
+	}
 }
 
 // A review has each key's gate look at its rule again, a batch at a time. Its place on the agenda
@@ -43,13 +58,7 @@ func review(tx *state.Tx, row state.Key) (rows int) {
 	parts, after := row.Parts(), new(api.LimitScope)
 	version := parts.Uint()
 	state.Decode(parts, after)
-	var keys []state.Key
-	for key := range tx.Scan(scopeKey(tx, Gates, after).End(), state.Key(after.AppendPrefix(tx.Key(Gates))).End()) {
-		if keys = append(keys, tx.Copy(key)); len(keys) == state.StepRows {
-			break
-		}
-	}
-	for _, key := range keys {
+	for _, key := range firstKeys(tx, scopeKey(tx, Gates, after).End(), state.Key(after.AppendPrefix(tx.Key(Gates))).End()) {
 		if rows >= state.StepRows {
 			break
 		}
@@ -96,7 +105,7 @@ func List(tx *state.Tx, q *api.ListLimits) (result *api.ListLimitsResult, wait s
 
 func changed(tx *state.Tx) state.Topic { return state.TopicOf(versions, tx.Namespace, "") }
 
-// versionOf counts the changes to the namespace's rules.
+// versionOf is that of the last change to the namespace's rules.
 func versionOf(tx *state.Tx) uint64 {
 	if value, ok := tx.Get(versionKey(tx)); ok {
 		return binary.BigEndian.Uint64(value)

@@ -113,8 +113,8 @@ func Take(tx *state.Tx, queue string, n int) []Taken {
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
 func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Len(tx) }
 
-// next takes up to n ready jobs, and uses their permits. A job that was ready before a limit was set
-// is held back when it comes to the front, so a backlog needs no work at the moment of setting.
+// next takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
+// is held back when it comes to the front, so a backlog needs no work at the moment of the change.
 func next(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
 	fits := func(item ready.Item) bool {
 		size := state.Parts(item.Subject[8:])

@@ -26,7 +26,7 @@ const (
 type Rule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Limit *api.Limit             `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The change that set it.
+	// The last change after which it may apply to work that had another limit, or none.
 	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -90,7 +90,9 @@ type Gate struct {
 	// The newest rule that anyone has asked under. Nothing is granted before it has arrived here too.
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// Its time on the agenda.
-	DueMs         int64 `protobuf:"varint,7,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	DueMs int64 `protobuf:"varint,7,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	// The Config.recovered since which it has been counting.
+	Recovered     uint64 `protobuf:"varint,8,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *Gate) GetDueMs() int64 {
 	return 0
 }
 
+func (x *Gate) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 // Permit lies in the row of the job or run that has it, or has asked for it.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -181,7 +190,11 @@ type Permit struct {
 	// The number of the ask, until that is granted.
 	Ask uint64 `protobuf:"varint,2,opt,name=ask,proto3" json:"ask,omitempty"`
 	// The gate counts it as unused.
-	Unused        bool `protobuf:"varint,3,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused bool `protobuf:"varint,3,opt,name=unused,proto3" json:"unused,omitempty"`
+	// The gate had all changes up to this one when it granted it.
+	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The gate's.
+	Recovered     uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +248,20 @@ func (x *Permit) GetUnused() bool {
 		return x.Unused
 	}
 	return false
+}
+
+func (x *Permit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Permit) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
 }
 
 // Asker is where a grant has to go.
@@ -359,7 +386,7 @@ func (x *LimitMessage) GetKind() isLimitMessage_Kind {
 	return nil
 }
 
-func (x *LimitMessage) GetChange() *api.Limit {
+func (x *LimitMessage) GetChange() *Rule {
 	if x != nil {
 		if x, ok := x.Kind.(*LimitMessage_Change); ok {
 			return x.Change
@@ -409,7 +436,7 @@ type isLimitMessage_Kind interface {
 }
 
 type LimitMessage_Change struct {
-	Change *api.Limit `protobuf:"bytes,1,opt,name=change,proto3,oneof"`
+	Change *Rule `protobuf:"bytes,1,opt,name=change,proto3,oneof"`
 }
 
 type LimitMessage_Ask_ struct {
@@ -445,7 +472,9 @@ type LimitMessage_Ask struct {
 	FairnessKey string                 `protobuf:"bytes,3,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	Priority    uint32                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	// That of the asker's rule.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// That of the asker's Config.
+	Recovered     uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +544,13 @@ func (x *LimitMessage_Ask) GetVersion() uint64 {
 	return 0
 }
 
+func (x *LimitMessage_Ask) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 type LimitMessage_Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Permit        *Permit                `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -574,7 +610,7 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"!internal/view/viewpb/limits.proto\x12\fkeelson.view\x1a\x12api/fairness.proto\"I\n" +
 	"\x04Rule\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.keelson.v1.LimitR\x05limit\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc2\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe0\x01\n" +
 	"\x04Gate\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03out\x18\x02 \x01(\x03R\x03out\x12\x16\n" +
@@ -582,28 +618,32 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\aowed_ns\x18\x04 \x01(\x03R\x06owedNs\x12\x18\n" +
 	"\bas_of_ms\x18\x05 \x01(\x03R\x06asOfMs\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06due_ms\x18\a \x01(\x03R\x05dueMs\"`\n" +
+	"\x06due_ms\x18\a \x01(\x03R\x05dueMs\x12\x1c\n" +
+	"\trecovered\x18\b \x01(\x04R\trecovered\"\x98\x01\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
-	"\x06unused\x18\x03 \x01(\bR\x06unused\"V\n" +
+	"\x06unused\x18\x03 \x01(\bR\x06unused\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1c\n" +
+	"\trecovered\x18\x05 \x01(\x04R\trecovered\"V\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xad\x04\n" +
-	"\fLimitMessage\x12+\n" +
-	"\x06change\x18\x01 \x01(\v2\x11.keelson.v1.LimitH\x00R\x06change\x122\n" +
+	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xcc\x04\n" +
+	"\fLimitMessage\x12,\n" +
+	"\x06change\x18\x01 \x01(\v2\x12.keelson.view.RuleH\x00R\x06change\x122\n" +
 	"\x03ask\x18\x02 \x01(\v2\x1e.keelson.view.LimitMessage.AskH\x00R\x03ask\x128\n" +
 	"\x05grant\x18\x03 \x01(\v2 .keelson.view.LimitMessage.GrantH\x00R\x05grant\x12*\n" +
 	"\x04used\x18\x04 \x01(\v2\x14.keelson.view.PermitH\x00R\x04used\x122\n" +
-	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x1a\xb7\x01\n" +
+	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x1a\xd5\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12)\n" +
 	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05asker\x12!\n" +
 	"\ffairness_key\x18\x03 \x01(\tR\vfairnessKey\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\rR\bpriority\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\x1a`\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1c\n" +
+	"\trecovered\x18\x06 \x01(\x04R\trecovered\x1a`\n" +
 	"\x05Grant\x12,\n" +
 	"\x06permit\x18\x01 \x01(\v2\x14.keelson.view.PermitR\x06permit\x12)\n" +
 	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05askerB\x06\n" +
@@ -637,7 +677,7 @@ var file_internal_view_viewpb_limits_proto_depIdxs = []int32{
 	7,  // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
 	8,  // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
 	8,  // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
-	7,  // 3: keelson.view.LimitMessage.change:type_name -> keelson.v1.Limit
+	0,  // 3: keelson.view.LimitMessage.change:type_name -> keelson.view.Rule
 	5,  // 4: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
 	6,  // 5: keelson.view.LimitMessage.grant:type_name -> keelson.view.LimitMessage.Grant
 	2,  // 6: keelson.view.LimitMessage.used:type_name -> keelson.view.Permit

@@ -88,6 +88,15 @@ var bugs = []bug{
 	{"claim-during-remote-step", []edit{
 		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},
 	}},
+	{"limit-lets-one-more-in", []edit{
+		{"internal/view/limit/gate.go", "return g.concurrency - g.Out", "return g.concurrency - g.Out + 1"},
+	}},
+	{"permits-pile-up", []edit{
+		{"internal/view/limit/gate.go", "g.burst - g.Unused - (", "g.burst - ("},
+	}},
+	{"permit-never-returns", []edit{
+		{"internal/view/limit/limit.go", "giveBack(tx, kind.Grant.Permit)", ""},
+	}},
 
 	{"move-ends-early", []edit{
 		{"internal/replica/status.go", "r.newest.GetReached()", "r.newest.GetPlacement().GetVersion()"},

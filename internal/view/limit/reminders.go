@@ -1,0 +1,56 @@
+package limit
+
+import (
+	"bytes"
+
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// A partition that is recovered after losing its majority may have lost asks, grants and returns.
+// So every partition then repeats the asks that it has open, and a gate that is asked counts afresh.
+// A second grant is turned down like any that is no longer wanted.
+
+func askKey(tx *state.Tx, asker *viewpb.Asker) state.Key {
+	return tx.Key(asks).Uint(asker.Ask).In(asker.Slot)
+}
+
+func sendAsk(tx *state.Tx, ask *viewpb.LimitMessage_Ask) {
+	ask.Recovered = tx.Config().Recovered
+	send(tx, gateSlot(tx, ask.Scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Ask_{Ask: ask}})
+}
+
+// AskAgain follows a recovery anywhere in the cluster.
+func AskAgain(tx *state.Tx) { scheduleReminders(tx, tx.Config().Recovered, state.Key{byte(asks)}) }
+
+func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
+	tx.Reschedule(state.Deadlines, tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition), 0, tx.Now)
+}
+
+// remind repeats the next asks, whatever their namespaces.
+func remind(tx *state.Tx, row state.Key) (rows int) {
+	parts := row.Parts()
+	recovered := parts.Uint()
+	keys := firstKeys(tx, state.Key(parts), tx.BareKey(asks).End())
+	for _, key := range keys {
+		ask := new(viewpb.LimitMessage_Ask)
+		if tx.Load(key, ask); ask.Recovered < recovered {
+			tx.Namespace = key.Namespace()
+			sendAsk(tx, ask)
+		}
+	}
+	if len(keys) == state.StepRows {
+		scheduleReminders(tx, recovered, append(keys[len(keys)-1], 0))
+	}
+	return len(keys)
+}
+
+// firstKeys lists one step's worth of a range, for a caller that goes on to write.
+func firstKeys(tx *state.Tx, from, to state.Key) (keys []state.Key) {
+	for key := range tx.Scan(from, to) {
+		if keys = append(keys, bytes.Clone(key)); len(keys) == state.StepRows {
+			break
+		}
+	}
+	return keys
+}
