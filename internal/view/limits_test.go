@@ -445,3 +445,24 @@ func TestARunThatIsPausedBeforeItBeginsKeepsNobodyOut(t *testing.T) {
 		t.Fatalf("the workers got %v", got)
 	}
 }
+
+// Its permits would be no good, and would go back and forth for as long as the change is on its way.
+func TestAGateGrantsNothingUntilItHasTheLimitThatItIsAskedUnder(t *testing.T) {
+	f := newFleet(t, 1)
+	f.split(f.parts[0])
+	first, last, queue := f.parts[0], f.parts[1], "q"
+	for !last.owns(queue) {
+		queue += "q"
+	}
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: queue}, Concurrency: 1})
+	for range 20 {
+		f.add(queue, "", "")
+	}
+	f.carry(first, last, api.MaxPage)
+	if usages := f.usages(); len(usages) != 1 || usages[0].Active != 0 {
+		t.Fatalf("the gates are %v", usages)
+	}
+	if f.settle(); f.usages()[0].Active != 1 {
+		t.Fatalf("with the limit, the gates are %v", f.usages())
+	}
+}
