@@ -91,7 +91,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 	root.AddCommand(
 		devCommand(), nodeCommand(), g.clusterCommand(), g.certsCommand(), g.tokenCommand(), g.backupCommand(), g.restoreCommand(),
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.limitCommand(), g.benchCommand(),
-		g.versionCommand(),
+		g.debugCommand(), g.versionCommand(),
 	)
 	return root
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// formatVersion is the last format to have changed the manifest, or the segments that it describes.
 	formatVersion = 1
+	// prefixSize is that of the manifest's checksum and version.
+	prefixSize = sumSize + 4
 	// maxSpanBytes ends a span, and so bounds what is read to find one entry.
 	maxSpanBytes = 256 << 10
 )
@@ -132,7 +134,6 @@ func (l *layout) encode() []byte {
 }
 
 func decodeLayout(buf []byte) (l layout, err error) {
-	const prefixSize = sumSize + 4
 	if len(buf) < prefixSize || byteOrder.Uint32(buf) != crc32.Checksum(buf[sumSize:], castagnoli) {
 		return l, damaged("the manifest fails its checksum")
 	}

@@ -106,14 +106,19 @@ func (r *Replica) apply() {
 
 func lastIndex(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].GetIndex() }
 
+func entryData(e *raftpb.Entry) ([]byte, error) {
+	if e.GetType() != raftpb.EntryConfChangeV2 {
+		return e.Data, nil
+	}
+	var change raftpb.ConfChangeV2
+	err := proto.Unmarshal(e.Data, &change)
+	return change.Context, err
+}
+
 func (r *Replica) applyEntry(e *raftpb.Entry) error {
-	data := e.Data
-	if e.GetType() == raftpb.EntryConfChangeV2 {
-		var change raftpb.ConfChangeV2
-		if err := proto.Unmarshal(data, &change); err != nil {
-			return err
-		}
-		data = change.Context
+	data, err := entryData(e)
+	if err != nil {
+		return err
 	}
 	here := position{e.GetTerm(), e.GetIndex()}
 	if len(data) == 0 { // Raft's own, at the start of a term
@@ -133,7 +138,7 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	case kindFork:
 		r.digests.stale = true
 		r.applyFork(binary.BigEndian.Uint32(body))
-		r.machine.Apply(here.index, at.inTerm(here.term), body[4:])
+		r.machine.Apply(here.index, at.inTerm(here.term), body[forkHeaderBytes:])
 	case kindCopy:
 		r.digests.stale = true
 		r.applyCopy(body[:copyHeaderBytes])

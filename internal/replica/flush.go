@@ -130,6 +130,10 @@ func putState(s *store.Store, state *replicapb.State) {
 
 func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
 	value, _ := s.Get(stateKey)
+	return decodeState(value, knows)
+}
+
+func decodeState(value []byte, knows uint32) (*replicapb.State, error) {
 	state := new(replicapb.State)
 	err := state.UnmarshalVT(value)
 	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil {

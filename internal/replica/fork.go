@@ -22,6 +22,9 @@ import (
 //   - Any other voter that passes it by snapshot founds a blank member, which can vote and be caught up.
 //   - The new member's disk counts as proven only if this one cannot have founded it before.
 
+// forkHeaderBytes is the size of the child's id in its entry.
+const forkHeaderBytes = 4
+
 // eagerFlushTicks separates the flushes of a replica that expects a fork.
 const eagerFlushTicks = second / 5
 

@@ -25,7 +25,7 @@ var floors = [][]string{
 	{"keelsontest"},
 	{"internal/node"},
 	{"internal/console"},
-	{"internal/backup", "internal/directory"},
+	{"internal/backup", "internal/inspect", "internal/directory"},
 	{"internal/partition"},
 	{"internal/replica"},
 	{"internal/view"},

@@ -224,3 +224,11 @@ func (l Line) headKey(tx *state.Tx) state.Key { return l.key(tx, heads).In(state
 func (l Line) shareKey(tx *state.Tx, level *level, fairnessKey string) state.Key {
 	return l.key(tx, shares).Bytes(byte(level.priority)).Name(fairnessKey).In(state.WholePartition)
 }
+
+// WithLines adds the tables of one kind of line to its owner's.
+func WithLines(base state.Table, of string, schemas state.Schemas) state.Schemas {
+	schemas[base+heads] = state.Schema{Name: of + "-lines", Parts: "nnn"}
+	schemas[base+items] = state.Schema{Name: of + "-tickets", Parts: "nnnbuu"}
+	schemas[base+shares] = state.Schema{Name: of + "-shares", Parts: "nnnbn"}
+	return schemas
+}

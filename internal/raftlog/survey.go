@@ -1,0 +1,130 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Survey is a log as a person wants to read it: it changes nothing, and goes on past damage. So it does
+// not trust the manifest for where things lie, but finds every record that has an intact header.
+type Survey struct {
+	// The log has the entries from First to Last.
+	First, Last        uint64
+	Term, Vote, Commit uint64
+	// Damage is that of the folder as a whole.
+	Damage error
+
+	folder  folder
+	salt    uint32
+	records []located // those that count, in order
+}
+
+type located struct {
+	header
+	file   uint64
+	offset int64
+}
+
+// Holds tells whether a folder with these files is a log.
+func Holds(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return name == manifestName || strings.HasSuffix(name, segmentSuffix) })
+}
+
+// NewSurvey reads all of the log's files once.
+func NewSurvey(fs vfs.FS, dir string) (*Survey, error) {
+	s := &Survey{folder: folder{fs, dir}}
+	manifest, err := s.folder.readFile(manifestName, 0, toEnd)
+	if err != nil {
+		return nil, err
+	}
+	l, err := decodeLayout(manifest)
+	if err != nil && (!errors.Is(err, ErrDamaged) || len(manifest) < prefixSize+4) {
+		return nil, err
+	}
+	s.salt = byteOrder.Uint32(manifest[prefixSize:]) // of a damaged manifest too, in the hope that it is intact
+	segments, unlisted := s.folder.segments()
+	s.Damage = errors.Join(err, unlisted, checkSizes(l.needs(), segments))
+	s.replay(l.summary, s.findRecords(segments))
+	return s, nil
+}
+
+func (s *Survey) findRecords(segments []segment) (found []located) {
+	for _, segment := range segments {
+		buf, err := s.folder.readFile(segmentName(segment.File), 0, toEnd)
+		s.Damage = errors.Join(s.Damage, err)
+		for offset := 0; offset < len(buf); offset += blockSize {
+			if h, ok := decodeHeader(buf[offset:], s.salt); ok {
+				found = append(found, located{h, segment.File, int64(offset)})
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b located) int { return cmp.Compare(a.Write, b.Write) })
+	return found
+}
+
+// replay keeps the records that no later one has replaced. The manifest knows better if the newest are lost.
+func (s *Survey) replay(end summary, found []located) {
+	var previous header
+	for _, r := range found {
+		if r.Write == previous.Write && previous.Final { // left of a torn write that had the same number
+			continue
+		}
+		for previous = r.header; len(s.records) > 0 && s.records[len(s.records)-1].First >= r.First; {
+			s.records = s.records[:len(s.records)-1]
+		}
+		if s.records = append(s.records, r); r.Write >= end.Writes {
+			end.State, end.Last = r.State, r.First+uint64(r.Count)-1
+		}
+	}
+	s.First, s.Last, s.Term, s.Vote, s.Commit = end.State.Base+1, end.Last, end.State.Term, end.State.Vote, end.State.Commit
+}
+
+// Entries yields those from one index to another, and in their places an error for any that cannot be read.
+func (s *Survey) Entries(from, to uint64) iter.Seq2[*raftpb.Entry, error] {
+	return func(yield func(*raftpb.Entry, error) bool) {
+		next, to := max(from, s.First), min(to, s.Last)
+		for i, r := range s.records {
+			last := min(to, r.First+uint64(r.Count)-1)
+			if i+1 < len(s.records) {
+				last = min(last, s.records[i+1].First-1)
+			}
+			if lost := min(r.First-1, to); next <= lost {
+				if !yield(nil, damaged("no record has entries %d to %d, which belong before offset %d of %s", next, lost, r.offset, segmentName(r.file))) {
+					return
+				}
+				next = lost + 1
+			}
+			if next <= last {
+				if !s.yieldRecord(r, next, last, yield) {
+					return
+				}
+				next = last + 1
+			}
+		}
+		if next <= to {
+			yield(nil, damaged("no record has entries %d to %d", next, to))
+		}
+	}
+}
+
+func (s *Survey) yieldRecord(r located, from, to uint64, yield func(*raftpb.Entry, error) bool) bool {
+	buf, err := s.folder.readFile(segmentName(r.file), r.offset, r.offset+r.size())
+	if err != nil {
+		return yield(nil, err)
+	}
+	h, body, ok := decodeRecord(buf, s.salt)
+	var entries []*raftpb.Entry
+	if ok && h == r.header {
+		entries, _ = decodeEntries(nil, h, body)
+	}
+	if len(entries) != int(r.Count) {
+		return yield(nil, damaged("the record of entries %d to %d, at offset %d of %s, fails its checksum", from, to, r.offset, segmentName(r.file)))
+	}
+	return !slices.ContainsFunc(entries[from-r.First:to+1-r.First], func(e *raftpb.Entry) bool { return !yield(e, nil) })
+}

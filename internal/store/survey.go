@@ -1,0 +1,117 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Survey is a store as a person wants to read it: it changes nothing, takes no lock, and goes on past damage.
+type Survey struct{ db *pebble.DB }
+
+// Row is valid until the next.
+type Row struct{ Key, Value []byte }
+
+// Holds tells whether a folder with these files is a store.
+func Holds(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") })
+}
+
+// unlocked is for a reader, which would have to create a file to lock it.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// OpenSurvey opens a store or a checkpoint.
+func OpenSurvey(fs vfs.FS, dir string) (*Survey, error) {
+	opts := pebbleOptions(&disk{fs: unlocked{fs}, guard: newGuard(slog.New(slog.DiscardHandler))}, Options{Repeatable: true})
+	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
+	db, err := pebble.Open(dir, opts)
+	if err != nil {
+		return nil, err
+	}
+	return &Survey{db}, nil
+}
+
+// Close releases the files.
+func (s *Survey) Close() error { return s.db.Close() }
+
+// Get gives nil for a row that does not exist.
+func (s *Survey) Get(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+// Digest is Store.Digest as of the last flush.
+func (s *Survey) Digest() (uint64, error) {
+	stamp, err := s.Get(stampKey)
+	if stamp == nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(stamp[8:]), nil
+}
+
+// Rows yields those of [from, to) in order, and in their places an error for any that cannot be read.
+func (s *Survey) Rows(from, to []byte) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for to := earlier(to, tableStart(ownTable)); from != nil; {
+			last, err := s.scan(from, to, yield)
+			if err == nil {
+				return
+			}
+			from = s.readableAfter(last, to)
+			if !yield(Row{}, fmt.Errorf("the rows after key %x and before %x cannot be read: %w", last, cmp.Or(string(from), string(to)), err)) {
+				return
+			}
+		}
+	}
+}
+
+// scan returns the last key that it read, or else from.
+func (s *Survey) scan(from, to []byte, yield func(Row, error) bool) (last []byte, err error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if last = bytes.Clone(from); err != nil {
+		return last, err
+	}
+	for more := it.First(); more; more = it.Next() {
+		last = append(last[:0], it.Key()...)
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return last, cmp.Or(it.Close(), err)
+		}
+		if !yield(Row{last, value}, nil) {
+			break
+		}
+	}
+	return last, it.Close()
+}
+
+// readableAfter tries ever further keys, since nothing says where a damaged block ends. It gives nil at the end.
+func (s *Survey) readableAfter(key, to []byte) []byte {
+	for n := len(key); n > 0; n-- {
+		for try := bytes.Clone(key[:n]); try[n-1] < 0xFF; {
+			if try[n-1]++; bytes.Compare(try, to) >= 0 {
+				return nil
+			}
+			if _, err := s.scan(try, to, func(Row, error) bool { return false }); err == nil {
+				return try
+			}
+		}
+	}
+	return nil
+}

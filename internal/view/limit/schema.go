@@ -1,0 +1,15 @@
+package limit
+
+import (
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Schemas describes the view's tables.
+var Schemas = ready.WithLines(lines, "gate", state.Schemas{
+	rules:    {Name: "limits", Parts: "nnn", Value: new(viewpb.Rule)},
+	versions: {Name: "limit-versions", Parts: "n"},
+	Gates:    {Name: "gates", Parts: "nnn", Value: new(viewpb.Gate)},
+	Reviews:  {Name: "reviews", Parts: "nu"},
+})

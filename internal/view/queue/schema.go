@@ -1,0 +1,16 @@
+package queue
+
+import (
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// Schemas describes the view's tables.
+var Schemas = ready.WithLines(lines, "job", state.Schemas{
+	Jobs:        {Name: "jobs", Parts: "nu", Value: new(viewpb.JobRow)},
+	payloads:    {Name: "payloads", Parts: "nu"},
+	queueCounts: {Name: "queues", Parts: "nn", Value: new(viewpb.QueueCounts)},
+	orders:      {Name: "order-keys", Parts: "nnn"},
+	deadLetters: {Name: "dead-letters", Parts: "nnu"},
+})

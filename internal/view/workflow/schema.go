@@ -1,0 +1,22 @@
+package workflow
+
+import (
+	"keelson.dev/keelson/internal/view/ready"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Schemas describes the view's tables.
+var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
+	Runs:      {Name: "runs", Parts: "nn", Value: new(pb.Run)},
+	chunks:    {Name: "chunks", Parts: "nuu"},
+	signals:   {Name: "signals", Parts: "nnnu", Value: new(pb.Arrival)},
+	children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
+	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
+	held:      {Name: "held", Parts: "nun"},
+	Listed:    {Name: "listed", Parts: "nun"},
+	troubled:  {Name: "troubled", Parts: "nun"},
+	Schedules: {Name: "schedules", Parts: "nn", Value: new(pb.Schedule)},
+	Visits:    {Name: "visits", Parts: "nnnu", Value: new(pb.Visit)},
+	Inquests:  {Name: "inquest", Parts: "n", Value: new(pb.Inquest)},
+})
