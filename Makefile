@@ -1,4 +1,4 @@
-.PHONY: build chaos demo sim sim-replay mutants test lint vuln generate help
+.PHONY: build chaos demo sim sim-replay mutants test lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -10,7 +10,7 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
 	bin/tidewell demo
 
-test: ## Run every test, after installing the programs that they drive
+test: typescript ## Run every test, after installing the programs that they drive
 	tools/need chromium:chromium prometheus:prometheus
 	go test -timeout 30m ./...
 
@@ -32,14 +32,21 @@ sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each reques
 mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 	go run ./internal/lab/simulation/mutants
 
-lint: ## Run the linter
+typescript: ## Install what sdk/typescript needs, and compile it
+	tools/typescript
+
+lint: ## Run the linters
 	go tool -modfile=tools/lint/go.mod golangci-lint run
+	tools/typescript install
+	npm --prefix sdk/typescript run --silent lint
 
 vuln: ## Look for known vulnerabilities in the code that is called; it fetches their database
 	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
 
 generate: ## Rebuild the code that comes from .proto files
 	go tool -modfile=tools/buf/go.mod buf generate
+	tools/typescript install
+	go tool -modfile=tools/buf/go.mod buf generate --template sdk/typescript/buf.gen.yaml
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*##' Makefile | sed 's/:.*## /\t/' | expand -t 12

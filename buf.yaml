@@ -1,1 +1,4 @@
 version: v2
+modules:
+  - path: .
+    excludes: [sdk]

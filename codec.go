@@ -60,7 +60,7 @@ func decode[T any](data []byte) (value T, err error) {
 	case Encoder:
 		err = raw.DecodeKeelson(data)
 	case *struct{}:
-		if string(data) != nothing {
+		if len(data) > 0 && string(data) != nothing { // in TypeScript, nothing is no bytes
 			err = json.Unmarshal(data, raw)
 		}
 	case *int64:

@@ -12,6 +12,9 @@ func TestTheGuaranteesNameOnlyTestsThatExist(t *testing.T) {
 	root, declared := os.DirFS("../.."), map[string]bool{}
 	declaration := regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
+		if name == "sdk/typescript" {
+			return fs.SkipDir
+		}
 		if err != nil || !strings.HasSuffix(name, "_test.go") {
 			return err
 		}

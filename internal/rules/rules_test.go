@@ -19,7 +19,7 @@ const module = "keelson.dev/keelson"
 // floors lists folders from the top down. A package may import from its own floor and from those
 // below. The SDK, at ".", stands for itself and not for the folders under it.
 var floors = [][]string{
-	{"cmd"},
+	{"cmd", "sdk/conformance"},
 	{"internal/cli", "internal/lab", "internal/dev"},
 	{"examples"},
 	{"keelsontest"},
@@ -51,6 +51,9 @@ func eachSource(t *testing.T, visit func(name string, file *ast.File, imports []
 	t.Helper()
 	root, visited := os.DirFS("../.."), 0
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if name == "sdk/typescript" {
+			return fs.SkipDir
+		}
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 			return err
 		}

@@ -44,6 +44,8 @@ type Options struct {
 	Secure bool
 	// Listen is where to wait for parts that are started by hand. Without it, they are started here.
 	Listen string
+	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
+	WorkerCommand []string
 	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.
 	Dir string
 	// Profiles is a folder for CPU profiles of the first measured phase.

@@ -79,6 +79,19 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
+func TestSmokeWithWorkersInTypeScript(t *testing.T) {
+	t.Parallel()
+	sdk, err := process.TypeScript()
+	if err != nil {
+		t.Fatal(err)
+	}
+	opts := options(t, string(workloads.Smoke))
+	opts.WorkerCommand = []string{"node", filepath.Join(sdk, "dist", "test", "bench-worker.js")}
+	if ended := pass(t, opts).Bookings; min(ended["paid"], ended["full"], ended["declined"]) == 0 {
+		t.Errorf("the bookings ended as %v", ended)
+	}
+}
+
 func TestEveryKindOfFault(t *testing.T) {
 	for name, faults := range map[string]string{
 		"network": `{"at_s": 1, "do": "isolate", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "isolate_one_way", "who": "leader", "for_s": 2},

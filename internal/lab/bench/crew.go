@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"net"
@@ -49,7 +48,7 @@ type crew struct {
 type seat struct {
 	role   part.Role
 	number int // among the workers
-	orders *gob.Encoder
+	orders part.Encoder
 	lives  int
 	stage  part.Stage
 	cpu    time.Duration
@@ -63,10 +62,14 @@ type counts struct {
 
 type local struct {
 	*process.Process
-	args []string
+	program string // if not tidewell
+	args    []string
 }
 
 func (l *local) start() error {
+	if l.program != "" {
+		return l.Start(l.program, l.args...)
+	}
 	program, err := process.Program(process.Tidewell)
 	if err != nil {
 		return err
@@ -94,13 +97,17 @@ func (r *run) hire(ctx context.Context) (c *crew, err error) {
 		if r.Secure {
 			p.Env = append(os.Environ(), r.credentials.Environment()...)
 		}
-		return &local{p, append([]string{string(role), "--bench", listener.Addr().String()}, args...)}
+		return &local{Process: p, args: append([]string{string(role), "--bench", listener.Addr().String()}, args...)}
 	}
 	c.generator = newLocal(part.Generator, "generator")
 	c.gateway = newLocal(part.Gateway, "gateway", "--listen", c.gatewayPort.Addr, "--ledger", r.ledger())
 	for i := range r.Workload.Workers {
 		name := "worker" + strconv.Itoa(i+1)
-		c.workers = append(c.workers, newLocal(part.Worker, name, "--name", name))
+		worker := newLocal(part.Worker, name, "--name", name)
+		if command := r.WorkerCommand; len(command) > 0 {
+			worker.program, worker.args = command[0], slices.Concat(command[1:], worker.args[1:])
+		}
+		c.workers = append(c.workers, worker)
 	}
 	return c, process.Each(c.locals(), (*local).start)
 }
@@ -147,12 +154,12 @@ func (c *crew) accept(ctx context.Context) {
 
 // serve hears one life of a part. Only the generator may not die, since it cannot resume.
 func (c *crew) serve(ctx context.Context, conn net.Conn) error {
-	in := gob.NewDecoder(conn)
+	in, out := part.Accept(conn)
 	var hello part.Hello
 	if in.Decode(&hello) != nil {
 		return nil
 	}
-	s, err := c.seat(ctx, conn, hello)
+	s, err := c.seat(ctx, conn, out, hello)
 	if err != nil {
 		return err
 	}
@@ -178,7 +185,7 @@ func (c *crew) serve(ctx context.Context, conn net.Conn) error {
 	return nil
 }
 
-func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat, error) {
+func (c *crew) seat(ctx context.Context, conn net.Conn, orders part.Encoder, hello part.Hello) (*seat, error) {
 	if err := c.await(ctx, func() bool { return hello.Role != part.Worker || c.gatewayAddr != "" }); err != nil {
 		return nil, err
 	}
@@ -206,7 +213,7 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, hello part.Hello) (*seat
 		}
 	}
 	// A part that cannot be written to is noticed by its reader.
-	s.orders, s.stage, s.lives = gob.NewEncoder(conn), part.Preparing, s.lives+1
+	s.orders, s.stage, s.lives = orders, part.Preparing, s.lives+1
 	_ = s.orders.Encode(assignment)
 	if start := c.observed.Timeline.Start; !start.IsZero() {
 		_ = s.orders.Encode(part.Order{Start: start})

@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -35,11 +36,37 @@ func Program(folder string) (string, error) {
 }
 
 func build(folder string) (string, error) {
+	program := filepath.Join("bin", path.Base(folder))
+	source, err := runInSource("go", "build", "-o", program, "./"+folder)
+	if err != nil {
+		return "", fmt.Errorf("%s is not beside this program: run `make build`, and use bin/: %w", path.Base(folder), err)
+	}
+	return filepath.Join(source, program), nil
+}
+
+// TypeScript returns the folder of the TypeScript SDK, which it has compiled into dist/ there, once.
+var TypeScript = sync.OnceValues(func() (string, error) {
+	source, err := runInSource("tools/typescript")
+	if err != nil {
+		return "", err
+	}
+	sdk := filepath.Join(source, "sdk", "typescript")
+	// Go runs a test again only after a change in a file or folder that the test itself has looked at.
+	return sdk, filepath.WalkDir(sdk, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.Name() == "node_modules" || entry.Name() == "dist") {
+			return fs.SkipDir
+		}
+		return err
+	})
+})
+
+// runInSource runs a command in the repository, and returns where that is.
+func runInSource(name string, args ...string) (source string, err error) {
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keelson.dev/keelson").Output()
 	if err != nil {
-		return "", fmt.Errorf("%s is not beside this program, and its source is not here: run `make build`, and use bin/: %w", path.Base(folder), err)
+		return "", fmt.Errorf("the source is not here: %w", err)
 	}
-	source := string(bytes.TrimSpace(root))
+	source = string(bytes.TrimSpace(root))
 	lock, err := os.Open(source)
 	if err != nil {
 		return "", err
@@ -49,9 +76,10 @@ func build(folder string) (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	program := filepath.Join(source, "bin", path.Base(folder))
-	if output, err := exec.Command("go", "build", "-C", source, "-o", program, "./"+folder).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build %s: %w\n%s", folder, err, output)
+	cmd := exec.Command(name, args...)
+	cmd.Dir = source
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", cmd, err, output)
 	}
-	return program, nil
+	return source, nil
 }

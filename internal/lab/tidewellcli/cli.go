@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,7 @@ func benchCommand() *cobra.Command {
 		out     string
 		rate    float64
 		workers int
+		command string
 	)
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
@@ -57,7 +59,7 @@ func benchCommand() *cobra.Command {
 			if opts.Workload, err = load(args[0], rate, workers); err != nil {
 				return err
 			}
-			opts.Progress = cmd.OutOrStdout()
+			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
 			result, err := bench.Run(cmd.Context(), opts)
 			if err != nil {
 				return err
@@ -80,6 +82,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&out, "json", "", "a file for the full result")
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
+	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	cmd.MarkFlagsMutuallyExclusive("addr", "partitions")

@@ -2,13 +2,16 @@
 // gateway. Each dials the benchmark, from any machine, learns the workload from it, and reports what
 // it observes. They reach Keelson only through the public SDK.
 //
-// A part sends a Hello, and gets an Assignment. From then on it sends Reports and gets Orders, all in gob.
+// A part sends a Hello, and gets an Assignment. From then on it sends Reports and gets Orders. All are in gob,
+// or else, for a worker in another language, lines of JSON.
 package part
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -90,6 +93,21 @@ type Report struct {
 	Profile  []byte
 	// Error is why the part cannot go on.
 	Error string
+}
+
+// Encoder and Decoder are of gob or of JSON.
+type (
+	Encoder interface{ Encode(any) error }
+	Decoder interface{ Decode(any) error }
+)
+
+// Accept is for the benchmark's end of a connection. It speaks as the part does.
+func Accept(conn net.Conn) (Decoder, Encoder) {
+	in := bufio.NewReader(conn)
+	if first, _ := in.Peek(2); string(first) == `{"` { // an error shows at the first Decode
+		return json.NewDecoder(in), json.NewEncoder(conn)
+	}
+	return gob.NewDecoder(in), gob.NewEncoder(conn)
 }
 
 // link is a part's end of its connection to the benchmark.

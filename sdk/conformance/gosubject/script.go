@@ -1,0 +1,173 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+
+	"keelson.dev/keelson"
+)
+
+var (
+	script = keelson.NewWorkflow[[]request, string]("script")
+	orders = keelson.NewQueue[[]request]("orders")
+)
+
+// worker plays scripts. Its request says which edition of the code it stands for, and where it is to come to harm.
+type worker struct {
+	request
+	mu       sync.Mutex
+	attempts map[string]int // by idempotency key
+}
+
+func work(ctx context.Context, c *keelson.Client, r request) error {
+	w := &worker{request: r, attempts: map[string]int{}}
+	phases := map[keelson.StepPhase]string{
+		keelson.StepStarting: "starting", keelson.StepWaiting: "waiting", keelson.StepAcknowledged: "recorded", keelson.StepFound: "recorded",
+	}
+	engine := keelson.NewWorker(c, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler), Observe: func(e keelson.StepEvent) {
+		if phase := phases[e.Phase]; phase != "" {
+			w.pass(phase+" "+e.Name, "")
+		}
+	}})
+	script.HandleQueue(engine, orders, w.play)
+	return engine.Run(ctx)
+}
+
+// pass tells of a point, and if that is the worker's Name, does what Stop says.
+func (w *worker) pass(point, key string) {
+	say(object{"event": point, "key": key, "worker": w.ID})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if point == w.Name {
+		w.Name = ""
+		_ = syscall.Kill(os.Getpid(), map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}[w.Stop])
+	}
+}
+
+// play answers with its steps' answers.
+func (w *worker) play(run *keelson.Run, steps []request) (string, error) {
+	var answers []string
+	for _, step := range steps {
+		if step.Edition > w.Edition {
+			continue
+		}
+		answer, err := w.take(run, step)
+		if err != nil && step.Catch {
+			answer, err = "caught:"+nameOf(err), nil
+		}
+		if err != nil {
+			return "", err
+		}
+		if answer != "" {
+			answers = append(answers, answer)
+		}
+	}
+	return strings.Join(answers, " "), nil
+}
+
+func (w *worker) take(run *keelson.Run, step request) (string, error) {
+	switch step.Op {
+	case "add":
+		result, err := keelson.Commit(run, step.Name, func(tx *keelson.Tx) (keelson.Result[int64], error) { return add(tx, step), nil })
+		if err != nil {
+			return "", err
+		}
+		sum, err := result.Get()
+		return fmt.Sprint(sum), err
+	case "commit":
+		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) })
+	case "call":
+		options := keelson.StepOptions{MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration()}
+		return keelson.Call(run, step.Name, func(ctx context.Context, key string) (string, error) { return w.call(ctx, key, step) }, options)
+	case "sleep":
+		return "", keelson.Sleep(run, step.Name, step.Ms.duration())
+	case "wait":
+		payload, err := nudge.Wait(run, cmp.Or(step.Ms.duration(), keelson.Forever))
+		if errors.Is(err, keelson.ErrTimeout) {
+			return "late", nil
+		}
+		return payload, err
+	case "now":
+		return fmt.Sprint(run.Now().Year() > 2000), nil
+	case "version":
+		return fmt.Sprint("v", run.Version(step.Name, w.Edition)), nil
+	case "parallel":
+		return w.parallel(run, step)
+	case "child":
+		child, _ := script.StartChild(run, step.Name, step.Run, step.Steps, keelson.StartOptions{})
+		return child.Wait(run)
+	case "compensate":
+		run.Compensate(func(run *keelson.Run) error {
+			_, err := w.play(run, step.Steps)
+			return err
+		})
+		return "", nil
+	case "again":
+		return "", script.ContinueAsNew(step.Steps)
+	case "bug":
+		if w.Edition == 0 {
+			panic("a bug")
+		}
+		return "mended", nil
+	}
+	return "", fmt.Errorf("it went %w", errBoom)
+}
+
+// commit answers with what its swaps have left. Its Branches go through the outbox.
+func commit(tx *keelson.Tx, step request) (sums string, err error) {
+	for _, op := range step.Steps {
+		answer, err := apply(tx, op)
+		if err != nil {
+			return "", keelson.Permanent(err)
+		}
+		if op.Op == "swap" {
+			sum, _ := answer()
+			sums += fmt.Sprint(sum)
+		}
+	}
+	for _, branch := range step.Branches {
+		if _, err := apply(tx.Outbox(), branch[0]); err != nil {
+			return "", err
+		}
+	}
+	return sums, nil
+}
+
+func (w *worker) call(ctx context.Context, key string, step request) (string, error) {
+	w.mu.Lock()
+	w.attempts[key]++
+	attempt := w.attempts[key]
+	w.mu.Unlock()
+	w.pass("called "+step.Name, key)
+	switch {
+	case step.Hang:
+		<-ctx.Done()
+		w.pass("aborted "+step.Name, key)
+		return "", ctx.Err()
+	case step.Permanent:
+		return "", keelson.Permanent(fmt.Errorf("it went %w", errBoom))
+	case attempt <= step.Fails:
+		return "", errBoom
+	}
+	return "ok", nil
+}
+
+func (w *worker) parallel(run *keelson.Run, step request) (string, error) {
+	answers := make([]string, len(step.Branches))
+	var branches []func(*keelson.Run) error
+	for i, steps := range step.Branches {
+		branches = append(branches, func(run *keelson.Run) (err error) {
+			answers[i], err = w.play(run, steps)
+			return err
+		})
+	}
+	err := keelson.Parallel(run, step.Name, branches...)
+	return "(" + strings.Join(answers, "|") + ")", err
+}

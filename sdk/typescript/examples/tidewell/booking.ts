@@ -1,0 +1,63 @@
+// A freight company's booking. It reserves room on a truck, tells the shipper, waits for a carrier and charges for the load: each
+// exactly once, whatever crashes on the way. examples/tidewell, at the top of the repository, is the same in Go.
+
+import { bytes, Failure, keys, PermanentError, queue, signal, streams, text, timedOut, workflow, type Run } from "keelson";
+import { DECLINED } from "./gateway.js";
+import { orderCodec, receiptCodec, type Order } from "./order.js";
+
+export const orders = queue("bookings", orderCodec);
+export const booking = workflow("booking", { queue: orders, output: receiptCodec });
+/** Carries the carrier's name. */
+export const accepted = signal("accepted", text);
+/** Free pallets, by truck. The braces in its keys make the truck their route. */
+export const capacity = keys<number>("free/");
+export const events = streams("shipper/", bytes);
+
+const LEGS = ["reserve", "second_leg"];
+const FULL = "the truck is full";
+
+export interface Service {
+  charge(key: string, reference: string): Promise<void>;
+  /** What the shipper is told about an order. */
+  notices(order: Order): Uint8Array[];
+  /** Has the log judge each reservation, where otherwise the worker reads and swaps. */
+  guardedAdd: boolean;
+}
+
+export function book({ charge, notices, guardedAdd }: Service) {
+  /** A step that changes a truck's free pallets, but never to below zero. */
+  const adjust = (run: Run, step: string, truck: string, pallets: number) =>
+    run.commit(step, async (tx) => {
+      if (guardedAdd) return void (await capacity.add(tx, `{${truck}}`, pallets, { min: 0 }));
+      // If another booking changes the key before this step commits, this function runs again.
+      const free = (await capacity.get(tx, `{${truck}}`)) ?? 0;
+      if (free + pallets < 0) throw new PermanentError(FULL);
+      await capacity.put(tx, `{${truck}}`, free + pallets);
+    });
+
+  return booking.implement(async (run, order) => {
+    let [reserved, returned] = [0, 0];
+    let carrier: string | undefined;
+    const giveBack = async (run: Run) => {
+      for (; returned < reserved; returned++) await adjust(run, `give_back_${LEGS[returned]}`, order.trucks[returned]!, order.pallets);
+    };
+    run.compensate(giveBack); // if the booking is canceled
+
+    try {
+      for (; reserved < order.trucks.length; reserved++) await adjust(run, LEGS[reserved]!, order.trucks[reserved]!, -order.pallets);
+      await run.commit("announce", async (tx) => void (await events.append(tx, order.shipper, notices(order))));
+
+      // With no carrier by the deadline, Tidewell carries the load itself.
+      const answer = await run.wait(accepted, { until: order.deadline });
+      carrier = answer === timedOut ? undefined : answer;
+
+      // The gateway's failures are mostly brief, so the first retry is quick.
+      await run.call("charge", ({ idempotencyKey }) => charge(idempotencyKey, order.id), { firstDelayMs: 1, maxDelayMs: 5000 });
+      return { status: "paid", reserved, carrier };
+    } catch (error) {
+      if (!(error instanceof Failure && (error.is(FULL) || error.code === "out_of_bounds" || error.is(DECLINED)))) throw error;
+      await giveBack(run);
+      return { status: error.is(DECLINED) ? "declined" : "full", reserved, carrier };
+    }
+  });
+}

@@ -1,0 +1,169 @@
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { childOf, ignore } from "./async.js";
+import { Connection } from "./driver/connection.js";
+import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
+import { MAX_TRACE_BYTES } from "./driver/limits.js";
+import { parseAddr, type Credentials } from "./driver/link.js";
+import { Popper } from "./driver/pop.js";
+import { invalid, messageOf } from "./errors.js";
+import type { Reply } from "./gen/api/command_pb.js";
+import type { KeyValue } from "./gen/api/keys_pb.js";
+import { Limits } from "./limits.js";
+import { Runs } from "./runs.js";
+import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
+import { Tx } from "./tx.js";
+
+/** The length of every traceparent in version 00, the only one that there is. */
+const TRACEPARENT_LENGTH = 55;
+/** Where every SDK remembers the idempotency keys of transactions. */
+const ONCE_PREFIX = "keelson.once/";
+
+/** Where to connect. With none of these, the client finds `keelson dev` on this machine. */
+export interface ConnectOptions {
+  /**
+   * The host:port of a node, or of several with commas between them. One is enough: the client learns of the others.
+   * The default is $KEELSON_ADDR, or else localhost:7420.
+   */
+  addr?: string;
+  /**
+   * Keeps this client's names apart from those of others. The default is $KEELSON_NAMESPACE, or else "default". In one whose
+   * name has braces, such as "{billing}", all names share one route.
+   */
+  namespace?: string;
+  /** Gives the client its rights in a secured cluster. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine. */
+  token?: string;
+  /** The path of a secured cluster's ca.crt, which turns TLS on. It is read at each dialing. The default is $KEELSON_CA. */
+  ca?: string;
+  /** Gives the caller's span at each write. The runs that the write starts or signals keep it, and show it as `Run.trace`. */
+  trace?: () => Partial<TraceContext> | undefined;
+  /** Gives up connecting. The default is after ten seconds. The client outlives it. */
+  signal?: AbortSignal;
+}
+
+/** Names a span, by the two headers of W3C Trace Context. */
+export interface TraceContext {
+  /** The trace's and the span's ids. */
+  traceparent: string;
+  /** Whatever vendors have added. */
+  tracestate: string;
+}
+
+/** Resolves once a node has been reached. It keeps trying, but not with the wrong CA or a bad token. */
+export async function connect(options: ConnectOptions = {}): Promise<Client> {
+  const { env } = process;
+  const addrs = (options.addr || env.KEELSON_ADDR || "localhost:7420").split(/[, ]+/).filter(Boolean);
+  if (addrs.length === 0) throw invalid("there is no address to connect to");
+  addrs.forEach(parseAddr);
+  const connection = await Connection.open(addrs, await credentialsOf(options), options.signal);
+  return new Client(new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default"), options.trace);
+}
+
+async function credentialsOf(options: ConnectOptions): Promise<Credentials> {
+  const { KEELSON_TOKEN, KEELSON_CA, KEELSON_CERTS } = process.env;
+  const token = (options.token || KEELSON_TOKEN)?.trim();
+  if (token && /[^ -~]/.test(token)) throw invalid("the token must be one line of ASCII");
+  const path = options.ca || KEELSON_CA || (KEELSON_CERTS && join(KEELSON_CERTS, "ca.crt"));
+  if (!path) return { token };
+  const ca = () => readFile(path).catch((cause: unknown) => Promise.reject(invalid(`read the CA file: ${messageOf(cause)}`, { cause })));
+  return { token, ca };
+}
+
+/**
+ * A connection to a cluster. One is enough for a process. Every request is retried, through any node, until its signal aborts,
+ * and applies at most once. See `KeelsonError` for what a failure tells you.
+ */
+export class Client {
+  /** Finds, describes and steers workflows' runs. */
+  readonly runs: Runs = new Runs(this);
+  /** Sets and shows the limits of queues and workflows. */
+  readonly limits: Limits = new Limits(this);
+  /** @internal */
+  readonly driver: Driver;
+  /** @internal */
+  readonly popper: Popper;
+  readonly #trace: ConnectOptions["trace"];
+  readonly #closing = new AbortController();
+  readonly #services = new Set<Promise<void>>();
+
+  /** @internal */
+  constructor(driver: Driver, trace: ConnectOptions["trace"]) {
+    this.driver = driver;
+    this.popper = new Popper(driver);
+    this.#trace = trace;
+  }
+
+  /** The namespace of all names that this client uses. */
+  get namespace(): string {
+    return this.driver.namespace;
+  }
+
+  /**
+   * Runs `code`, and commits what it did unless it throws. After a conflict it runs `code` again. What `code` throws is passed on
+   * only once the reads behind it are confirmed.
+   */
+  transact<T>(code: (tx: Tx) => T | Promise<T>, options: RequestOptions = {}): Promise<Committed<T>> {
+    return Tx.transact(this, code, options.signal);
+  }
+
+  /**
+   * Is `transact` for a request that must apply once even if another process, or this one after a restart, makes it again. If a
+   * transaction with this key has committed, it does not run `code`, and resolves to false. One that failed leaves the key
+   * unused. The key needs the transaction's route in braces, as in "{truck-7}/order-17".
+   */
+  transactOnce(idempotencyKey: string, code: (tx: Tx) => unknown, options: RequestOptions = {}): Promise<boolean> {
+    const [key, ttlMs] = [ONCE_PREFIX + idempotencyKey, this.driver.connection.layout.settings?.idempotencyRetentionMs];
+    return this.transact(async (tx) => {
+      if ((await tx.readKey(key, false)).version) return false;
+      await tx.write({ case: "put", value: { key, ttlMs } });
+      await code(tx);
+      return true;
+    }, options);
+  }
+
+  /** Stops this client's workers and consumers, waits for them, and ends the connection. Other requests that are under way fail. */
+  async close(): Promise<void> {
+    this.#closing.abort(new Error("the client is closed"));
+    await Promise.all(this.#services);
+    this.driver.connection.close();
+  }
+
+  /** @internal Runs something that lasts until its signal aborts, or the client is closed. */
+  async serve(signal: AbortSignal | undefined, service: (stop: AbortSignal) => Promise<void>): Promise<void> {
+    const stop = childOf(signal, this.#closing.signal);
+    const running = service(stop.signal);
+    const ended = running.catch(ignore);
+    this.#services.add(ended);
+    try {
+      await running;
+    } finally {
+      this.#services.delete(ended);
+      stop.abort();
+    }
+  }
+
+  /** @internal As W3C Trace Context asks, it drops what it cannot use. */
+  apply(command: CommandInit, signal?: AbortSignal): Promise<Reply> {
+    const { traceparent, tracestate = "" } = this.#trace?.() ?? {};
+    if (traceparent?.length !== TRACEPARENT_LENGTH) return this.driver.apply(command, signal);
+    const fits = Buffer.byteLength(traceparent + tracestate) < MAX_TRACE_BYTES - 8;
+    return this.driver.apply({ ...command, trace: { traceparent, tracestate: fits ? tracestate : "" } } as CommandInit, signal);
+  }
+
+  /** @internal */
+  async write(kind: EffectInit, { idempotencyKey, signal }: WriteOptions = {}): Promise<unknown> {
+    return answerOf((await this.apply({ idempotencyKey, effects: [{ kind }] }, signal)).results[0]!);
+  }
+
+  /** @internal */
+  async readKey(key: string, _withVersion: boolean, options?: ReadOptions): Promise<KeyValue> {
+    const kind = { case: "get", value: { key } } as const;
+    return partOf(await this.driver.ask({ consistency: consistencyOf(options), kind }, options?.signal), "key");
+  }
+
+  /** @internal */
+  async readEnd(stream: string, options?: ReadOptions): Promise<bigint> {
+    const kind = { case: "describeStream", value: { stream } } as const;
+    return partOf(await this.driver.ask({ consistency: consistencyOf(options), kind }, options?.signal), "stream").end;
+  }
+}

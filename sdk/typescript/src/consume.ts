@@ -1,0 +1,96 @@
+import { Bell, childOf, MAX_TIMER_MS, sleep, within } from "./async.js";
+import type { Client } from "./client.js";
+import type { PopRequest } from "./driver/pop.js";
+import { codeOf, invalid, messageOf } from "./errors.js";
+import { Code } from "./gen/api/errors_pb.js";
+import { rawJobOf, type Job } from "./job.js";
+import type { PopOptions, Queue } from "./queue.js";
+
+const DEFAULT_CONCURRENCY = 16;
+/** Bounds what one pop asks for. More room than that is filled by pops side by side. */
+const JOBS_PER_POP = 128;
+
+/** Hears of trouble that there is nobody to throw to. `console` will do. */
+export interface Logger {
+  /** Something has failed that will be tried again. */
+  warn(message: string): void;
+  /** Something needs a person. */
+  error(message: string): void;
+}
+
+/** Options of `Queue.consume`. The lease is how long a job stays with a consumer that has died. */
+export interface ConsumeOptions extends PopOptions {
+  /** How many jobs are handled at once. The default is 16. */
+  concurrency?: number;
+  /** Hears of jobs that could not be acked or released. The default is `console`. */
+  logger?: Logger;
+}
+
+interface Consumer<T> extends Omit<PopRequest, "limit">, Pick<ConsumeOptions, "concurrency" | "logger"> {
+  client: Client;
+  source: Queue<T>;
+  handle(job: Job<T>, context: { signal: AbortSignal }): unknown;
+}
+
+/** @internal */
+export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): Promise<void> {
+  const { client, queue, leaseMs, route, concurrency = DEFAULT_CONCURRENCY } = consumer;
+  if (!Number.isSafeInteger(concurrency) || concurrency < 1) throw invalid(`the concurrency is ${concurrency}, and must be 1 or more`);
+  const [popping, freed] = [childOf(stop), new Bell()];
+  let free = concurrency;
+  const vacate = (places: number) => ((free += places), freed.ring());
+
+  const feed = async () => {
+    while (!popping.signal.aborted) {
+      const limit = Math.min(free, JOBS_PER_POP);
+      if (limit === 0) {
+        await freed.next(popping.signal);
+        continue;
+      }
+      free -= limit;
+      try {
+        const { jobs, since } = await client.popper.pop({ queue, leaseMs, route, limit }, popping.signal);
+        for (const job of jobs) void work(consumer, rawJobOf(job), since, stop).finally(() => vacate(1));
+        vacate(limit - jobs.length);
+      } catch (error) {
+        vacate(limit);
+        if (codeOf(error) !== Code.TOO_OLD) popping.abort(error); // An outage that outlasts the retry window is no reason to stop.
+      }
+    }
+  };
+  await Promise.all(Array.from({ length: Math.ceil(concurrency / JOBS_PER_POP) }, feed));
+  while (free < concurrency) await freed.next();
+  if (!stop.aborted) throw popping.signal.reason;
+}
+
+async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: number, stop: AbortSignal): Promise<void> {
+  const { client, source, logger = console } = consumer;
+  const leaseMs = Number(consumer.leaseMs);
+  // A handler that winds down slowly after the consumer has stopped still needs its lease.
+  const [handling, holding] = [childOf(stop), new AbortController()];
+  const hold = async () => {
+    for (let sent = performance.now(); !holding.signal.aborted; since = sent, sent = performance.now()) {
+      await within(since + leaseMs - sent, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
+      await sleep(sent + leaseMs / 3 - performance.now(), holding.signal);
+    }
+  };
+  const firstExtension = Math.min(Math.max(since + leaseMs / 3 - performance.now(), 0), MAX_TIMER_MS);
+  const timer = setTimeout(() => hold().catch((error: unknown) => handling.abort(error)), firstExtension);
+
+  let report = (signal: AbortSignal) => source.ack(client, job, { signal });
+  try {
+    await consumer.handle(source.decode(job), { signal: handling.signal });
+  } catch (error) {
+    report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
+  }
+  clearTimeout(timer);
+  holding.abort();
+  handling.abort();
+  try {
+    await within(leaseMs, undefined, report);
+  } catch (error) {
+    // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
+    if (codeOf(error) === Code.LEASE_LOST) return;
+    logger.warn(`keelson: the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`);
+  }
+}

@@ -1,0 +1,61 @@
+// Finding a node to talk to.
+
+import { Bell, childOf, within } from "../async.js";
+import { Duty, type Layout } from "../gen/api/cluster_pb.js";
+import { SLOTS } from "./limits.js";
+import { BadToken, Link, type Credentials } from "./link.js";
+
+/** How long a node that does not answer delays the try of the next. */
+const DIAL_STAGGER_MS = 200;
+
+/**
+ * Tries each address once, and does not wait for a slow one to fail before it tries the next. It gives the first link, or else
+ * the errors. It takes the word of two nodes that the token is bad: one might have a wrong clock, and think it expired.
+ */
+export async function race(addrs: string[], credentials: Credentials, ours: Layout | undefined, signal: AbortSignal) {
+  const [racing, settled, errors] = [childOf(signal), new Bell(), [] as unknown[]];
+  const open = async (addr: string) => {
+    const link = await Link.open(addr, credentials, racing.signal);
+    const problem = objection(link.greeting.layout, ours);
+    if (problem || racing.signal.aborted) {
+      link.close();
+      throw new Error(`connect to ${addr}: ${problem}`);
+    }
+    winner = link;
+    racing.abort();
+  };
+  const fail = (error: unknown) => {
+    if (!racing.signal.aborted) errors.push(error);
+    if (errors.filter((each) => each instanceof BadToken).length > 1) racing.abort();
+    settled.ring();
+  };
+  let winner: Link | undefined;
+  const tries: Promise<void>[] = [];
+  for (const addr of addrs) {
+    if (racing.signal.aborted) break;
+    tries.push(open(addr).catch(fail));
+    await within(DIAL_STAGGER_MS, racing.signal, (limit) => settled.next(limit));
+  }
+  await Promise.all(tries);
+  racing.abort();
+  return winner ?? errors;
+}
+
+function objection(theirs: Layout | undefined, ours: Layout | undefined): string | undefined {
+  if (!theirs?.partitions.some((partition) => partition.slotEnd === SLOTS)) return "the node belongs to no cluster yet";
+  if (ours && ours.clusterId !== theirs.clusterId) return `the node belongs to cluster ${theirs.clusterId}, not ${ours.clusterId}`;
+  if (ours && theirs.version < ours.recovered) return "the node has not heard that the cluster was recovered, and may have been given up";
+  return undefined;
+}
+
+/**
+ * Every known address in random order, so that a dead node's clients spread out. Nodes that are lost or on their way out
+ * come after the others, then given addresses that the layout does not name, and the one that has just failed last.
+ */
+export function candidates(given: string[], layout: Layout, failed: string): string[] {
+  const ranks = new Map(given.map((addr) => [addr, 2]));
+  for (const node of layout.nodes) ranks.set(node.addr, node.lost || node.duty === Duty.REMOVE ? 1 : 0);
+  ranks.set(failed, 3);
+  const drawn = [...ranks].map(([addr, rank]) => ({ addr, rank: rank + Math.random() }));
+  return drawn.sort((a, b) => a.rank - b.rank).map(({ addr }) => addr);
+}

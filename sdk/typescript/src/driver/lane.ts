@@ -1,0 +1,62 @@
+import { randomFillSync } from "node:crypto";
+import { Room } from "../async.js";
+
+const SESSION_BYTES = 16;
+/** Bounds a partition's outstanding requests. Callers beyond that wait here, which costs less than being refused. */
+const LANE_BYTES = 16 << 20;
+/** What a request counts for, on top of its size. */
+export const REQUEST_BYTES = 2 << 10;
+
+/** Numbers commands, and knows below which number all are done. */
+export class Session {
+  readonly id = new Uint8Array(SESSION_BYTES);
+  doneBelow = 1;
+  #next = 1;
+  readonly #doneEarly = new Set<number>();
+
+  constructor(prefix: Uint8Array) {
+    randomFillSync(this.id).set(prefix);
+  }
+
+  begin(): number {
+    return this.#next++;
+  }
+
+  /** Notes that the command will never be sent again. */
+  end(number: number): void {
+    if (number !== this.doneBelow) return void this.#doneEarly.add(number);
+    do this.doneBelow++;
+    while (this.#doneEarly.delete(this.doneBelow));
+  }
+}
+
+/** What a driver keeps for one partition, so that a busy or a dead one holds up no other. */
+export class Lane {
+  readonly room = new Room(LANE_BYTES);
+  /** For requests that wait at the leader, so that they never keep out the writes that they wait for. */
+  readonly waitingRoom = new Room(LANE_BYTES);
+  /** The highest log index in any answer. */
+  index = 0n;
+  /** How much of the driver's hearsay that index is known to cover. */
+  confirmed = 0;
+  readonly #prefix: Uint8Array;
+  readonly #shared: Session;
+  readonly #spare: Session[] = [];
+
+  constructor(
+    readonly partition: number,
+    sessionPrefix: Uint8Array,
+  ) {
+    this.#prefix = sessionPrefix;
+    this.#shared = new Session(sessionPrefix);
+  }
+
+  /** A command that can wait gets a session to itself, or it would keep the partition from dropping later replies. */
+  borrowSession(waits: boolean): Session {
+    return waits ? (this.#spare.pop() ?? new Session(this.#prefix)) : this.#shared;
+  }
+
+  returnSession(session: Session): void {
+    if (session !== this.#shared) this.#spare.push(session);
+  }
+}

@@ -1,0 +1,168 @@
+import { once } from "node:events";
+import { request, type IncomingMessage } from "node:http";
+import { connect as connectPlain, isIP, type Socket } from "node:net";
+import { text } from "node:stream/consumers";
+import { connect as connectSecure, type TLSSocket } from "node:tls";
+import { fromBinary } from "@bufbuild/protobuf";
+import { ignore, onAbort, within } from "../async.js";
+import { invalid, KeelsonError, messageOf, refuse } from "../errors.js";
+import { AnswerSchema, type Answer } from "../gen/api/command_pb.js";
+import { Code } from "../gen/api/errors_pb.js";
+import { frame, FrameReader, SLOW_PING } from "./frames.js";
+
+const CALLS_PATH = "/keelson.v1/calls";
+const PROTOCOL = "keelson/1";
+/** Bounds the opening of a link, since a paused process still accepts connections. */
+const DIAL_TIMEOUT_MS = 3000;
+const BEAT_MS = 200;
+const BEATS_IN_SLOW_BEAT = 6;
+/** A node that sends nothing for this many of its beats counts as gone. */
+const PATIENCE_BEATS = 3;
+const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
+
+/** How to reach a node. */
+export interface Credentials {
+  token?: string;
+  /** Gives the certificates of the cluster's CAs, as they are now. It turns TLS on. */
+  ca?: () => Promise<Buffer>;
+}
+
+/** A node's word that the token is unknown, revoked or expired. */
+export class BadToken extends Error {}
+
+export function parseAddr(addr: string): { host: string; port: number } {
+  const match = /^(?:\[(.+)\]|([^:/]*)):(\d+)$/.exec(addr);
+  if (!match) throw invalid(`the address "${addr}" must be a HOST:PORT, such as localhost:7420`);
+  return { host: match[1] || match[2] || "localhost", port: Number(match[3]) };
+}
+
+/**
+ * One connection to one node. All that is sent in one turn of the event loop leaves in one write.
+ *
+ * Silence is counted in beats, not measured on a clock, so a time in which this process was paused or busy counts as one.
+ * Our own pings are always slow ones: the node then waits eight seconds for a blocked event loop, in place of one and a half.
+ */
+export class Link {
+  /** The node's first message. */
+  greeting!: Answer;
+  #onAnswer: (answer: Answer) => void = ignore;
+  #onBroken: () => void = ignore;
+  readonly #socket: Socket;
+  readonly #reader = new FrameReader();
+  #early: Answer[] = [];
+  #out: Uint8Array[] = [];
+  #beats = 0;
+  #silentBeats = 0;
+
+  /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
+  static open(addr: string, credentials: Credentials, signal: AbortSignal): Promise<Link> {
+    return within(DIAL_TIMEOUT_MS, signal, async (limit) => {
+      const socket = await openSocket(addr, credentials);
+      const forget = onAbort(limit, () => socket.destroy(new Error("no answer came in time")));
+      try {
+        await once(socket, credentials.ca ? "secureConnect" : "connect");
+        await upgrade(socket, addr, credentials);
+        const link = new Link(addr, socket);
+        await link.#greeted();
+        return link;
+      } catch (error) {
+        socket.destroy();
+        throw explain(error, addr, socket);
+      } finally {
+        forget();
+      }
+    });
+  }
+
+  private constructor(
+    readonly addr: string,
+    socket: Socket,
+  ) {
+    this.#socket = socket;
+    const heart = setInterval(() => this.#beat(), BEAT_MS);
+    socket.on("data", (chunk: Buffer) => this.#receive(chunk));
+    socket.on("end", () => socket.destroy());
+    socket.on("close", () => (clearInterval(heart), this.#onBroken()));
+    socket.write(SLOW_PING);
+  }
+
+  #greeted(): Promise<void> {
+    return new Promise((resolve, reject) => {
+      this.#onBroken = () => reject(new Error("the node hung up"));
+      this.#onAnswer = (answer) => {
+        this.greeting = answer;
+        this.#onAnswer = (next) => this.#early.push(next);
+        resolve();
+      };
+    });
+  }
+
+  /** Hands on all that has come since the greeting, and all that will. */
+  listen(onAnswer: (answer: Answer) => void, onBroken: () => void): void {
+    [this.#onAnswer, this.#onBroken] = [onAnswer, onBroken];
+    this.#early.splice(0).forEach(onAnswer);
+    if (this.#socket.closed) queueMicrotask(onBroken);
+  }
+
+  send(message: Uint8Array): void {
+    if (this.#out.push(message) === 1) setImmediate(() => this.#socket.write(frame(this.#out.splice(0))));
+  }
+
+  close(): void {
+    this.#onAnswer = this.#onBroken = ignore;
+    this.#socket.destroy();
+  }
+
+  #receive(chunk: Buffer): void {
+    this.#silentBeats = 0;
+    try {
+      for (const message of this.#reader.read(chunk)) this.#onAnswer(fromBinary(AnswerSchema, message));
+    } catch {
+      this.#socket.destroy(); // whatever was asked is asked again on the next link
+    }
+  }
+
+  #beat(): void {
+    if (++this.#silentBeats > PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1)) this.#socket.destroy();
+    else if (++this.#beats % BEATS_IN_SLOW_BEAT === 0) this.#socket.write(SLOW_PING);
+  }
+}
+
+async function openSocket(addr: string, { ca }: Credentials): Promise<Socket> {
+  const { host, port } = parseAddr(addr);
+  const socket = ca
+    ? connectSecure({ host, port, ca: await ca(), servername: isIP(host) ? undefined : host, minVersion: "TLSv1.3" })
+    : connectPlain({ host, port });
+  return socket.setNoDelay().on("error", ignore); // "close" follows
+}
+
+async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials): Promise<void> {
+  if (token && !ca && !/^(::1$|(::ffff:)?127\.)/.test(socket.remoteAddress ?? "")) {
+    throw refuse(Code.UNAUTHENTICATED, `the token was not sent to ${addr}, since others could read it without TLS: ${GIVE_CA}`);
+  }
+  const headers = { host: addr, connection: "Upgrade", upgrade: PROTOCOL, ...(token && { authorization: `Bearer ${token}` }) };
+  const refusal = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
+    request({ path: CALLS_PATH, headers, createConnection: () => socket })
+      .on("upgrade", (_response, _socket, early) => (socket.unshift(early), resolve(undefined)))
+      .on("response", resolve)
+      .on("error", reject)
+      .end();
+  });
+  if (!refusal) return;
+  const reason = (await text(refusal).catch(() => "")).trim();
+  if (refusal.statusCode === 401) throw new BadToken(reason);
+  if (refusal.statusCode === 400 && refusal.httpVersion === "1.0") throw refuse(Code.UNAUTHENTICATED, `${addr} needs TLS: ${GIVE_CA}`);
+  throw new Error(`refused with ${refusal.statusCode}: ${reason}`);
+}
+
+/** Tells the failures of trust from those of the network. */
+function explain(error: unknown, addr: string, socket: Socket): unknown {
+  if (error instanceof KeelsonError || error instanceof BadToken) return error;
+  if ((socket as TLSSocket).authorizationError) {
+    return refuse(Code.UNAUTHENTICATED, `the certificate of ${addr} is not to be trusted: ${messageOf(error)}: ${GIVE_CA}`);
+  }
+  if (/wrong version number|packet length too long/.test(messageOf(error))) {
+    return refuse(Code.UNAUTHENTICATED, `${addr} does not speak TLS: start it with --certs, or do without the option ca ($KEELSON_CA)`);
+  }
+  return new Error(`connect to ${addr}: ${messageOf(error instanceof AggregateError ? error.errors.at(-1) : error)}`);
+}

@@ -1,0 +1,202 @@
+import { ignore, onAbort, within } from "../async.js";
+import { codeOf, giveUp } from "../errors.js";
+import type { Layout } from "../gen/api/cluster_pb.js";
+import { Consistency } from "../gen/api/command_pb.js";
+import { Code } from "../gen/api/errors_pb.js";
+import type { Job, QueueInfo } from "../gen/api/queues_pb.js";
+import { partOf, type Driver } from "./driver.js";
+import { MAX_WAIT_MS } from "./limits.js";
+import { cut, isMoved, spanOf, type Span } from "./spans.js";
+
+/** Bounds how long a pop stays parked after its caller has gone. */
+const PARKED_POP_MS = 5000;
+/** How long a pop over many partitions spends on one that does not answer. */
+const PART_PATIENCE_MS = 2000;
+/** How long a lookout is kept for new callers after the last one came. */
+const IDLE_LOOKOUT_MS = 60_000;
+
+export interface PopRequest {
+  queue: string;
+  limit: number;
+  leaseMs: bigint;
+  route?: string;
+}
+
+/** Leases that began no earlier than `since`, on the monotonic clock. */
+export interface Popped {
+  jobs: Job[];
+  since: number;
+}
+
+export async function countJobs(driver: Driver, queue: string, part: Span, waitMs: number, signal?: AbortSignal): Promise<QueueInfo> {
+  const consistency = waitMs ? Consistency.HINT : Consistency.LINEARIZABLE;
+  return partOf(await driver.ask({ ...part, waitMs, consistency, kind: { case: "describeQueue", value: { queue } } }, signal), "queue");
+}
+
+/** Takes jobs from whichever partitions have them. */
+export class Popper {
+  readonly #driver: Driver;
+  readonly #lookouts = new Map<string, { lookout: Lookout; expiry: NodeJS.Timeout }>();
+
+  constructor(driver: Driver) {
+    this.#driver = driver;
+  }
+
+  /** Waits for at least one job. Partitions with ready jobs take turns, and one that is down does not hold up the others. */
+  async pop(request: PopRequest, signal?: AbortSignal): Promise<Popped> {
+    const all = spanOf(this.#driver.namespace);
+    for (;;) {
+      // Where only one leader can have jobs, the pop waits there, and shares an entry with the push.
+      const onePlace = request.route || this.#driver.owner(all.slot).slotEnd >= all.slotEnd;
+      const popped = await (onePlace ? this.#popOrLeave(request, all.slot, PARKED_POP_MS, signal) : this.#popAnywhere(request, signal));
+      if (popped?.jobs.length) return popped;
+    }
+  }
+
+  async #popAnywhere(request: PopRequest, signal?: AbortSignal): Promise<Popped | undefined> {
+    const lookout = this.#lookout(request.queue);
+    const part = await lookout.claim(request.limit, signal);
+    let popped: Popped | undefined;
+    try {
+      popped = await within(PART_PATIENCE_MS, signal, (limit) =>
+        this.#popOrLeave(request, part.span.slot, 0, limit).catch((error: unknown) => {
+          if (!limit.aborted || signal?.aborted) throw error;
+          return undefined;
+        }),
+      );
+    } finally {
+      lookout.popped(part, !!popped?.jobs.length);
+    }
+    return popped;
+  }
+
+  /** A caller who leaves does not stop the pop. What that brings is then given back. */
+  #popOrLeave(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped> {
+    return new Promise((resolve, reject) => {
+      if (signal?.aborted) return reject(giveUp(signal.reason, false));
+      const forget = onAbort(signal, () => reject(giveUp(signal?.reason, true)));
+      this.#popLive(request, slot, waitMs)
+        .then((popped) => (signal?.aborted ? this.#giveBack(popped.jobs) : resolve(popped)), reject)
+        .finally(forget);
+    });
+  }
+
+  /** The answer to a pop may be so long on its way that another consumer has the job by now. So late ones are extended, or left out. */
+  async #popLive(request: PopRequest, slot: number, waitMs: number): Promise<Popped> {
+    let since = performance.now();
+    const result = await this.#driver.applyOne({ case: "pop", value: { ...request } }, { slot, waitMs });
+    let jobs = result.case === "pop" ? result.value.jobs : [];
+    const leaseMs = Number(request.leaseMs);
+    for (let lateMs = leaseMs / 2; jobs.length > 0 && performance.now() - since >= lateMs; lateMs = leaseMs) {
+      since = performance.now();
+      const kept = await Promise.all(jobs.map((job) => this.#extend(job, request.leaseMs)));
+      jobs = jobs.filter((_, i) => kept[i]);
+    }
+    return { jobs, since };
+  }
+
+  async #extend({ lease }: Job, leaseMs: bigint): Promise<boolean> {
+    try {
+      await this.#driver.applyOne({ case: "extend", value: { lease, leaseMs } });
+      return true;
+    } catch (error) {
+      if (codeOf(error) === Code.LEASE_LOST) return false;
+      throw giveUp(error, true);
+    }
+  }
+
+  #giveBack(jobs: Job[]): void {
+    for (const { lease, lastError } of jobs) {
+      this.#driver.applyOne({ case: "release", value: { lease, delayMs: 0n, error: lastError } }).catch(ignore); // the lease ends anyway
+    }
+  }
+
+  #lookout(queue: string): Lookout {
+    let kept = this.#lookouts.get(queue);
+    if (!kept) {
+      const expiry = setTimeout(() => this.#lookouts.delete(queue), IDLE_LOOKOUT_MS).unref();
+      this.#lookouts.set(queue, (kept = { lookout: new Lookout(this.#driver, queue), expiry }));
+    }
+    kept.expiry.refresh();
+    return kept.lookout;
+  }
+}
+
+/** A part of a queue is being counted, has jobs that no caller has claimed yet, or is being popped from. Then it is counted again. */
+interface Part {
+  span: Span;
+  counting: boolean;
+  unclaimed: number;
+  popping: number;
+}
+
+interface Caller {
+  jobs: number;
+  resolve(part: Part): void;
+  reject(error: unknown): void;
+}
+
+/**
+ * Knows where one queue has ready jobs. Parking a pop at every partition would lease a job from each when one was wanted, and
+ * use up their attempts. So what is parked is a count, which takes nothing and is shared by all callers.
+ */
+class Lookout {
+  readonly #callers = new Set<Caller>();
+  #layout?: Layout;
+  /** In the order of their turns. */
+  #parts: Part[] = [];
+
+  constructor(
+    private readonly driver: Driver,
+    private readonly queue: string,
+  ) {}
+
+  /** Waits for a part that seems to have jobs. The caller must then say what it has `popped`. */
+  claim(jobs: number, signal?: AbortSignal): Promise<Part> {
+    return new Promise((resolve, reject) => {
+      const caller: Caller = { jobs, resolve: (part) => (forget(), resolve(part)), reject: (error) => (forget(), reject(error)) };
+      this.#callers.add(caller);
+      const forget = onAbort(signal, () => (this.#callers.delete(caller), reject(giveUp(signal?.reason, false))));
+      this.#serve();
+    });
+  }
+
+  popped(part: Part, any: boolean): void {
+    part.popping--;
+    if (!any) part.unclaimed = 0;
+    this.#serve();
+  }
+
+  #serve(): void {
+    if (this.#callers.size === 0) return;
+    if (this.#layout !== this.driver.connection.layout) {
+      this.#layout = this.driver.connection.layout;
+      this.#parts = cut(this.driver, spanOf(this.driver.namespace)).map((span) => ({ span, counting: false, unclaimed: 0, popping: 0 }));
+    }
+    for (const caller of this.#callers) {
+      const at = this.#parts.findIndex((part) => part.unclaimed > 0);
+      if (at < 0) break;
+      const part = this.#parts.splice(at, 1)[0]!;
+      this.#parts.push(part);
+      part.unclaimed = Math.max(part.unclaimed - caller.jobs, 0);
+      part.popping++;
+      this.#callers.delete(caller);
+      caller.resolve(part);
+    }
+    for (const part of this.#parts) if (!part.counting && part.unclaimed + part.popping === 0) void this.#count(part);
+  }
+
+  async #count(part: Part): Promise<void> {
+    part.counting = true;
+    try {
+      part.unclaimed = Number((await countJobs(this.driver, this.queue, part.span, MAX_WAIT_MS)).ready);
+    } catch (error) {
+      if (!isMoved(error)) {
+        this.#callers.forEach((caller) => caller.reject(error));
+        this.#callers.clear();
+      }
+    }
+    part.counting = false;
+    this.#serve();
+  }
+}

@@ -1,0 +1,156 @@
+// Which slot a name, a command or a query belongs to.
+
+import { refuse } from "../errors.js";
+import type { Command, Condition, Effect, Query } from "../gen/api/command_pb.js";
+import { Code } from "../gen/api/errors_pb.js";
+import type { Push } from "../gen/api/queues_pb.js";
+import { SLOTS } from "./limits.js";
+
+/** The part of a name that decides where it lives: what is inside its first braces, or else all of it. */
+export function routeOf(name: string): string {
+  const open = name.indexOf("{");
+  const close = open < 0 ? -1 : name.indexOf("}", open);
+  return close > open + 1 ? name.slice(open + 1, close) : name;
+}
+
+/** Whether all of a namespace's names live together. */
+export function isSingleRoute(namespace: string): boolean {
+  return routeOf(namespace) !== namespace;
+}
+
+const CRC_TABLE = Uint32Array.from({ length: 256 }, (_, sum) => {
+  for (let bit = 0; bit < 8; bit++) sum = sum & 1 ? 0xedb88320 ^ (sum >>> 1) : sum >>> 1;
+  return sum;
+});
+
+/** The CRC-32 (IEEE) of a text in UTF-8. Node has its own only from 20.15 on. */
+export function crc32(text: string): number {
+  let sum = ~0;
+  const bytes = Buffer.from(text);
+  for (let i = 0; i < bytes.length; i++) sum = CRC_TABLE[(sum ^ bytes[i]!) & 0xff]! ^ (sum >>> 8);
+  return ~sum >>> 0;
+}
+
+export function routeSlot(namespace: string, route: string): number {
+  return crc32(isSingleRoute(namespace) ? namespace : namespace + route) % SLOTS;
+}
+
+export function nameSlot(namespace: string, name: string): number {
+  return routeSlot(namespace, routeOf(name));
+}
+
+/** Job ids and leases end with "@ROUTE". */
+function carriedRoute(id: string): string {
+  return id.includes("@") ? id.slice(id.indexOf("@") + 1) : "";
+}
+
+function jobRoute(push: Push): string {
+  return push.route || routeOf(push.runId || push.orderKey);
+}
+
+/** Where an effect applies, or "" if any partition will do. */
+function effectRoute({ kind }: Effect): string {
+  switch (kind.case) {
+    case "put":
+    case "delete":
+    case "add":
+      return routeOf(kind.value.key);
+    case "append":
+    case "retain":
+      return routeOf(kind.value.stream);
+    case "push":
+      return jobRoute(kind.value);
+    case "pop":
+      return kind.value.route;
+    case "ack":
+    case "extend":
+    case "release":
+      return carriedRoute(kind.value.lease);
+    case "redrive":
+      return carriedRoute(kind.value.jobId);
+    case "start":
+    case "signal":
+    case "control":
+    case "fork":
+      return routeOf(kind.value.runId);
+    case "yield":
+    case "finish":
+      return routeOf(kind.value.hold?.runId ?? "");
+    case "syncGroup":
+      return routeOf(kind.value.group);
+    case "schedule":
+      return routeOf(kind.value.name);
+    default:
+      return "";
+  }
+}
+
+function conditionRoute({ kind }: Condition): string {
+  if (kind.case === "key") return routeOf(kind.value.key);
+  return kind.case === "stream" ? routeOf(kind.value.stream) : carriedRoute(kind.value?.lease ?? "");
+}
+
+function routesOf({ conditions, effects }: Command): string[] {
+  return [...conditions.map(conditionRoute), ...effects.map(effectRoute)].filter(Boolean);
+}
+
+/** The route of a command's conditions and effects, or "" if none of them has one. */
+export function siteOf(command: Command): string {
+  return routesOf(command)[0] ?? "";
+}
+
+/** Gives a route to each push and pop that needs one, and sets the slot. A command for a whole partition keeps its own. */
+export function addressCommand(command: Command): void {
+  const { namespace, step, idempotencyKey } = command;
+  // A repeat under an idempotency key has to meet the record of the first.
+  const anyRoute = () => routeOf(idempotencyKey) || Math.floor(Math.random() * 2 ** 32).toString(36);
+  const home = routeOf(step?.hold?.runId ?? "");
+  const routes = routesOf(command);
+  let site = routes[0] ?? home;
+  const other = routes.find((route) => route !== site);
+  if (other && !isSingleRoute(namespace)) {
+    const advice = `split it in two, or give the names one route by sharing a part in braces, as in {${site}}/a and {${site}}/b`;
+    throw refuse(Code.CROSS_ROUTE, `one transaction or step touches the routes "${site}" and "${other}": ${advice}`);
+  }
+  for (const { kind } of command.effects) {
+    if (kind.case === "push" && !jobRoute(kind.value)) kind.value.route = site ||= anyRoute();
+  }
+  for (const { kind } of command.effects) {
+    if (kind.case === "pop" && !isSingleRoute(namespace)) kind.value.route ||= site;
+  }
+  for (const { kind } of step?.sent ?? []) {
+    if (kind.case === "push" && !jobRoute(kind.value)) kind.value.route = anyRoute();
+  }
+  if (step && !step.atSite) command.slot = routeSlot(namespace, home);
+  else if (site) command.slot = routeSlot(namespace, site);
+}
+
+/** The one name that a query is about. It has none if it covers a range of slots. */
+function queryName({ kind }: Query): string | undefined {
+  switch (kind.case) {
+    case "get":
+      return kind.value.key;
+    case "changes":
+      return kind.value.prefix ? undefined : kind.value.key;
+    case "read":
+    case "describeStream":
+      return kind.value.stream;
+    case "describeGroup":
+      return kind.value.group;
+    case "awaitStep":
+      return kind.value.hold?.runId;
+    case "describeRun":
+    case "history":
+      return kind.value.runId;
+    default:
+      return undefined;
+  }
+}
+
+/** Sets the slots of a query about one name. */
+export function addressQuery(query: Query): void {
+  const name = queryName(query);
+  if (name === undefined) return;
+  query.slot = nameSlot(query.namespace, name);
+  query.slotEnd = query.slot + 1;
+}

@@ -1,0 +1,83 @@
+import { createHash } from "node:crypto";
+import { MAX_TIMER_MS } from "../async.js";
+import { MAX_DURATION_MS } from "../driver/limits.js";
+import type { Turn } from "../driver/turn.js";
+import { isPermanent, recordOf } from "../failure.js";
+import type { Condition, Effect } from "../gen/api/command_pb.js";
+import type { Failure, Place } from "../gen/api/runs_pb.js";
+import type { Execution } from "./execution.js";
+
+/** How a step's code is tried. */
+export interface Policy {
+  timeoutMs: number;
+  maxAttempts: number;
+  firstDelayMs: number;
+  maxDelayMs: number;
+}
+
+/** What one execution of a step's code gave. Only a commit has more than a result or a failure. */
+export interface Product {
+  result?: Uint8Array;
+  failure?: Failure;
+  /** The failure is the step's outcome. */
+  permanent?: boolean;
+  conditions?: Condition[];
+  effects?: Effect[];
+  sent?: Effect[];
+  turn?: Turn;
+}
+
+export function failedWith(thrown: unknown): Product {
+  return { failure: recordOf(thrown), permanent: isPermanent(thrown) };
+}
+
+/** Doubles with each failure. */
+export function delayAfter(failures: number, { firstDelayMs, maxDelayMs }: Policy): bigint {
+  return jitter(Math.min(firstDelayMs * 2 ** (failures - 1), maxDelayMs, MAX_DURATION_MS));
+}
+
+/** The upper half is random, so that runs that failed together do not return together. */
+export function jitter(ms: number): bigint {
+  return BigInt(Math.ceil(ms * (1 - Math.random() / 2)));
+}
+
+/** It must never change, or a call that is retried across an upgrade, or by another SDK, would apply twice. */
+export function idempotencyKey(namespace: string, runId: string, place: Pick<Place, "branch" | "number">, incarnation: Uint8Array): string {
+  const number = Buffer.allocUnsafe(4);
+  number.writeUInt32BE(place.number);
+  return createHash("sha256").update(`${namespace}\0${runId}\0${place.branch}\0`).update(number).update(incarnation).digest("hex").slice(0, 32);
+}
+
+/** One execution of a step's code. */
+export class Attempt {
+  #controller?: AbortController;
+  #reason?: Error;
+
+  /** It is made only when asked for. Most code never does, and it would cost more than that code. */
+  get signal(): AbortSignal {
+    this.#controller ??= new AbortController();
+    if (this.#reason) this.#controller.abort(this.#reason);
+    return this.#controller.signal;
+  }
+
+  abort(reason: Error): void {
+    this.#reason ??= reason;
+    this.#controller?.abort(reason);
+  }
+
+  /** Calls `code` at once. A promise cannot be stopped, so at the time-out it is only told to stop, and no longer waited for. */
+  static make(run: Execution, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
+    return new Promise((resolve) => {
+      const attempt = new Attempt();
+      const end = (product: Product) => (clearTimeout(timer), run.endAttempt(attempt), resolve(product));
+      const timeOut = () => {
+        const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
+        end(failedWith(reason));
+        attempt.abort(reason);
+      };
+      const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
+      run.beginAttempt(attempt);
+      code(attempt).then(end, (thrown: unknown) => end(failedWith(thrown)));
+    });
+  }
+}

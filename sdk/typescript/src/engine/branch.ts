@@ -1,0 +1,149 @@
+import { create } from "@bufbuild/protobuf";
+import { MAX_NAME_BYTES } from "../driver/limits.js";
+import { invalid } from "../errors.js";
+import { StepKind } from "../gen/api/runs_pb.js";
+import { EventSchema, type Event } from "../gen/api/workers_pb.js";
+import { HAND_BACK, never, type Execution } from "./execution.js";
+import { describeStep, MARKER_SUFFIX, placeName, type Track } from "./history.js";
+import { Step } from "./step.js";
+
+/**
+ * One line of a run's steps: the main line, or one arm of a parallel step. Its steps follow one another, so their numbers are the
+ * same at every replay. Each resolves to the event that records it, or never, if the run stops first.
+ */
+export class Branch {
+  /** All further steps are compensations, which a cancel does not stop. */
+  compensating: boolean;
+  /** The time of the latest event. */
+  lastMs: bigint;
+  readonly #track: Track;
+  /** The history has the end of a parallel step that this branch lies in. */
+  readonly #joined: boolean;
+  #next = 0;
+  #busy?: Step | "ended";
+
+  constructor(
+    readonly run: Execution,
+    readonly path: string,
+    parent?: Branch,
+  ) {
+    this.#track = run.history.track(path);
+    this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
+    this.compensating = parent?.compensating ?? false;
+    this.lastMs = parent?.lastMs ?? run.activation.createdAtMs;
+  }
+
+  /** Whether the history shows that an earlier activation went on from here. */
+  get passed(): boolean {
+    return this.#joined || !!this.#track.next || this.run.history.hasBranchesAt(this.path + this.#next);
+  }
+
+  /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. */
+  async take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>): Promise<Event> {
+    const step = this.#begin(kind, name);
+    if (!step || !this.#assign(step)) return never();
+    return this.#complete(await (this.#replay(step) ?? this.#goLive(step, live)));
+  }
+
+  /** Runs so many branches at once, and records a join when all have returned. `code` must not reject. */
+  async parallel(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<Event> {
+    const step = this.#begin(StepKind.JOIN, name);
+    if (!step || !this.#assign(step)) return never();
+    let running = count;
+    if (count > 1) this.run.branched(count - 1);
+    const arms = Array.from({ length: count }, (_, index) => new Branch(this.run, `${placeName(step.place)}.${index}/`, this));
+    const play = async (arm: Branch, index: number) => {
+      await code(index, arm);
+      arm.end();
+      if (--running > 0) this.run.branched(-1); // The last arm passes its life back to the branch that forked.
+    };
+    await Promise.all(arms.map(play));
+    return this.#complete(await (this.#replay(step) ?? this.#goLive(step, () => step.record({}))));
+  }
+
+  /**
+   * Gives the marker of this name before the next step. If the run has not passed this point yet, it records one with the result
+   * `latest`. Otherwise the event is empty. Markers take no number from the steps, so adding or dropping one changes no key.
+   */
+  async version(name: string, latest: Uint8Array): Promise<Event> {
+    const step = this.#begin(StepKind.VERSION, name);
+    if (!step) return never();
+    const branch = this.path + this.#next + MARKER_SUFFIX;
+    const { events } = this.run.history.track(branch);
+    const known = events.find((event) => event.name === name) ?? (this.passed || !this.run.lease ? create(EventSchema) : undefined);
+    if (known) return this.#complete(await known);
+    step.place = { branch, number: events.length };
+    events.push(await this.#goLive(step, () => step.record({ result: latest })));
+    return this.#complete(events.at(-1)!);
+  }
+
+  /** Closes a branch whose code has returned. */
+  end(): void {
+    if (this.#busy instanceof Step) void this.run.panic(`the workflow's code ended during the step "${this.#busy.name}": await each step`);
+    this.#busy = "ended";
+    if (this.#track.next) void this.run.mismatch(`${this.#track.describeNext()}, but the code has ended`);
+  }
+
+  /**
+   * Whether the branch is free for something. If it is not, the run panics. An error would not do: code could catch it, and go on
+   * in an order that depends on timing.
+   */
+  isFreeFor(what: string): boolean {
+    const busy = this.#busy;
+    if (busy === "ended") {
+      void this.run.panic(`${what} was given the run of a branch that has ended: use the one that was passed to the calling function`);
+    } else if (busy?.kind === StepKind.JOIN) {
+      void this.run.panic(`${what} was started during the parallel step "${busy.name}": await that, and in its branches use their own runs`);
+    } else if (busy) {
+      void this.run.panic(
+        `${what} was started during the step "${busy.name}": await each step before the next, and start none inside another's code. ` +
+          "For steps at the same time use run.parallel, in place of Promise.all or Promise.race",
+      );
+    }
+    return !this.run.stopped;
+  }
+
+  #begin(kind: StepKind, name: string): Step | undefined {
+    if (!this.isFreeFor(`the step "${name}"`)) return undefined;
+    if (typeof name !== "string" || !/^[^\0-\x1f\x7f]+$/.test(name) || Buffer.byteLength(name) > MAX_NAME_BYTES) {
+      throw invalid(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters`);
+    }
+    return (this.#busy = new Step(this, kind, name));
+  }
+
+  /** The branch stays busy for at least one turn of the microtask queue, so that a misuse shows at a replay too. */
+  #complete(event: Event): Event | Promise<never> {
+    if (this.run.stopped) return never();
+    if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
+    this.#busy = undefined;
+    return event;
+  }
+
+  /** Gives the step the next place, which the history must not have given to another. */
+  #assign(step: Step): boolean {
+    step.place = { branch: this.path, number: this.#next++ };
+    const { next } = this.#track;
+    if (next && (next.kind !== step.kind || next.name !== step.name || next.place!.number !== step.place.number)) {
+      void this.run.mismatch(`${this.#track.describeNext()}, code asked for ${describeStep(step)}`);
+    }
+    return !this.run.stopped;
+  }
+
+  #replay(step: Step): Event | undefined {
+    const event = this.#track.takeEvent();
+    if (event || (step.open = this.#track.takeOpen())) this.run.matched();
+    if (event && this.run.lease?.config.observe) step.observe(this.passed ? "replayed" : "found", event);
+    return event;
+  }
+
+  async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
+    const { run } = this;
+    run.asked = describeStep(step);
+    // Waiting in any case lets the other steps of a Promise.all show themselves, before the first has done anything.
+    await (run.history.unmatched > 0 ? run.stall() : undefined);
+    if (run.stopped || !run.lease) return run.leave(HAND_BACK);
+    if (run.lease.config.stopping.aborted) return step.standDown();
+    // Only the observer, which is the user's code, can throw here.
+    return live(step).catch((bug: unknown) => run.panic(bug));
+  }
+}

@@ -1,0 +1,70 @@
+import type { Logger } from "../consume.js";
+import type { Driver } from "../driver/driver.js";
+import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
+import type { Branch } from "./branch.js";
+import type { Step } from "./step.js";
+
+/** How long the runs of a dead or frozen worker stay with it. */
+export const LEASE_MS = 3000;
+export const RENEW_EVERY_MS = 1000;
+/** Covers clocks that run at different rates, and log time's rounding. */
+export const LEASE_SLACK_MS = 50;
+/** More than one, so that a claim still waits at the leader while another's answer is on its way. */
+export const PARKED_CLAIMS = 2;
+/** Bounds the runs of one claim, so that a backlog is shared between workers. */
+export const CLAIM_LIMIT = 128;
+/** The longest timer or back-off that a run sits out in memory. */
+export const SHORT_WAIT_MS = 250;
+/** How long a run stays in memory for a step in another partition. */
+export const REMOTE_PATIENCE_MS = 1000;
+/** How often a run asks, during an outside call, whether it is still held. */
+export const HOLD_CHECK_MS = 1000;
+/** How long a stopping worker waits for steps in progress, and then for the cluster to take its lease back. */
+export const STOP_GRACE_MS = 1000;
+/** After so many conflicts in a row a step is put off, so that the losers on a busy key leave the worker's memory. */
+export const MAX_CONFLICTS = 32;
+/** A step is put off by half as long as it has been due, within these bounds. */
+export const MIN_POSTPONE_MS = 500;
+export const MAX_POSTPONE_MS = 30_000;
+
+/** A workflow's code. If it rejects, the run has panicked. */
+export type Handler = (main: Branch, input: Uint8Array) => Promise<Finish["outcome"]>;
+
+export type Phase = "starting" | "acknowledged" | "found" | "replayed" | "waiting";
+
+/** What all of one worker's leases and runs share. */
+export interface Config {
+  driver: Driver;
+  name: string;
+  handlers: Map<string, Handler>;
+  sources: { workflow: string; queue?: string }[];
+  maxRuns: number;
+  calls: CallSlots;
+  logger: Logger;
+  /** A take has no step. */
+  observe?: (phase: Phase, run: Activation, step?: Step, event?: Event) => void;
+  /** Aborts once no further step may start. */
+  stopping: AbortSignal;
+}
+
+/** Bounds the outside calls in progress. Those of one name get half of what the others leave, so a service that hangs blocks no other. */
+export class CallSlots {
+  readonly #used = new Map<string, number>();
+
+  constructor(private free: number) {}
+
+  take(name: string): boolean {
+    const used = this.#used.get(name) ?? 0;
+    if (used >= this.free) return false;
+    this.free--;
+    this.#used.set(name, used + 1);
+    return true;
+  }
+
+  give(name: string): void {
+    const used = this.#used.get(name)! - 1;
+    this.free++;
+    if (used > 0) this.#used.set(name, used);
+    else this.#used.delete(name);
+  }
+}

@@ -1,0 +1,162 @@
+import { inspect } from "node:util";
+import { Bell } from "../async.js";
+import { newFailure } from "../failure.js";
+import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
+import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
+import { Branch } from "./branch.js";
+import type { Handler } from "./config.js";
+import { History } from "./history.js";
+import type { Lease } from "./lease.js";
+
+/** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
+export type Parting = { finish: Finish["outcome"] } | { yield: Yield["reason"] } | undefined;
+
+export const HAND_BACK: Parting = { yield: { case: "handBack", value: true } };
+
+export const PAUSED_ADVICE = "; the run is paused: deploy code that matches its history, and resume it";
+
+/** A promise that never settles. Whatever awaits it goes no further, not even into a `finally`, and is collected as garbage. */
+export function never(): Promise<never> {
+  return new Promise(() => {});
+}
+
+/** The panic or mismatch in a parting, if there is one. */
+export function troubleOf(parting: Parting): Failure | undefined {
+  const reason = parting && "yield" in parting ? parting.yield : undefined;
+  return reason?.case === "panic" || reason?.case === "pause" ? reason.value : undefined;
+}
+
+/**
+ * One activation of a workflow: its code runs from the top.
+ *
+ * 1. Replay. Steps that are in the history give what was recorded. A branch that comes to a new step stalls until all of the
+ *    history has been matched, so code that does not fit applies nothing.
+ * 2. Live steps, until the run stops: its code ends or panics, every branch waits, or the hold is lost. The first reason counts,
+ *    and decides the parting. From then on no step of it settles, so there is nothing that user code could catch.
+ * 3. Once no step's code is running any more, `ended` is given the parting.
+ */
+export class Execution {
+  readonly id: string;
+  readonly history: History;
+  canceled: boolean;
+  stopped = false;
+  /** The last step that the code asked for, and that the history has no outcome of. */
+  asked = "";
+  /** Counts the outside calls in progress. */
+  calling = 0;
+  #parting: Parting;
+  /** The attempts whose code is running. */
+  readonly #attempts = new Set<{ abort(reason: Error): void }>();
+  /** Counts the branches that have neither ended nor forked. Of those, some stall until the replay is over. */
+  #live = 1;
+  #stalled = 0;
+  #replayed?: Bell;
+  /** The branches with nothing to do that is worth staying in memory for, and the news that each has taken into account. */
+  #idle?: Map<Branch, bigint>;
+
+  /** Without a lease, the history is only checked against the code. */
+  constructor(
+    readonly activation: Activation,
+    readonly lease: Lease | undefined,
+    private readonly ended: (parting: Parting) => void,
+  ) {
+    this.id = activation.hold!.runId;
+    this.history = new History(activation);
+    this.canceled = activation.cancelRequested;
+  }
+
+  async play(handler: Handler): Promise<void> {
+    try {
+      const { activation, history } = this;
+      this.lease?.config.observe?.(activation.first ? "acknowledged" : history.unmatched > 0 ? "replayed" : "found", activation);
+      const main = new Branch(this, "");
+      await this.finish(main, await handler(main, activation.input));
+    } catch (bug) {
+      await this.panic(bug);
+    }
+  }
+
+  /** Ends the run, whose code has come to an end. */
+  finish(main: Branch, outcome: Finish["outcome"]): Promise<never> {
+    main.end();
+    if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
+    return this.leave({ finish: outcome });
+  }
+
+  /** Ends the activation, unless it has ended. */
+  stop(parting?: Parting): void {
+    if (this.stopped) return;
+    [this.stopped, this.#parting] = [true, parting];
+    if (this.#attempts.size === 0) return this.ended(parting);
+    for (const attempt of this.#attempts) attempt.abort(new Error("the worker no longer holds the run"));
+  }
+
+  /** Is `stop` for a branch, which must await or return this. */
+  leave(parting?: Parting): Promise<never> {
+    this.stop(parting);
+    return never();
+  }
+
+  /** Makes the run back off, so that a fix can be deployed. A text is a misuse of the SDK. */
+  panic(bug: unknown): Promise<never> {
+    const story = typeof bug === "string" ? bug : inspect(bug);
+    return this.leave({ yield: { case: "panic", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
+  }
+
+  /** Pauses the run, because its code does not fit its history. */
+  mismatch(what: string): Promise<never> {
+    const message = `run ${this.activation.workflow}/${this.id}, ${what}${PAUSED_ADVICE}`;
+    return this.leave({ yield: { case: "pause", value: newFailure(Failure_Kind.MISMATCH, message) } });
+  }
+
+  beginAttempt(attempt: { abort(reason: Error): void }): void {
+    this.#attempts.add(attempt);
+  }
+
+  endAttempt(attempt: { abort(reason: Error): void }): void {
+    if (this.#attempts.delete(attempt) && this.stopped && this.#attempts.size === 0) this.ended(this.#parting);
+  }
+
+  /** Notes that the code has asked for one more step of the history. */
+  matched(): void {
+    if (--this.history.unmatched === 0) this.#replayed?.ring();
+  }
+
+  /** Holds back a step that is not recorded until the whole history has been matched. */
+  async stall(): Promise<void> {
+    this.#stalled++;
+    this.#review();
+    await (this.#replayed ??= new Bell()).next();
+    this.#stalled--;
+  }
+
+  /** Notes that there are so many more branches, or fewer. */
+  branched(change: number): void {
+    this.#live += change;
+    this.#review();
+  }
+
+  get alone(): boolean {
+    return this.#live === 1;
+  }
+
+  rest(branch: Branch, news: bigint): void {
+    (this.#idle ??= new Map()).set(branch, news);
+    this.#review();
+  }
+
+  wake(branch: Branch): void {
+    this.#idle?.delete(branch);
+  }
+
+  /** Stops the run if no branch can move it on. */
+  #review(): void {
+    if (this.stopped) return;
+    if (this.#stalled === this.#live && this.history.unmatched > 0) {
+      void this.mismatch(`${this.history.describeUnmatched()}, code asked for ${this.asked}`);
+    } else if (this.#idle?.size === this.#live) {
+      const least = [...this.#idle.values()].reduce((a, b) => (a < b ? a : b));
+      this.stop(this.lease!.config.stopping.aborted ? HAND_BACK : { yield: { case: "waiting", value: least } });
+    }
+  }
+}

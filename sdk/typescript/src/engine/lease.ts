@@ -1,0 +1,186 @@
+import { Bell, childOf, ignore, onAbort, sleep, within } from "../async.js";
+import type { EffectInit } from "../driver/driver.js";
+import { MAX_WAIT_MS } from "../driver/limits.js";
+import { isRetryable, KeelsonError } from "../errors.js";
+import { refused } from "../failure.js";
+import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import type { Activation, RenewResult } from "../gen/api/workers_pb.js";
+import { CLAIM_LIMIT, LEASE_MS, LEASE_SLACK_MS, PARKED_CLAIMS, RENEW_EVERY_MS, STOP_GRACE_MS, type Config } from "./config.js";
+import { Execution, HAND_BACK, troubleOf, type Parting } from "./execution.js";
+
+/** Whether a refusal means that the worker does not hold the run. */
+export function isGone({ code }: Refusal): boolean {
+  return code === Code.LEASE_LOST || code === Code.NOT_FOUND;
+}
+
+/** Whether a request was not applied, for a reason that lies in the request itself. */
+export function isFinal({ code, outcomeUnknown }: Refusal): boolean {
+  return !outcomeUnknown && !isRetryable(code) && code !== Code.TOO_OLD && code !== Code.UNAUTHENTICATED;
+}
+
+/**
+ * A worker's hold on runs of one partition.
+ *
+ * - No step's code starts unless the partition is sure to count the lease as live. The worker counts from just before it first
+ *   sent the last renewal that was granted, on its monotonic clock, which is earlier than the partition can have begun to count.
+ * - While a lease lives, nobody else can take its runs. So each run that was claimed under it is finished or yielded, even one
+ *   that is said to be lost. If the worker cannot be sure of that, it ends the lease.
+ * - The lease ends here before the partition is told so.
+ * - If the partition is split, both halves have the lease, and a renewal counts once both have granted it. The lease then claims
+ *   no more, and ends with its last run.
+ */
+export class Lease {
+  /** Rings at each renewal, and at the end. */
+  readonly changed = new Bell();
+  readonly #life = new AbortController();
+  /** Aborts, with the reason, once the lease claims no more. After a split the reason is "split". */
+  readonly #claiming = childOf(this.#life.signal);
+  readonly #runs = new Set<Execution>();
+  /** Rings when a run has left, or has lent its credit. */
+  readonly #freed = new Bell();
+  #id = 0n;
+  /** The partition's slots when the lease was opened. That is its own word, since the worker's layout may be ahead of it. */
+  #slot: number;
+  #slotEnd = 0;
+  #sureUntil = 0;
+  /**
+   * How many more runs it may take in. Each lease has its own, so that a partition that is down cannot use up the others'. A run
+   * lends its credit back during an outside call, and takes it again without asking.
+   */
+  #credit: number;
+
+  /** Takes out a lease on the partition that owns a slot. */
+  static async open(config: Config, slot: number): Promise<Lease> {
+    const lease = new Lease(config, slot);
+    const opened = await lease.#renew({ worker: config.name, workflows: [...config.handlers.keys()].sort() }, config.stopping);
+    [lease.#id, lease.#slot, lease.#slotEnd] = [opened.lease, opened.slot, opened.slotEnd];
+    return lease;
+  }
+
+  private constructor(
+    readonly config: Config,
+    slot: number,
+  ) {
+    this.#slot = slot;
+    this.#credit = config.maxRuns;
+  }
+
+  get claiming(): AbortSignal {
+    return this.#claiming.signal;
+  }
+
+  get isSure(): boolean {
+    return performance.now() < this.#sureUntil;
+  }
+
+  /** Whether runs can idle in memory without keeping new ones out. */
+  get hasPlentyOfCredit(): boolean {
+    return this.#credit > this.config.maxRuns / 2;
+  }
+
+  /** Claims and executes runs, and resolves when the lease has been given up. */
+  async work(): Promise<void> {
+    const { signal } = this.#life;
+    const end = (reason: unknown) => this.#end(reason);
+    const forget = onAbort(this.config.stopping, () => void within(STOP_GRACE_MS, signal, (limit) => this.#emptied(limit)).then(end));
+    const claims = Array.from({ length: PARKED_CLAIMS }, () => this.#keepClaiming().catch(end));
+    void Promise.all(claims).then(() => this.#emptied(signal).then(end));
+    await this.#keepRenewing().catch(end);
+    forget();
+    // If this fails, the runs are freed when the lease expires.
+    await within(STOP_GRACE_MS, undefined, (limit) => this.#tellAll({ giveUp: true }, limit)).catch(ignore);
+  }
+
+  beginCall(run: Execution, name: string): boolean {
+    if (!this.config.calls.take(name)) return false;
+    if (++run.calling === 1) this.#free(1);
+    return true;
+  }
+
+  endCall(run: Execution, name: string): void {
+    if (--run.calling === 0) this.#credit--;
+    this.config.calls.give(name);
+  }
+
+  #free(credit: number): void {
+    this.#credit += credit;
+    this.#freed.ring();
+  }
+
+  #end(reason: unknown): void {
+    this.#life.abort(reason);
+    for (const run of this.#runs) run.stop();
+    this.changed.ring();
+  }
+
+  async #emptied(signal: AbortSignal): Promise<void> {
+    while (this.#runs.size > 0 && !signal.aborted) await this.#freed.next(signal);
+  }
+
+  async #keepRenewing(): Promise<never> {
+    for (const { signal } = this.#life; ; await this.#renew({}, signal)) {
+      await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
+    }
+  }
+
+  async #renew(opening: { worker?: string; workflows?: string[] }, signal: AbortSignal): Promise<RenewResult> {
+    const sent = performance.now();
+    const result = await this.#tellAll({ ...opening, leaseMs: BigInt(LEASE_MS) }, signal);
+    this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
+    this.changed.ring();
+    return result;
+  }
+
+  /** Sends a Renew to each partition that has some of the lease's slots. */
+  async #tellAll(renew: { leaseMs?: bigint; giveUp?: boolean }, signal: AbortSignal): Promise<RenewResult> {
+    for (let slot = this.#slot; ; this.#claiming.abort("split")) {
+      const { value } = await this.config.driver.applyOne({ case: "renew", value: { ...renew, lease: this.#id } }, { slot }, signal);
+      if ((slot = (value as RenewResult).slotEnd) >= this.#slotEnd) return value as RenewResult;
+    }
+  }
+
+  /** A claim that is under way is never abandoned while the lease lives: it may take runs that the worker would not hear of. */
+  async #keepClaiming(): Promise<void> {
+    const { driver, sources, stopping } = this.config;
+    while (!this.claiming.aborted && !stopping.aborted) {
+      if (this.#credit <= 0) {
+        await this.#freed.next(this.claiming);
+        continue;
+      }
+      const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), CLAIM_LIMIT);
+      this.#credit -= limit;
+      const claim = { case: "claim", value: { lease: this.#id, sources, limit } } as const;
+      const result = await driver.applyOne(claim, { slot: this.#slot, waitMs: MAX_WAIT_MS }, this.#life.signal);
+      const activations = result.case === "claim" && !this.#life.signal.aborted ? result.value.runs : [];
+      this.#free(limit - activations.length);
+      for (const activation of activations) this.#execute(activation);
+    }
+  }
+
+  #execute(activation: Activation): void {
+    const run: Execution = new Execution(activation, this, (parting) => {
+      void this.#release(run, parting).then(() => (this.#runs.delete(run), this.#free(1)));
+    });
+    this.#runs.add(run);
+    void run.play(this.config.handlers.get(activation.workflow)!);
+  }
+
+  /** Tells the partition how the worker's hold on a run has ended. */
+  async #release({ activation: { hold, workflow } }: Execution, parting: Parting): Promise<void> {
+    const trouble = troubleOf(parting);
+    if (trouble) this.config.logger.error(`keelson: the run ${workflow}/${hold!.runId} cannot go on: ${trouble.message}`);
+    while (parting && !this.#life.signal.aborted) {
+      const effect: EffectInit =
+        "finish" in parting ? { case: "finish", value: { hold, outcome: parting.finish } } : { case: "yield", value: { hold, reason: parting.yield } };
+      try {
+        return void (await this.config.driver.applyOne(effect));
+      } catch (error) {
+        const refusal = error instanceof KeelsonError ? error.refusal : undefined;
+        if ("yield" in parting) return refusal && isGone(refusal) ? undefined : this.#end(error);
+        // An end that is refused becomes a failure. If that is refused too, or the outcome is unknown, the run is handed back.
+        const recordable = refusal && isFinal(refusal) && !isGone(refusal) && parting.finish.case !== "failure";
+        parting = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
+      }
+    }
+  }
+}

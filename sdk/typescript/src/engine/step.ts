@@ -1,0 +1,281 @@
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { Backoff, ignore } from "../async.js";
+import { partOf } from "../driver/driver.js";
+import { MAX_WAIT_MS, storable } from "../driver/limits.js";
+import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
+import type { Turn } from "../driver/turn.js";
+import { codeOf, type KeelsonError } from "../errors.js";
+import { newFailure, refused } from "../failure.js";
+import { CommandSchema, Consistency, type Command, type StepSchema } from "../gen/api/command_pb.js";
+import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
+import { StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
+import { Attempt, delayAfter, idempotencyKey, jitter, type Policy, type Product } from "./attempt.js";
+import type { Branch } from "./branch.js";
+import { HOLD_CHECK_MS, MAX_CONFLICTS, MAX_POSTPONE_MS, MIN_POSTPONE_MS, REMOTE_PATIENCE_MS, SHORT_WAIT_MS, type Phase } from "./config.js";
+import { HAND_BACK, never, type Execution } from "./execution.js";
+import { describeStep, placeName } from "./history.js";
+import { isFinal, isGone, type Lease } from "./lease.js";
+
+type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure" | "sent" | "wait" | "retry">;
+
+/**
+ * A step in progress. Its place is written once, so whatever happens to the worker, the step has one recorded outcome or none, and
+ * no further step starts until it has one. Whenever the worker cannot tell which, it hands the run back: that fences the step, so
+ * the next holder's history is the truth.
+ */
+export class Step {
+  place = { branch: "", number: 0 };
+  /** Set if an earlier activation left the step open. */
+  open?: OpenStep;
+  /** The wall clock's time just before the last check of the lease. */
+  checkedMs = 0;
+  /** Counts the attempts of this activation that lost a conflict. */
+  conflicts = 0;
+  #failures = 0;
+  readonly #run: Execution;
+  /** The route at which the step is open for further attempts, if any. */
+  #site = "";
+  /** That of the last attempt. */
+  #turn?: Turn;
+
+  constructor(
+    private readonly branch: Branch,
+    readonly kind: StepKind,
+    readonly name: string,
+  ) {
+    this.#run = branch.run;
+  }
+
+  /** Counts the failed attempts, also those of earlier activations. */
+  get failures(): number {
+    return this.#failures + (this.open?.attempts ?? 0);
+  }
+
+  /** A step that has gone live has one. */
+  get #lease(): Lease {
+    return this.#run.lease!;
+  }
+
+  observe(phase: Phase, event?: Event): void {
+    this.#lease.config.observe?.(phase, this.#run.activation, this, event);
+  }
+
+  /** Hands the run back, once its other branches have finished their steps too. */
+  standDown(): Promise<never> {
+    this.#run.rest(this.branch, 0n);
+    return never();
+  }
+
+  /** Records a step that needs no second attempt. */
+  async record(fields: StepFields): Promise<Event> {
+    return this.#settle(await this.#send(this.#command(fields)));
+  }
+
+  /** Ends with a signal, a timer or a child. */
+  async wait(wait: StepFields["wait"]): Promise<Event> {
+    return this.open ? this.#settle(await this.#await(this.#run.activation.news, this.#patienceUntil(this.open.wakeAtMs))) : this.record({ wait });
+  }
+
+  /** Records a result together with its effects. `code` is told the slot that its command will be sent to. */
+  commit(policy: Policy, code: (slot: number) => Promise<Product>, lost: (conflict: Refusal) => Promise<void>): Promise<Event> {
+    const { namespace } = this.#lease.config.driver;
+    return this.#persist(async (conflict) => {
+      if (conflict && ++this.conflicts % MAX_CONFLICTS === 0) {
+        return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`);
+      }
+      if (conflict) await lost(conflict);
+      const slot = this.#site ? routeSlot(namespace, this.#site) : nameSlot(namespace, this.#run.id);
+      return this.#judge(policy, await this.#try(policy, () => code(slot)));
+    });
+  }
+
+  /** Acts outside of Keelson. Every attempt gets the same idempotency key. */
+  call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
+    const [run, lease] = [this.#run, this.#lease];
+    const key = idempotencyKey(lease.config.driver.namespace, run.id, this.place, run.activation.incarnation);
+    return this.#persist(async () => {
+      if (!lease.beginCall(run, this.name)) return this.#postponed("the worker has too many calls in progress");
+      const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
+      const product = await this.#try(policy, (attempt) => code(key, attempt)).finally(() => {
+        clearInterval(holdCheck);
+        lease.endCall(run, this.name);
+      });
+      return this.#judge(policy, product);
+    });
+  }
+
+  /** Sends attempts until one is recorded. */
+  async #persist(attempt: (conflict?: Refusal) => Promise<Command>): Promise<Event> {
+    const { open } = this;
+    let outcome: StepOutcome | undefined;
+    if (open?.remote || open?.wakeAtMs) {
+      outcome = await this.#await(this.#run.activation.news, open.remote ? REMOTE_PATIENCE_MS : this.#patienceUntil(open.wakeAtMs));
+    }
+    while (!outcome?.event && (!outcome?.refusal || outcome.refusal.code === Code.CONFLICT)) {
+      if (this.#lease.config.stopping.aborted) return this.standDown();
+      if (this.#run.canceled && !this.branch.compensating) {
+        return this.record({ failure: newFailure(Failure_Kind.CANCELED, "the run was canceled") });
+      }
+      outcome = await this.#send(await attempt(outcome?.refusal));
+    }
+    return this.#settle(outcome);
+  }
+
+  /** Runs the step's code once, unless the run has stopped. Nothing is awaited between the check of the lease and the code. */
+  async #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>): Promise<Product | undefined> {
+    for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now()) await this.#lease.changed.next();
+    if (this.#run.stopped) return undefined;
+    this.observe("starting");
+    return Attempt.make(this.#run, policy.timeoutMs, code);
+  }
+
+  /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */
+  #judge(policy: Policy, product: Product | undefined): Command | Promise<never> {
+    this.#turn = product?.turn;
+    if (!product || this.#run.stopped) {
+      this.#turn?.pass();
+      return never();
+    }
+    const { result, failure, conditions, effects, sent } = product;
+    if (!failure) return this.#command({ result, sent }, conditions, effects);
+    if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
+    this.#failures++;
+    return this.#command({ retry: { error: failure.message, afterMs: delayAfter(this.failures, policy) } });
+  }
+
+  #postponed(why: string): Command {
+    const dueMs = Date.now() - Number(this.branch.lastMs);
+    const afterMs = jitter(Math.min(Math.max(dueMs / 2, MIN_POSTPONE_MS), MAX_POSTPONE_MS));
+    return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
+  }
+
+  /** Stops the run if a terminate or a pause has taken it away during a long call. */
+  #checkHold(): void {
+    if (this.#run.stopped) return;
+    this.#ask(0, false).then(ignore, (error: unknown) => {
+      if (codeOf(error) === Code.LEASE_LOST) this.#run.stop(HAND_BACK);
+    });
+  }
+
+  #command({ result, failure, sent, wait, retry }: StepFields, conditions?: Product["conditions"], effects?: Product["effects"]): Command {
+    const [{ place, name, kind }, { hold }, { compensating }] = [this, this.#run.activation, this.branch];
+    return create(CommandSchema, { conditions, effects, step: { hold, place, name, kind, compensating, result, failure, sent, wait, retry } });
+  }
+
+  /** Gives the event of an outcome, which for a refusal it has to record first. */
+  async #settle(outcome: StepOutcome): Promise<Event> {
+    if (outcome.refusal) outcome = await this.#send(this.#failed(refused(outcome.refusal)));
+    const { refusal, event } = outcome;
+    if (refusal) {
+      const message = `step ${placeName(this.place)}, ${describeStep(this)}, cannot be recorded: ${refusal.message}`;
+      return this.#run.leave(isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } });
+    }
+    this.observe("acknowledged", event);
+    return event!;
+  }
+
+  #failed(failure: Failure): Command {
+    return this.#command({ failure, wait: this.kind === StepKind.WAIT ? { forMs: 0n } : undefined });
+  }
+
+  /** Gives an outcome with an event, a refusal or a `retryNow`. */
+  async #send(command: Command): Promise<StepOutcome> {
+    const atSite = this.#site && (await this.#sendToSite(command));
+    if (atSite) return atSite;
+    const step = command.step!;
+    const patienceMs = this.#patienceFor(step);
+    step.yield = patienceMs === 0 && this.#run.alone;
+    let outcome = await this.#apply(command);
+    if (step.wait && !outcome.refusal) this.observe("waiting");
+    if (outcome.yielded) return this.#run.leave();
+    if (!this.#isDecided(outcome)) outcome = await this.#await(outcome.news, patienceMs);
+    if (outcome.openAtSite) this.#site = siteOf(command);
+    return outcome;
+  }
+
+  /**
+   * A step that has lost a conflict in another partition stays open there for a moment, and its attempts go straight there. This
+   * gives nothing once the step has closed there with nothing applied. An attempt that does not belong there waits for that.
+   */
+  async #sendToSite(command: Command): Promise<StepOutcome | undefined> {
+    if (siteOf(command) === this.#site) {
+      command.step!.atSite = true;
+      const outcome = await this.#applyAtSite(command);
+      command.step!.atSite = false;
+      if (outcome.event || outcome.refusal?.code === Code.CONFLICT) return outcome;
+    }
+    this.#turn?.pass();
+    const outcome = await this.#await(this.#run.activation.news, REMOTE_PATIENCE_MS);
+    this.#site = "";
+    return outcome.event && outcome;
+  }
+
+  /** Sends an attempt again if it may have overtaken the message that opens the step. */
+  async #applyAtSite(command: Command): Promise<StepOutcome> {
+    for (const pause = new Backoff(); ; ) {
+      const outcome = await this.#apply(command);
+      if (outcome.refusal?.code !== Code.LEASE_LOST) return outcome;
+      await pause.wait();
+      const atHome = await this.#ask(0, true).catch(ignore);
+      if (!atHome || this.#isDecided(atHome)) return outcome;
+    }
+  }
+
+  async #apply(command: Command): Promise<StepOutcome> {
+    for (let pause: Backoff | undefined; !this.#run.stopped; await (pause ??= new Backoff()).wait()) {
+      try {
+        command.endsTurn = this.#turn?.use() ?? 0n;
+        const outcome = partOf(await this.#lease.config.driver.apply(command), "step");
+        if (!outcome.tooEarly) return outcome;
+      } catch (error) {
+        const { refusal } = error as KeelsonError;
+        return refusal && isFinal(refusal) ? create(StepOutcomeSchema, { refusal }) : this.#run.leave(HAND_BACK);
+      }
+    }
+    return never();
+  }
+
+  #isDecided(outcome: StepOutcome): boolean {
+    this.#run.canceled ||= outcome.cancelRequested;
+    return !!(outcome.event || outcome.refusal || outcome.retryNow || outcome.openAtSite);
+  }
+
+  /**
+   * Polls for the outcome of an open step. Once its patience is used up the branch is idle, and the poll goes on only while another
+   * branch keeps the run in memory.
+   */
+  async #await(news: bigint, patienceMs: number): Promise<StepOutcome> {
+    const run = this.#run;
+    for (const until = performance.now() + patienceMs; ; patienceMs = until - performance.now()) {
+      if (patienceMs <= 0) run.rest(this.branch, news);
+      if (run.stopped) return never();
+      const outcome = await this.#ask(patienceMs > 0 ? Math.ceil(patienceMs) : MAX_WAIT_MS, !!(this.#site || this.open?.remote)).catch(ignore);
+      run.wake(this.branch);
+      if (!outcome || run.stopped) return run.leave(HAND_BACK); // Even "lease lost" is only a hint here.
+      if (this.#isDecided(outcome)) return outcome;
+      if (outcome.news > news) news = outcome.news;
+    }
+  }
+
+  async #ask(waitMs: number, pastSite: boolean): Promise<StepOutcome> {
+    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, place: this.place, pastSite } } as const;
+    return partOf(await this.#lease.config.driver.ask({ consistency: Consistency.HINT, waitMs, kind }), "step");
+  }
+
+  /** How long the run should stay in memory if the step is left open. */
+  #patienceFor({ retry, wait }: NonNullable<Command["step"]>): number {
+    if (!retry && !wait) return REMOTE_PATIENCE_MS;
+    const ms = retry?.afterMs ?? wait!.forMs;
+    return ms === undefined ? this.#patienceUntil(wait!.untilMs) : this.#patienceOver(Number(ms));
+  }
+
+  /** It compares log time with the worker's clock, which is good enough to guess by. */
+  #patienceUntil(atMs: bigint | undefined): number {
+    return atMs ? this.#patienceOver(Number(atMs) - Date.now()) : 0;
+  }
+
+  #patienceOver(ms: number): number {
+    return ms <= SHORT_WAIT_MS && this.#lease.hasPlentyOfCredit ? 2 * SHORT_WAIT_MS : 0;
+  }
+}

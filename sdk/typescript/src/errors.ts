@@ -1,0 +1,74 @@
+import { inspect } from "node:util";
+import { create } from "@bufbuild/protobuf";
+import { Code, ErrorSchema, type Error as Refusal } from "./gen/api/errors_pb.js";
+
+/** Why a request failed. The codes are stable, and docs/errors.md says what to do about each. */
+export type ErrorCode = Exclude<Lowercase<keyof typeof Code>, "unspecified" | "moved">;
+
+/** The error of a request. If an `AbortSignal` ended it, the signal's reason is its `cause`. */
+export class KeelsonError extends Error {
+  override readonly name = "KeelsonError";
+  /** What went wrong, such as `"conflict"`. */
+  readonly code: ErrorCode;
+  /**
+   * False if the request changed nothing, and never will. True if it may have applied, or may yet:
+   * then repeat it only if it is harmless twice, or has an idempotency key.
+   */
+  readonly outcomeUnknown: boolean;
+  /** A stream's end after a conflict, or its first offset kept after `"truncated"`. */
+  readonly offset: number;
+  readonly #refusal: Refusal;
+
+  /** @internal */
+  constructor(refusal: Refusal, options?: ErrorOptions) {
+    const code = codeName(refusal.code);
+    super(`${refusal.message} (${code}, ${refusal.outcomeUnknown ? "outcome unknown" : "not applied"})`, options);
+    this.code = code;
+    this.outcomeUnknown = refusal.outcomeUnknown;
+    this.offset = Number(refusal.offset);
+    this.#refusal = refusal;
+  }
+
+  /** @internal */
+  get refusal(): Refusal {
+    return this.#refusal;
+  }
+}
+
+/** @internal Where slots live is no concern of the caller's, and a newer node may have codes that this SDK lacks. */
+export function codeName(code: Code): ErrorCode {
+  return code === Code.MOVED ? "unavailable" : ((Code[code]?.toLowerCase() ?? "internal") as ErrorCode);
+}
+
+/** @internal An error that says "not applied". */
+export function refuse(code: Code, message: string, options?: ErrorOptions): KeelsonError {
+  return new KeelsonError(create(ErrorSchema, { code, message }), options);
+}
+
+/** @internal */
+export function invalid(message: string, options?: ErrorOptions): KeelsonError {
+  return refuse(Code.INVALID, message, options);
+}
+
+/** @internal */
+export function codeOf(error: unknown): Code | undefined {
+  return error instanceof KeelsonError ? error.refusal.code : undefined;
+}
+
+/** @internal Whether the very same request may succeed if it is sent again. */
+export function isRetryable(code: Code): boolean {
+  return code === Code.OVERLOADED || code === Code.UNAVAILABLE || code === Code.MOVED;
+}
+
+/** @internal The error of a request that `cause` has ended. `last` is its latest refusal. */
+export function giveUp(cause: unknown, outcomeUnknown: boolean, last?: Refusal): KeelsonError {
+  let [code, message] = [last?.code ?? Code.UNAVAILABLE, messageOf(cause) + (last ? `, after: ${last.message}` : "")];
+  if (cause instanceof KeelsonError && cause.code === "unauthenticated") ({ code, message } = cause.refusal);
+  return new KeelsonError(create(ErrorSchema, { code, message, outcomeUnknown }), { cause });
+}
+
+/** @internal */
+export function messageOf(thrown: unknown): string {
+  if (thrown instanceof Error) return thrown.message || thrown.name;
+  return typeof thrown === "string" ? thrown : inspect(thrown, { depth: 1 });
+}

@@ -1,0 +1,132 @@
+import { randomUUID } from "node:crypto";
+import { childOf, ignore, sleep, within } from "./async.js";
+import type { Client } from "./client.js";
+import { millis } from "./codec.js";
+import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
+import { KeelsonError } from "./errors.js";
+import type { Position } from "./gen/api/streams_pb.js";
+import type { RequestOptions } from "./scope.js";
+
+/** Bounds the time between a member's syncs, and so how much is handled twice after a crash. */
+const MAX_SYNC_GAP_MS = 1000;
+const LAPSED = new Error("the member's lease has run out");
+
+/** Options of `Streams.consume`. */
+export interface GroupOptions extends RequestOptions {
+  /** Are added to the group if it lacks them. Each begins at its first record kept. */
+  streams?: readonly string[];
+  /** How long streams stay with a member that has died. The default is 10 seconds. */
+  leaseMs?: number;
+  /** Goes on at the first record kept if retention has overtaken the group. Otherwise that fails with `"truncated"`. */
+  skipTruncated?: boolean;
+}
+
+/** Its streams have their full names. */
+interface Membership<R> extends GroupOptions {
+  client: Client;
+  group: string;
+  follow(stream: string, offset: number, signal: AbortSignal): AsyncIterable<R>;
+  handle(record: R, context: { signal: AbortSignal }): unknown;
+}
+
+/** Handles one stream. The member holds the stream until the reader has stopped. */
+interface Reader {
+  next: number;
+  stop: AbortController;
+  stopped: boolean;
+  done?: Promise<void>;
+}
+
+/** @internal */
+export async function consumeInGroup<R extends { offset: number }>(membership: Membership<R>, stop: AbortSignal): Promise<void> {
+  while (!stop.aborted) {
+    const reason = await new Member(membership, stop).live();
+    if (reason !== LAPSED && !stop.aborted) throw reason;
+  }
+}
+
+/**
+ * One life in a group. It handles a record only within a lease that it counts from when it sent its last answered sync, which ends
+ * no later than the group's count. Past that it does not know what it owns, so it stops every reader, and another life begins.
+ */
+class Member<R extends { offset: number }> {
+  readonly #of: Membership<R>;
+  readonly #name = randomUUID();
+  readonly #life: AbortController;
+  readonly #readers = new Map<string, Reader>();
+  readonly #leaseMs: number;
+  #leaseEnd: number;
+
+  constructor(membership: Membership<R>, stop: AbortSignal) {
+    this.#of = membership;
+    this.#leaseMs = Number(millis("leaseMs", membership.leaseMs)) || DEFAULT_GROUP_LEASE_MS;
+    this.#leaseEnd = performance.now() + this.#leaseMs;
+    this.#life = childOf(stop);
+  }
+
+  /** Resolves to why the life has ended. */
+  async live(): Promise<unknown> {
+    const { signal } = this.#life;
+    for (let joining = this.#of.streams; !signal.aborted; joining = undefined) {
+      await this.#renew([...(joining ?? [])]).catch((error: unknown) => this.#life.abort(error));
+      await sleep(Math.min(this.#leaseMs / 4, MAX_SYNC_GAP_MS), signal);
+    }
+    await Promise.all([...this.#readers.values()].map((reader) => reader.done));
+    // If this fails, the lease ends the membership, and the last records are handled again.
+    await this.#sync({ leave: true }).catch(ignore);
+    return signal.reason;
+  }
+
+  async #renew(addStreams: string[]): Promise<void> {
+    const sent = performance.now();
+    const assigned = await this.#sync({ addStreams }, this.#life.signal).finally(() => this.#checkLease());
+    this.#leaseEnd = sent + this.#leaseMs;
+    for (const { stream, offset } of assigned) if (!this.#readers.has(stream)) this.#start(stream, Number(offset));
+    const kept = new Set(assigned.map(({ stream }) => stream));
+    for (const [stream, reader] of this.#readers) if (!kept.has(stream)) reader.stop.abort();
+  }
+
+  #checkLease(): void {
+    if (performance.now() >= this.#leaseEnd) throw LAPSED;
+  }
+
+  /** Reports every reader's position, and gives up the streams of those that have stopped. */
+  async #sync(change: { addStreams?: string[]; leave?: boolean }, signal?: AbortSignal): Promise<Position[]> {
+    const positions = (stopped: boolean) =>
+      [...this.#readers].filter(([, reader]) => reader.stopped === stopped).map(([stream, { next }]) => ({ stream, offset: BigInt(next) }));
+    const { client, group } = this.#of;
+    const value = { ...change, group, member: this.#name, leaseMs: BigInt(this.#leaseMs), holding: positions(false), releasing: positions(true) };
+    // A timer may fire a millisecond or two before the clock says so.
+    const leftMs = this.#leaseEnd - performance.now() + 3;
+    const result = await within(leftMs, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
+    for (const { stream } of value.releasing) this.#readers.delete(stream);
+    return result.case === "syncGroup" ? result.value.assigned : [];
+  }
+
+  #start(stream: string, next: number): void {
+    const reader: Reader = { next, stop: childOf(this.#life.signal), stopped: false };
+    this.#readers.set(stream, reader);
+    reader.done = this.#read(stream, reader)
+      .catch((error: unknown) => void (reader.stop.signal.aborted || this.#life.abort(error)))
+      .finally(() => (reader.stopped = true));
+  }
+
+  async #read(stream: string, reader: Reader): Promise<void> {
+    const { signal } = reader.stop;
+    for (let handling = false; ; ) {
+      try {
+        for await (const record of this.#of.follow(stream, reader.next, signal)) {
+          if (signal.aborted) return;
+          this.#checkLease();
+          handling = true;
+          await this.#of.handle(record, { signal });
+          [handling, reader.next] = [false, record.offset + 1];
+        }
+      } catch (error) {
+        const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";
+        if (!truncated || (reader.next > 0 && !this.#of.skipTruncated)) throw error;
+        reader.next = error.offset;
+      }
+    }
+  }
+}

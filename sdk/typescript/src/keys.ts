@@ -1,0 +1,166 @@
+import type { Client } from "./client.js";
+import { dateOf, decode, encode, json, millis, whole, type Codec } from "./codec.js";
+import { partOf } from "./driver/driver.js";
+import { compareNames, merge, spanOf } from "./driver/spans.js";
+import { UNCOMMITTED } from "./driver/turn.js";
+import { Watcher } from "./driver/watch.js";
+import type { KeyValue } from "./gen/api/keys_pb.js";
+import { consistencyOf, write } from "./scope.js";
+import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
+
+/** A key with its value. */
+export interface Entry<T> {
+  /** Without the handle's prefix. */
+  key: string;
+  /** What it holds. */
+  value: T;
+  /** Rises with each write, and is never reused. For a key that the Tx itself has written it is Infinity, until the commit. */
+  version: number;
+  /** When the key goes away by itself, if it does. */
+  expiresAt?: Date;
+}
+
+/** A key as a write left it. An expiry counts as a delete. */
+export type Change<T> = (Entry<T> & { deleted: false }) | { key: string; version: number; deleted: true };
+
+/** Options of `Keys.put`. If a condition does not hold, the put fails with the code `"conflict"`. */
+export interface PutOptions<T> extends WriteOptions {
+  /** Makes the key expire after so long. */
+  ttlMs?: number;
+  /** Only if the key has this version. 0 means only if it is absent. */
+  ifVersion?: number;
+  /** Only if the key's stored bytes are those of this value. */
+  ifValue?: T;
+}
+
+/** Options of `Keys.add`. If the sum would leave these bounds, the add fails with `"out_of_bounds"`, and in a Tx the commit does. */
+export interface AddOptions extends WriteOptions {
+  /** The least that the key may be left with. */
+  min?: number;
+  /** The most that the key may be left with. */
+  max?: number;
+}
+
+/** Options of `Keys.scan`. */
+export interface ScanOptions extends ReadOptions {
+  /** Only keys that begin with this. */
+  prefix?: string;
+  /** Skips this key and those before it. */
+  after?: string;
+}
+
+/** Options of `Keys.watch`. */
+export interface WatchOptions extends RequestOptions {
+  /** Just this key. */
+  key?: string;
+  /** Only keys that begin with this. */
+  prefix?: string;
+  /** Resumes an earlier watch of the same keys. If that is older than the cluster's watch window, the loop fails with `"truncated"`. */
+  cursor?: string;
+}
+
+/** Yields each change once, in order for each key, until its signal aborts. A second loop goes on where the first has ended. */
+export interface Watch<T> extends AsyncIterable<Change<T>> {
+  /** Lets another watch, in any process, go on after the last change that was yielded. */
+  readonly cursor: string;
+}
+
+/** Declares the keys whose full names are `prefix` followed by the name that each method is given. Values are JSON by default. */
+export function keys<T>(prefix: string, codec: Codec<T> = json): Keys<T> {
+  return new Keys(prefix, codec);
+}
+
+/** A handle on the keys that share a prefix, and hold a T each. A key's route is its full name, or the part of that in braces. */
+export class Keys<T> {
+  readonly #prefix: string;
+  readonly #codec: Codec<T>;
+
+  /** @internal */
+  constructor(prefix: string, codec: Codec<T>) {
+    this.#prefix = prefix;
+    this.#codec = codec;
+  }
+
+  /** Gives a key's value, or undefined if it is absent. Transactions that get and then write a busy key take turns. */
+  async get(scope: ReadScope, key: string, options?: ReadOptions): Promise<T | undefined> {
+    const stored = await scope.readKey(this.#prefix + key, false, options);
+    return stored.version ? decode(this.#codec, stored.value, "the key", stored.key) : undefined;
+  }
+
+  /** Gives a key with its version, or undefined. Of the transactions that look up a busy key, only one can win in each commit. */
+  async lookup(scope: ReadScope, key: string, options?: ReadOptions): Promise<Entry<T> | undefined> {
+    const stored = await scope.readKey(this.#prefix + key, true, options);
+    return stored.version ? this.#entry(stored) : undefined;
+  }
+
+  /** Sets a key, and answers with its new version. */
+  async put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
+    const put = {
+      key: this.#prefix + key,
+      value: encode(this.#codec, value),
+      ttlMs: millis("ttlMs", options.ttlMs),
+      ifVersion: versionOf(options.ifVersion),
+      ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
+    };
+    return write<S, number>(scope, { case: "put", value: put }, options);
+  }
+
+  /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version. */
+  async delete(scope: Scope, key: string, options: WriteOptions & { ifVersion?: number } = {}): Promise<void> {
+    await write(scope, { case: "delete", value: { key: this.#prefix + key, ifVersion: versionOf(options.ifVersion) } }, options);
+  }
+
+  /** Changes a key that holds a whole number, and answers with the sum. An absent key counts as 0. It never conflicts. */
+  async add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
+    const add = { key: this.#prefix + key, delta: whole("the delta", delta), min: whole("min", options.min), max: whole("max", options.max) };
+    return write<S, number>(scope, { case: "add", value: add }, options);
+  }
+
+  /** Yields keys in name order, from all partitions. It is not a snapshot: each key is as it was when its page was read. */
+  async *scan(client: Client, options: ScanOptions = {}): AsyncGenerator<Entry<T>, void> {
+    const [{ driver }, prefix] = [client, this.#prefix + (options.prefix ?? "")];
+    const all = merge<KeyValue, string>(driver, spanOf(driver.namespace, prefix), {
+      compare: (a, b) => compareNames(a.key, b.key),
+      fetch: async (part, after = options.after && this.#prefix + options.after, limit) => {
+        const kind = { case: "scan", value: { prefix, after, limit } } as const;
+        const page = partOf(await driver.ask({ ...part, consistency: consistencyOf(options), kind }, options.signal), "scan");
+        return { items: page.keys, next: page.more && page.after };
+      },
+    });
+    for await (const stored of all) yield this.#entry(stored);
+  }
+
+  /**
+   * Gives a watch that will see every change made after this has resolved. To keep a copy of some keys, watch, then scan, then
+   * apply the changes whose versions are newer. It holds no resources outside a loop.
+   */
+  async watch(client: Client, { key, prefix = "", cursor, signal }: WatchOptions = {}): Promise<Watch<T>> {
+    const watcher = await Watcher.open(client.driver, this.#prefix + (key ?? prefix), key === undefined, cursor, signal);
+    return {
+      get cursor() {
+        return watcher.cursor;
+      },
+      [Symbol.asyncIterator]: () => this.#changes(watcher, signal),
+    };
+  }
+
+  async *#changes(watcher: Watcher, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
+    for await (const { key: stored, deleted } of watcher.changes(signal)) {
+      if (deleted) yield { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
+      else yield { ...this.#entry(stored!), deleted };
+    }
+  }
+
+  #entry({ key, value, version, expiresAtMs }: KeyValue): Entry<T> {
+    return {
+      key: key.slice(this.#prefix.length),
+      value: decode(this.#codec, value, "the key", key),
+      version: version === UNCOMMITTED ? Infinity : Number(version),
+      expiresAt: dateOf(expiresAtMs),
+    };
+  }
+}
+
+function versionOf(version: number | undefined): bigint | undefined {
+  return version === Infinity ? UNCOMMITTED : whole("ifVersion", version);
+}

@@ -1,0 +1,112 @@
+import type { Client } from "./client.js";
+import { partOf } from "./driver/driver.js";
+import { MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
+import { compareNames, merge, spanOf } from "./driver/spans.js";
+import { giveUp } from "./errors.js";
+import { Usage_Cause, type Limit as LimitMessage, type LimitScope, type Usage as UsageMessage } from "./gen/api/fairness_pb.js";
+import type { RequestOptions } from "./scope.js";
+
+/** A change of limits passes through all partitions in the order of their slots, so the last one knows what is in force everywhere. */
+const LAST_SLOT = { slot: SLOTS - 1, slotEnd: SLOTS };
+
+/**
+ * Bounds the work of a queue or a workflow across the whole cluster. Work that it holds back waits, and takes turns by its fairness
+ * key. A job or run must pass both the limit of its key and the one for all keys together.
+ */
+export interface Limit {
+  /** The name of the queue that it is for. */
+  queue?: string;
+  /** Or else that of the workflow. */
+  workflow?: string;
+  /** Makes it the limit of one fairness key. */
+  key?: string;
+  /** Makes it the limit of every key that has none of its own, each counted for itself. */
+  eachKey?: boolean;
+  /** How many jobs may be leased, or runs may have begun and not ended, at once. */
+  concurrency?: number;
+  /** How many may be leased, or may begin, in a second. */
+  rate?: number;
+  /** How many may go at once in spite of the rate. The default is one, plus what the rate allows in 100 ms. */
+  burst?: number;
+}
+
+/** Counts the work under one limit, or for a limit on each key that of one key. */
+export interface Usage {
+  /** What applies. */
+  limit: Limit;
+  /** Work that has been let through, and has not ended. */
+  active: number;
+  /** Work that waits to be let through. */
+  held: number;
+  /** Which bound holds it back. */
+  cause?: "concurrency" | "rate";
+}
+
+/** Chooses among usages. The default is all that have work. */
+export interface UsageFilter extends RequestOptions, Pick<Limit, "queue" | "workflow"> {
+  /** Only limits that hold work back. */
+  held?: boolean;
+}
+
+/** See `Client.limits`. */
+export class Limits {
+  readonly #client: Client;
+
+  /** @internal */
+  constructor(client: Client) {
+    this.#client = client;
+  }
+
+  /** Replaces the limit for the same work, or with neither concurrency nor rate removes it. It resolves once that holds everywhere. */
+  async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, { signal }: RequestOptions = {}): Promise<void> {
+    const { driver } = this.#client;
+    const limit = { scope: { queue, workflow, key, eachKey }, concurrency, rate, burst };
+    const result = await driver.applyOne({ case: "setLimit", value: limit }, {}, signal);
+    const minVersion = result.case === "setLimit" ? result.value.version : 0n;
+    for (let version = 0n; version < minVersion; ) {
+      const asking = driver.ask({ ...LAST_SLOT, waitMs: MAX_WAIT_MS, kind: { case: "listLimits", value: { minVersion, limit: 1 } } }, signal);
+      ({ version } = partOf(await asking.catch((error: unknown) => Promise.reject(giveUp(error, true))), "listLimits"));
+    }
+  }
+
+  /** Yields the namespace's limits: those of queues first, then by name and key. */
+  async *list({ signal }: RequestOptions = {}): AsyncGenerator<Limit, void> {
+    const { driver } = this.#client;
+    const all = merge<LimitMessage, LimitScope>(driver, LAST_SLOT, {
+      compare: compareLimits,
+      fetch: async (part, after, limit) => {
+        const page = partOf(await driver.ask({ ...part, kind: { case: "listLimits", value: { after, limit } } }, signal), "listLimits");
+        return { items: page.limits, next: page.more && page.limits.at(-1)?.scope };
+      },
+    });
+    for await (const limit of all) yield limitOf(limit);
+  }
+
+  /** Yields in the order of `list`. */
+  async *usage({ queue, workflow, held, signal }: UsageFilter = {}): AsyncGenerator<Usage, void> {
+    const { driver } = this.#client;
+    const all = merge<UsageMessage, LimitScope>(driver, spanOf(driver.namespace), {
+      compare: (a, b) => compareLimits(a.limit!, b.limit!),
+      fetch: async (part, after, limit) => {
+        const kind = { case: "listUsage", value: { queue, workflow, held, after, limit } } as const;
+        const page = partOf(await driver.ask({ ...part, kind }, signal), "listUsage");
+        return { items: page.usages, next: page.more && page.after };
+      },
+    });
+    for await (const usage of all) {
+      const cause = usage.cause ? (Usage_Cause[usage.cause].toLowerCase() as Usage["cause"]) : undefined;
+      yield { limit: limitOf(usage.limit!), active: Number(usage.active), held: Number(usage.held), cause };
+    }
+  }
+}
+
+/** @internal It leaves out what is not set. */
+export function limitOf({ scope, concurrency, rate, burst }: LimitMessage): Limit {
+  const { queue, workflow, key, eachKey } = scope!;
+  return Object.fromEntries(Object.entries({ queue, workflow, key, eachKey, concurrency, rate, burst }).filter(([, value]) => value));
+}
+
+function compareLimits(a: LimitMessage, b: LimitMessage): number {
+  const order = ({ queue, workflow, key, eachKey }: LimitScope) => `${queue ? "q" + queue : "w" + workflow}\0${key}${eachKey ? "\x01" : ""}`;
+  return compareNames(order(a.scope!), order(b.scope!));
+}

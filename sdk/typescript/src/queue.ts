@@ -1,0 +1,201 @@
+import type { Client } from "./client.js";
+import { decode, encode, json, millis, type Codec } from "./codec.js";
+import { consumeJobs, type ConsumeOptions } from "./consume.js";
+import { Backoff } from "./async.js";
+import { partOf } from "./driver/driver.js";
+import { DEFAULT_JOB_LEASE_MS, MAX_PAGE, storable } from "./driver/limits.js";
+import { countJobs } from "./driver/pop.js";
+import { eachPart, merge, spanOf, type Span } from "./driver/spans.js";
+import { giveUp, invalid, messageOf } from "./errors.js";
+import type { Job as JobMessage, QueueInfo as QueueCounts } from "./gen/api/queues_pb.js";
+import { rawJobOf, type Job } from "./job.js";
+import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
+import { Tx } from "./tx.js";
+
+/** Where and when a job is ready. The default is anywhere, at once. */
+export interface PushOptions extends WriteOptions {
+  /**
+   * Where the job lives, and so which names can share a Tx with its ack. The default is the route of `runId` or `orderKey`, or
+   * else that of the Tx, or else any.
+   */
+  route?: string;
+  /** Makes it ready only after so long. */
+  delayMs?: number;
+  /** From 0 to 255. Higher goes first, strictly so within a partition. */
+  priority?: number;
+  /** Jobs with one order key are handed out one at a time, in the order pushed. */
+  orderKey?: string;
+  /** Ready jobs of one priority take turns by this key, so that one tenant cannot starve the rest. Limits can name it. */
+  fairnessKey?: string;
+  /** How many leases may end without an ack before the job is a dead letter. The default is 10. */
+  maxAttempts?: number;
+  /** Names the run that the job becomes, if a worker starts workflows from this queue. */
+  runId?: string;
+}
+
+/** About the lease, and which jobs will do. */
+export interface PopOptions extends RequestOptions {
+  /** How long the job is the caller's. The default is 30 seconds. */
+  leaseMs?: number;
+  /** Only jobs that live there. */
+  route?: string;
+}
+
+/** Options of `Queue.release`. */
+export interface ReleaseOptions extends WriteOptions {
+  /** What went wrong. It becomes the job's `lastError`. */
+  error?: unknown;
+  /** When the job is ready again. By default the delay doubles with each attempt. */
+  delayMs?: number;
+}
+
+/** Counts a queue's jobs. */
+export interface QueueInfo {
+  /** They can be popped. */
+  ready: number;
+  /** They are delayed, or behind another with the same order key. */
+  waiting: number;
+  /** Somebody is working on them. */
+  leased: number;
+  /** They have used up their attempts. */
+  dead: number;
+  /** They wait for a limit. */
+  held: number;
+}
+
+/** A job, or just its lease. What is done with one fails with `"lease_lost"` once the lease has ended, and in a Tx the commit does. */
+export type Leased = Pick<Job<unknown>, "lease">;
+
+/** Declares a queue. It exists from its first push. Payloads are JSON by default. */
+export function queue<T>(name: string, codec: Codec<T> = json): Queue<T> {
+  return new Queue(name, codec);
+}
+
+/** A handle on a work queue whose jobs each carry a T. The jobs are spread over all partitions, and consumers see them as one queue. */
+export class Queue<T> {
+  /** As it was declared. */
+  readonly name: string;
+  /** How its payloads are stored. */
+  readonly codec: Codec<T>;
+
+  /** @internal */
+  constructor(name: string, codec: Codec<T>) {
+    this.name = name;
+    this.codec = codec;
+  }
+
+  /** Adds a job, and answers with its id. */
+  async push<S extends Scope>(scope: S, payload: T, options: PushOptions = {}): Promise<Answer<S, string>> {
+    const { route, priority, orderKey, fairnessKey, maxAttempts, runId } = options;
+    const job = { queue: this.name, payload: encode(this.codec, payload), delayMs: millis("delayMs", options.delayMs) };
+    return write<S, string>(scope, { case: "push", value: { ...job, route, priority, orderKey, fairnessKey, maxAttempts, runId } }, options);
+  }
+
+  /**
+   * Waits until a job is ready in any partition, and leases it. Most programs want `consume`. It passes over a job whose lease ran
+   * out on its way here, so ask for far more than a round trip.
+   */
+  async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
+    const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
+    return this.decode(rawJobOf(jobs[0]!));
+  }
+
+  /** Leases a ready job of one route, without waiting. It gives undefined if there is none. */
+  popFrom(client: Client, options: PopOptions & { route: string }): Promise<Job<T> | undefined>;
+  /** In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. */
+  popFrom(tx: Tx, options?: PopOptions): Promise<Pending<Job<Uint8Array> | undefined>>;
+  async popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {
+    if (scope instanceof Tx) return scope.write({ case: "pop", value: this.#pop(options) });
+    if (!options.route) throw invalid("popFrom needs a route outside a Tx: use pop to take a job from anywhere");
+    const job = await write<Client, Job<Uint8Array> | undefined>(scope, { case: "pop", value: this.#pop(options) }, options);
+    return job && this.decode(job);
+  }
+
+  /** Decodes the payload of a job that was popped in a Tx. */
+  decode(job: Job<Uint8Array>): Job<T> {
+    return { ...job, payload: decode(this.codec, job.payload, "the job", job.id) };
+  }
+
+  /** Ends a job for good. */
+  async ack(scope: Client | Tx, { lease }: Leased, options?: WriteOptions): Promise<void> {
+    await write(scope, { case: "ack", value: { lease } }, options);
+  }
+
+  /** Makes a job's lease last at least so long from now. */
+  async extend(scope: Client | Tx, { lease }: Leased, leaseMs: number, options?: WriteOptions): Promise<void> {
+    await write(scope, { case: "extend", value: { lease, leaseMs: millis("leaseMs", leaseMs) } }, options);
+  }
+
+  /** Gives a job back. */
+  async release(scope: Client | Tx, { lease }: Leased, options: ReleaseOptions = {}): Promise<void> {
+    const delayMs = options.delayMs === undefined ? undefined : millis("delayMs", options.delayMs);
+    const error = options.error === undefined ? "" : storable(messageOf(options.error));
+    await write(scope, { case: "release", value: { lease, delayMs, error } }, options);
+  }
+
+  /**
+   * Calls `handle` for the queue's jobs until the signal aborts or the client is closed, then waits for the calls under way and
+   * resolves. It leases only as many jobs as it can start at once, and extends each lease while `handle` runs. A job is acked if
+   * `handle` returns, and released if it throws.
+   *
+   * The signal that `handle` is given aborts with the consumer's, or when the lease is lost. `handle` may ack the job itself, in a
+   * Tx with the writes that the job stands for: they then apply exactly once.
+   */
+  consume(client: Client, handle: (job: Job<T>, context: { signal: AbortSignal }) => unknown, options: ConsumeOptions = {}): Promise<void> {
+    return client.serve(options.signal, async (stop) => consumeJobs({ ...options, ...this.#pop(options), client, source: this, handle }, stop));
+  }
+
+  /** Adds up the counts of all partitions. */
+  async describe(client: Client, { signal }: RequestOptions = {}): Promise<QueueInfo> {
+    const parts = await eachPart(client.driver, spanOf(client.namespace), (part) => this.#count(client, part, signal));
+    const sum = (count: keyof QueueInfo) => parts.reduce((total, part) => total + Number(part[count]), 0);
+    return { ready: sum("ready"), waiting: sum("waiting"), leased: sum("leased"), dead: sum("dead"), held: sum("held") };
+  }
+
+  /** Yields the jobs that have used up their attempts. Their payloads may be why, and so are left for `decode`. */
+  async *dead(client: Client, { signal }: RequestOptions = {}): AsyncGenerator<Job<Uint8Array>, void> {
+    const all = merge<JobMessage, string>(client.driver, spanOf(client.namespace), {
+      compare: (a, b) => parseInt(a.id) - parseInt(b.id),
+      fetch: async (part, after, limit) => {
+        const kind = { case: "listDead", value: { queue: this.name, after, limit } } as const;
+        const page = partOf(await client.driver.ask({ ...part, kind }, signal), "listDead");
+        return { items: page.jobs, next: page.more && page.after };
+      },
+    });
+    for await (const job of all) yield rawJobOf(job);
+  }
+
+  /** Makes one dead letter ready again, with fresh attempts, or without a `jobId` all of them. It answers with how many. */
+  async redrive(client: Client, { jobId, signal }: RequestOptions & { jobId?: string } = {}): Promise<number> {
+    const { driver } = client;
+    let total = 0;
+    const revive = async (slot: number, limit: number) => {
+      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, limit } }, { slot }, signal);
+      const jobs = result.case === "redrive" ? result.value.jobs : 0;
+      total += jobs;
+      return jobs;
+    };
+    if (jobId) return revive(0, 0);
+    // Counting first sets an end, even if the jobs die again as fast as they are revived. If some are missing, they may have gone
+    // in a split: the second count then fails with MOVED, and the halves are taken in turn.
+    await eachPart(driver, spanOf(client.namespace), async (part) => {
+      for (let dead = Number((await this.#count(client, part, signal)).dead); dead > 0; ) {
+        const jobs = await revive(part.slot, Math.min(dead, MAX_PAGE));
+        if (jobs === 0) return void (await this.#count(client, part, signal));
+        dead -= jobs;
+      }
+    }).catch((error: unknown) => Promise.reject(total > 0 ? giveUp(error, true) : error));
+    return total;
+  }
+
+  #pop({ leaseMs, route }: PopOptions) {
+    return { queue: this.name, leaseMs: millis("leaseMs", leaseMs || DEFAULT_JOB_LEASE_MS), route };
+  }
+
+  async #count(client: Client, part: Span, signal?: AbortSignal): Promise<QueueCounts> {
+    for (const pause = new Backoff(); ; await pause.wait(signal)) {
+      const counts = await countJobs(client.driver, this.name, part, 0, signal);
+      if (!counts.overcounted) return counts;
+    }
+  }
+}

@@ -1,0 +1,315 @@
+import { createHash, randomBytes } from "node:crypto";
+import type { Client, TraceContext } from "./client.js";
+import { bytes, decode, encode, json, millis, text, whole, type Codec } from "./codec.js";
+import { MAX_BRANCHES, MAX_VALUE_BYTES } from "./driver/limits.js";
+import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
+import type { Branch } from "./engine/branch.js";
+import { placeName } from "./engine/history.js";
+import { messageOf, refuse } from "./errors.js";
+import { Failure, isCancellation, recordOf } from "./failure.js";
+import { Code } from "./gen/api/errors_pb.js";
+import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
+import type { Event, Finish } from "./gen/api/workers_pb.js";
+import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
+import type { Signal } from "./signal.js";
+import { Contention, Tx } from "./tx.js";
+import type { StartOptions, Workflow } from "./workflow.js";
+
+/** What `Run.wait` gives if its timer came before the signal. */
+export const timedOut: unique symbol = Symbol("timed out");
+
+/** The result of a step that stands for the answer to one of its writes. */
+const RESULT_OF_EFFECT = /^\{"resultOfEffect":(\d+)\}$/;
+
+/** How a commit or a call is tried. By default a throw leads to another attempt, without end. See `PermanentError`. */
+export interface StepOptions<T = never> {
+  /** Makes an attempt fail, and aborts its signal. The default is 30 seconds. */
+  timeoutMs?: number;
+  /** Makes the error of that attempt the step's outcome. Attempts that were cut short by a crash or a conflict are not counted. */
+  maxAttempts?: number;
+  /** The delay between attempts doubles from this, less up to half at random. The default is 100 ms. */
+  firstDelayMs?: number;
+  /** It doubles up to this. The default is a minute. During a long one the run is in no worker's memory. */
+  maxDelayMs?: number;
+  /** How the result is stored. The default is JSON, so a Date comes back as a string, also the first time. */
+  codec?: Codec<T>;
+}
+
+/** What the code of a call is given. */
+export interface CallContext {
+  /** The same in every attempt, and in no other step of any run. Pass it on to the service that you call. */
+  readonly idempotencyKey: string;
+  /**
+   * Aborts at the attempt's time-out, and about a second after the worker has lost the run, as to a terminate or a pause. A cancel
+   * lets the attempt finish, so that its result can be compensated.
+   */
+  readonly signal: AbortSignal;
+}
+
+/** When a wait gives up: after so long, or at a time on the cluster's clock. A signal that came after that time loses. */
+export type Deadline = { timeoutMs: number } | { until: Date };
+
+/** A run that another has started. */
+export interface Child<Out> {
+  /** Its run's id. */
+  readonly id: string;
+  /** The name of the step that started it, and of those that wait for it. */
+  readonly step: string;
+  /** How its result is stored. */
+  readonly output: Codec<Out>;
+}
+
+/**
+ * What a workflow's code takes its steps with.
+ *
+ * That code is run again from the top whenever the run moves to a worker, and each step that has been recorded then gives its
+ * record. So between steps it must depend only on the input and on what steps have given, and await nothing but steps: use `now`,
+ * `random`, `sleep` and `parallel` in place of `Date`, `Math.random`, timers and `Promise.all`. Steps at the same time in any other
+ * way make the run panic.
+ *
+ * When a run leaves the worker's memory, the step that it is in never settles. So no `catch` or `finally` sees that happen. A step
+ * that fails throws a `Failure`.
+ */
+export class Run<In = never> {
+  readonly #client?: Client;
+  readonly #branch: Branch;
+  /** Only the main line has it. */
+  readonly #input?: Codec<any>;
+  readonly #undo: ((run: Run) => Promise<unknown>)[] = [];
+
+  private constructor(client: Client | undefined, branch: Branch, input?: Codec<In>) {
+    this.#client = client;
+    this.#branch = branch;
+    this.#input = input;
+  }
+
+  /** The run's id. */
+  get id(): string {
+    return this.#branch.run.id;
+  }
+
+  /** Whether an earlier execution is known to have got past this point. It is for keeping logs quiet, and must decide nothing else. */
+  get replaying(): boolean {
+    return this.#branch.passed;
+  }
+
+  /** The span that the run was started for, if there was one. See `ConnectOptions.trace`. */
+  get trace(): TraceContext | undefined {
+    const { trace } = this.#branch.run.activation;
+    return trace && { traceparent: trace.traceparent, tracestate: trace.tracestate };
+  }
+
+  /**
+   * A step whose result and writes are recorded in one log entry, so they apply exactly once. The names that `code` uses must share
+   * a route, which need not be the run's.
+   *
+   * `code` runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but use `tx`, and hand
+   * everything back through its result. That may be the answer to one of its writes. If it throws, none of the writes applies.
+   */
+  async commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: StepOptions<T> = {}): Promise<Committed<T>> {
+    const { codec = json } = options;
+    const [policy, contention] = [policyOf(options), new Contention()];
+    const attempt = async (slot: number): Promise<Product> => {
+      const { outcome, ...draft } = await new Tx(this.#client!, contention, undefined, slot).draft(async (tx) => {
+        const value = await code(tx);
+        return value instanceof Pending ? json.encode({ resultOfEffect: value.effect }) : encode(codec, value);
+      });
+      return Object.assign("value" in outcome ? { result: outcome.value } : failedWith(outcome.thrown), draft);
+    };
+    const event = await this.#branch.take(StepKind.COMMIT, name, (step) => step.commit(policy, attempt, (conflict) => contention.lost(conflict)));
+    const effect = codec === json && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
+    const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
+    return (record ? recordedAnswerOf(record) : this.#outcome(event, codec)) as Committed<T>;
+  }
+
+  /**
+   * A step that acts outside of Keelson. `code` may run again until its result is recorded, even after it has succeeded, but always
+   * with the same idempotency key.
+   */
+  async call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options: StepOptions<T> = {}): Promise<T> {
+    const [{ codec = json }, policy] = [options, policyOf(options)];
+    const attempt = async (key: string, current: Attempt) => ({ result: encode(codec, await code(new Context(key, current))) });
+    return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
+  }
+
+  /** A step that ends after so many milliseconds, or at a time, by the cluster's clock. It fails only if the run is canceled. */
+  async sleep(name: string, until: number | Date): Promise<void> {
+    const wait = timerOf(typeof until === "number" ? { timeoutMs: until } : { until });
+    const { failure } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+    if (failure && failure.kind !== Failure_Kind.TIMEOUT) throw new Failure(failure);
+  }
+
+  /** A step that ends with the run's next signal of this kind. A payload that cannot be decoded is thrown as an error. */
+  wait<T>(signal: Signal<T>): Promise<T>;
+  /** Exactly one of the signal and `timedOut` is recorded. A signal that loses is kept for the next wait. */
+  wait<T>(signal: Signal<T>, deadline: Deadline): Promise<T | typeof timedOut>;
+  async wait<T>({ name, codec }: Signal<T>, deadline?: Deadline): Promise<T | typeof timedOut> {
+    const wait = { signal: name, ...(deadline && timerOf(deadline)) };
+    const { failure, result } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+    if (failure?.kind === Failure_Kind.TIMEOUT) return timedOut;
+    if (failure) throw new Failure(failure);
+    return decode(codec, result, "the signal", name);
+  }
+
+  /**
+   * Runs the branches at the same time, each with a run of its own, and gives their results once all have ended. If any have
+   * thrown, it throws the error of the first in the list. Branches must share nothing that they change.
+   */
+  parallel<const Results extends readonly unknown[]>(
+    name: string,
+    branches: { [Index in keyof Results]: (run: Run) => Promise<Results[Index]> },
+  ): Promise<Results>;
+  async parallel(name: string, branches: readonly ((run: Run) => Promise<unknown>)[]): Promise<readonly unknown[]> {
+    if (branches.length > MAX_BRANCHES) {
+      throw refuse(Code.TOO_LARGE, `the parallel step "${name}" has ${branches.length} branches, and the limit is ${MAX_BRANCHES}: do them in batches`);
+    }
+    const [arms, results, errors] = [[] as Run[], [] as unknown[], [] as { thrown: unknown }[]];
+    await this.#branch.parallel(name, branches.length, async (index, arm) => {
+      try {
+        results[index] = await branches[index]!((arms[index] = new Run(this.#client, arm)));
+      } catch (thrown) {
+        if (isBug(thrown)) await arm.run.panic(thrown);
+        errors[index] = { thrown };
+      }
+    });
+    for (const arm of arms) this.#undo.push(...arm.#undo);
+    if (errors.length > 0) throw errors.find(Boolean)!.thrown;
+    return results;
+  }
+
+  /** A step that starts a run in any partition, exactly once. It goes on if its parent ends. If it cannot start, `waitForChild` says so. */
+  async startChild<ChildIn, Out>(
+    name: string,
+    workflow: Workflow<ChildIn, Out>,
+    id: string,
+    input: ChildIn,
+    options: StartOptions = {},
+  ): Promise<Child<Out>> {
+    const sent = [{ kind: workflow.startEffect(id, input, options) }];
+    await this.#outcome(await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent })), json);
+    return { id, step: name, output: workflow.output };
+  }
+
+  /** A step that ends with a child's result or failure. If the parent is canceled while it waits here, so is the child. */
+  async waitForChild<Out>(child: Child<Out>): Promise<Out> {
+    return this.#outcome(await this.#branch.take(StepKind.WAIT, child.step, (step) => step.wait({ childRunId: child.id })), child.output);
+  }
+
+  /** A step that records the cluster's time. */
+  async now(): Promise<Date> {
+    const event = await this.#branch.take(StepKind.VALUE, "now", (step) => step.record({}));
+    await this.#outcome(event, json);
+    return new Date(Number(event.timeMs));
+  }
+
+  /** A step that records a seed. The function gives the same numbers from 0 to below 1 at every replay, if only its branch calls it. */
+  async random(): Promise<() => number> {
+    const event = await this.#branch.take(StepKind.VALUE, "rand", (step) => step.record({ result: randomBytes(32) }));
+    const seed = await this.#outcome(event, bytes);
+    let draws = 0;
+    return () => createHash("sha256").update(seed).update(String(draws++)).digest().readUIntBE(0, 6) / 2 ** 48;
+  }
+
+  /**
+   * Lets code change under live runs. The first time that a run comes here, it records `latest` and keeps to it. A run that had
+   * passed this point before the call was added gets 0. The call can be removed again once no live run needs an older version.
+   */
+  async version(name: string, latest: number): Promise<number> {
+    const version = Number(await this.#outcome(await this.#branch.version(name, text.encode(String(whole("the version", latest)))), text));
+    return version <= latest ? version : this.#branch.run.mismatch(`version "${name}": history has ${version}, code knows only ${latest}`);
+  }
+
+  /**
+   * Registers steps that undo earlier ones. If the workflow throws, as it does when it lets a cancel pass, its compensations run, the
+   * last first. A cancel does not stop their steps. One that throws does not stop the others, and its error joins the run's.
+   *
+   * A call that is canceled or gives up may still have had its effect, so register its compensation before it.
+   */
+  compensate(undo: (run: Run) => Promise<unknown>): void {
+    if (this.#branch.isFreeFor("a compensation")) this.#undo.push(undo);
+  }
+
+  /**
+   * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals, drops
+   * its compensations without doing them, and gets new idempotency keys.
+   */
+  readonly continueAsNew = async (input: In): Promise<never> => {
+    const [branch, codec] = [this.#branch, this.#input];
+    if (!codec || branch.compensating) return branch.run.panic("a parallel branch or a compensation cannot continue as new");
+    return branch.run.finish(branch, { case: "continueAsNew", value: withinLimit(encode(codec, input)) });
+  };
+
+  /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
+  static async play<In>(client: Client | undefined, main: Branch, input: Codec<In>, code: (run: Run<In>) => Promise<Uint8Array>) {
+    const run = new Run(client, main, input);
+    try {
+      return { case: "result", value: withinLimit(await code(run)) } satisfies Finish["outcome"];
+    } catch (thrown) {
+      if (isBug(thrown)) throw thrown;
+      const failure = recordOf(await run.#compensate(thrown));
+      if (main.run.canceled && isCancellation(thrown)) failure.kind = Failure_Kind.CANCELED;
+      return { case: "failure", value: failure } satisfies Finish["outcome"];
+    }
+  }
+
+  async #compensate(cause: unknown): Promise<unknown> {
+    this.#branch.compensating = true;
+    for (let undo; (undo = this.#undo.pop()); ) {
+      try {
+        await undo(this);
+      } catch (thrown) {
+        if (isBug(thrown)) throw thrown;
+        cause = new AggregateError([cause, thrown], `${messageOf(cause)}\ncompensation: ${messageOf(thrown)}`);
+      }
+    }
+    return cause;
+  }
+
+  /** Decodes a step's record, also the first time, so that a replay can see no difference. */
+  #outcome<T>({ failure, result, place, name }: Event, codec: Codec<T>): T | Promise<never> {
+    if (failure) throw new Failure(failure);
+    try {
+      return codec.decode(result);
+    } catch (error) {
+      return this.#branch.run.mismatch(`step ${placeName(place!)}: the result of "${name}" in its history does not fit the code: ${messageOf(error)}`);
+    }
+  }
+}
+
+class Context implements CallContext {
+  readonly #attempt: Attempt;
+
+  constructor(
+    readonly idempotencyKey: string,
+    attempt: Attempt,
+  ) {
+    this.#attempt = attempt;
+  }
+
+  get signal(): AbortSignal {
+    return this.#attempt.signal;
+  }
+}
+
+function isBug(thrown: unknown): boolean {
+  return [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
+}
+
+function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions<any>): Policy {
+  const given = (value: number, otherwise: number) => (value > 0 ? value : otherwise);
+  firstDelayMs = given(firstDelayMs, 100);
+  maxDelayMs = given(maxDelayMs, Math.max(firstDelayMs, 60_000));
+  return { timeoutMs: given(timeoutMs, 30_000), maxAttempts: given(maxAttempts, Infinity), firstDelayMs, maxDelayMs };
+}
+
+/** A time in the past is over at once. */
+function timerOf(deadline: Deadline): { forMs?: bigint; untilMs?: bigint } {
+  if ("until" in deadline) return { untilMs: whole("the time", Math.max(deadline.until.getTime(), 1)) };
+  return { forMs: millis("the length of a wait", Math.max(deadline.timeoutMs, 0)) };
+}
+
+function withinLimit(value: Uint8Array): Uint8Array {
+  if (value.length <= MAX_VALUE_BYTES) return value;
+  const problem = `the run's result or next input has ${value.length} bytes, and the limit is ${MAX_VALUE_BYTES}`;
+  throw refuse(Code.TOO_LARGE, `${problem}: keep it in keys or a stream`);
+}

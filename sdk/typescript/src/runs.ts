@@ -1,0 +1,277 @@
+import { toJson, type JsonValue } from "@bufbuild/protobuf";
+import type { Client } from "./client.js";
+import { dateOf, whole } from "./codec.js";
+import { partOf } from "./driver/driver.js";
+import { compareNames, merge, spanOf } from "./driver/spans.js";
+import { kindName, placeName, type StepKind } from "./engine/history.js";
+import { invalid } from "./errors.js";
+import { Failure } from "./failure.js";
+import { Control_Action, RunStatus as Status } from "./gen/api/runs_pb.js";
+import type { ListSchedulesResult_Entry, OpenStep as OpenStepMessage, RunInfo as RunMessage } from "./gen/api/runs_pb.js";
+import { HistoryResultSchema, type Event } from "./gen/api/workers_pb.js";
+import { limitOf, type Limit } from "./limits.js";
+import type { RequestOptions } from "./scope.js";
+
+/** Where a run stands. A ready one needs a worker. One waits for a signal, a timer, a retry, a child, another partition or a limit. */
+export type RunStatus = Exclude<Lowercase<keyof typeof Status>, "unspecified">;
+
+/** What a run is doing, or why it is not. */
+export interface RunInfo {
+  /** The id that it was started with. */
+  id: string;
+  /** Its workflow's name. */
+  workflow: string;
+  /** Where it stands. */
+  status: RunStatus;
+  /** By the cluster's clock. */
+  createdAt: Date;
+  /** When it ended, if it has. */
+  endedAt?: Date;
+  /** Why it ended, is paused, or is backing off after a panic. */
+  failure?: Failure;
+  /** What it waits for. */
+  openSteps: OpenStep[];
+  /** When a delayed start, or the back-off after a panic, is over. */
+  wakeAt?: Date;
+  /** Counts those recorded since it last continued as new. */
+  steps: number;
+  /** How often it has continued as new. */
+  generation: number;
+  /** Whether it has been told to cancel. */
+  cancelRequested: boolean;
+  /** The name of the worker that holds it. */
+  worker?: string;
+  /** Whether any live worker handles its workflow. */
+  served: boolean;
+  /** The run that started it as a child. */
+  parentId?: string;
+  /** As it was started. */
+  fairnessKey?: string;
+  /** The limit that keeps it from beginning. */
+  heldBy?: Limit;
+}
+
+/** What every step has. */
+export interface StepIdentity {
+  /** Where the step stands in its run, such as "2" or "4.1/0". */
+  place: string;
+  /** As the workflow's code named it. */
+  name: string;
+  /** What sort of step it is. */
+  kind: StepKind;
+}
+
+/** A step that has begun and has no outcome yet. */
+export interface OpenStep extends StepIdentity {
+  /** The signal that it waits for. */
+  signal?: string;
+  /** The child that it waits for. */
+  childId?: string;
+  /** When its timer fires, or its next attempt may begin. */
+  wakeAt?: Date;
+  /** Counts those that have failed. */
+  attempts: number;
+  /** How the last one failed. */
+  lastError?: string;
+  /** Its writes are on their way to another partition. */
+  remote: boolean;
+}
+
+/** A recorded step. */
+export interface StepRecord extends StepIdentity {
+  /** By the cluster's clock. */
+  time: Date;
+  /** As it is stored. */
+  result: Uint8Array;
+  /** What it threw. */
+  failure?: Failure;
+  /** Its writes, such as a "put" to some key. Those through the outbox are `sent`. */
+  effects: { kind: string; name: string; sent: boolean }[];
+  /** It undoes an earlier step. */
+  compensating: boolean;
+}
+
+/** All that a run has recorded since it last continued as new. */
+export interface History {
+  /** Where the run stands. */
+  run: RunInfo;
+  /** As it is stored. */
+  input: Uint8Array;
+  /** In the order in which they were recorded. */
+  steps: StepRecord[];
+  /** Gives the same JSON as the HTTP API, which can be saved, and checked against new code with `checkHistory`. */
+  toJSON(): JsonValue;
+}
+
+/** Chooses runs. The default is all of them. */
+export interface RunFilter extends RequestOptions {
+  /** Only those of the workflow with this name. */
+  workflow?: string;
+  /** Only those that stand there. */
+  status?: RunStatus;
+  /** Only those started after this. */
+  createdAfter?: Date;
+  /** Only those started before this. */
+  createdBefore?: Date;
+  /** Only those that are retrying a step, or backing off after a panic. */
+  failing?: boolean;
+}
+
+/** Options of an operator's order to a run. */
+export interface ControlOptions extends RequestOptions {
+  /** Is shown with the run. */
+  reason?: string;
+}
+
+/** What `Workflow.schedule` has set up. */
+export interface Schedule {
+  /** The schedule's own name. */
+  name: string;
+  /** When it starts runs. */
+  cron: string;
+  /** The name of their workflow. */
+  workflow: string;
+  /** When it starts the next. */
+  nextAt?: Date;
+}
+
+/** See `Client.runs`. A run that has not started, or whose retention is over, is `"not_found"`. */
+export class Runs {
+  readonly #client: Client;
+
+  /** @internal */
+  constructor(client: Client) {
+    this.#client = client;
+  }
+
+  /** Says what a run is doing, or why it is not. */
+  async describe(runId: string, { signal }: RequestOptions = {}): Promise<RunInfo> {
+    return runInfoOf(partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId } } }, signal), "run"));
+  }
+
+  /** Gives a run's recorded steps. */
+  async history(runId: string, { signal }: RequestOptions = {}): Promise<History> {
+    const history = partOf(await this.#client.driver.ask({ kind: { case: "history", value: { runId } } }, signal), "history");
+    const toJSON = () => toJson(HistoryResultSchema, history);
+    return { run: runInfoOf(history.run!), input: history.input, steps: history.events.map(stepRecordOf), toJSON };
+  }
+
+  /** Yields runs from all partitions, the newest first. */
+  async *list({ workflow, failing, signal, ...filter }: RunFilter = {}): AsyncGenerator<RunInfo, void> {
+    const { driver } = this.#client;
+    const status = Status[(filter.status ?? "unspecified").toUpperCase() as keyof typeof Status];
+    if (status === undefined) throw invalid(`"${filter.status}" is not a run's status`);
+    const createdAfterMs = whole("createdAfter", filter.createdAfter?.getTime());
+    const createdBeforeMs = whole("createdBefore", filter.createdBefore?.getTime());
+    const all = merge<RunMessage, Uint8Array>(driver, spanOf(driver.namespace), {
+      compare: (a, b) => Number(b.createdAtMs - a.createdAtMs),
+      fetch: async (part, page, limit) => {
+        const kind = { case: "listRuns", value: { workflow, status, failing, createdAfterMs, createdBeforeMs, page, limit } } as const;
+        const { runs, nextPage } = partOf(await driver.ask({ ...part, kind }, signal), "listRuns");
+        return { items: runs, next: nextPage.length > 0 && nextPage };
+      },
+    });
+    for await (const run of all) yield runInfoOf(run);
+  }
+
+  /** Makes the run's waits and further steps fail as canceled, so that it can do its compensations. A call finishes its attempt first. */
+  cancel(runId: string, options?: ControlOptions): Promise<void> {
+    return this.#control(runId, Control_Action.CANCEL, options);
+  }
+
+  /** Ends the run without any more of its code, so without its compensations. */
+  terminate(runId: string, options?: ControlOptions): Promise<void> {
+    return this.#control(runId, Control_Action.TERMINATE, options);
+  }
+
+  /** Takes the run from its worker. It keeps its signals and timers, but takes no step. */
+  pause(runId: string, options?: ControlOptions): Promise<void> {
+    return this.#control(runId, Control_Action.PAUSE, options);
+  }
+
+  /** Undoes a pause, also one for a mismatch, and cuts short the back-off after a panic. */
+  resume(runId: string, options?: RequestOptions): Promise<void> {
+    return this.#control(runId, Control_Action.RESUME, options);
+  }
+
+  /**
+   * Starts a run with the input of a paused or ended one, and its history before a step of the main line, counted from 0. The new
+   * id must have the route of the old. The fork's calls get new keys. It takes over the effects of the steps that it copies, and
+   * their compensations: if there are any, a paused source is terminated, and no other fork of it may copy one.
+   */
+  async fork(runId: string, newRunId: string, fromStep: number, options?: RequestOptions): Promise<void> {
+    await this.#client.write({ case: "fork", value: { runId, newRunId, fromStep } }, options);
+  }
+
+  /** Yields all schedules in name order. */
+  async *schedules({ signal }: RequestOptions = {}): AsyncGenerator<Schedule, void> {
+    const { driver } = this.#client;
+    const all = merge<ListSchedulesResult_Entry, string>(driver, spanOf(driver.namespace), {
+      compare: (a, b) => compareNames(a.schedule!.name, b.schedule!.name),
+      fetch: async (part, after, limit) => {
+        const page = partOf(await driver.ask({ ...part, kind: { case: "listSchedules", value: { after, limit } } }, signal), "listSchedules");
+        return { items: page.schedules, next: page.more && page.schedules.at(-1)?.schedule?.name };
+      },
+    });
+    for await (const { schedule, nextAtMs } of all) {
+      yield { name: schedule!.name, cron: schedule!.cron, workflow: schedule!.workflow, nextAt: dateOf(nextAtMs) };
+    }
+  }
+
+  /** Removes a schedule, if it is there. The runs that it has started go on. */
+  async unschedule(name: string, options?: RequestOptions): Promise<void> {
+    await this.#client.write({ case: "schedule", value: { name } }, options);
+  }
+
+  async #control(runId: string, action: Control_Action, options: ControlOptions = {}): Promise<void> {
+    await this.#client.write({ case: "control", value: { runId, action, reason: options.reason } }, options);
+  }
+}
+
+function runInfoOf(run: RunMessage): RunInfo {
+  return {
+    id: run.runId,
+    workflow: run.workflow,
+    status: Status[run.status].toLowerCase() as RunStatus,
+    createdAt: new Date(Number(run.createdAtMs)),
+    endedAt: dateOf(run.endedAtMs),
+    failure: run.failure && new Failure(run.failure),
+    openSteps: run.openSteps.map(openStepOf),
+    wakeAt: dateOf(run.wakeAtMs),
+    steps: run.steps,
+    generation: run.generation,
+    cancelRequested: run.cancelRequested,
+    worker: run.worker || undefined,
+    served: run.served,
+    parentId: run.parentRunId || undefined,
+    fairnessKey: run.fairnessKey || undefined,
+    heldBy: run.heldBy && limitOf(run.heldBy),
+  };
+}
+
+function identityOf({ place, name, kind }: OpenStepMessage | Event): StepIdentity {
+  return { place: placeName(place!), name, kind: kindName(kind) };
+}
+
+function openStepOf(step: OpenStepMessage): OpenStep {
+  return {
+    ...identityOf(step),
+    signal: step.signal || undefined,
+    childId: step.childRunId || undefined,
+    wakeAt: dateOf(step.wakeAtMs),
+    attempts: step.attempts,
+    lastError: step.lastError || undefined,
+    remote: step.remote,
+  };
+}
+
+function stepRecordOf(event: Event): StepRecord {
+  return {
+    ...identityOf(event),
+    time: new Date(Number(event.timeMs)),
+    result: event.result,
+    failure: event.failure && new Failure(event.failure),
+    effects: event.effects.map(({ kind, name, sent }) => ({ kind, name, sent })),
+    compensating: event.compensating,
+  };
+}

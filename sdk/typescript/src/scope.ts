@@ -1,0 +1,109 @@
+import type { Client } from "./client.js";
+import type { EffectInit } from "./driver/driver.js";
+import { invalid } from "./errors.js";
+import { Consistency, type Result } from "./gen/api/command_pb.js";
+import type { EffectRecord } from "./gen/api/workers_pb.js";
+import { rawJobOf } from "./job.js";
+import type { Outbox, Tx } from "./tx.js";
+
+/** Where a read takes place: on its own and at once, or as part of a transaction or step. */
+export type ReadScope = Client | Tx;
+
+/** Where a write takes place. A step can also send it to another route, through its outbox. */
+export type Scope = Client | Tx | Outbox;
+
+/** What a write gives: its answer through a `Client`, a `Pending` one in a `Tx`, and none through an outbox. */
+export type Answer<S extends Scope, T> = S extends Client ? T : S extends Tx ? Pending<T> : void;
+
+/** What a transaction or step gives, if its function returns a T. */
+export type Committed<T> = T extends Pending<infer Value> ? Value : T;
+
+/** Options of every request. In a `Tx` they have no effect: the transaction or step has its own. */
+export interface RequestOptions {
+  /** Gives the request up. Without one it is retried, through any node, for as long as that is safe. */
+  signal?: AbortSignal;
+}
+
+/** Options of a read. */
+export interface ReadOptions extends RequestOptions {
+  /** Lets a follower answer. It may miss other clients' latest writes, but never anything that this client has written or seen. */
+  stale?: boolean;
+}
+
+/** Options of a write. */
+export interface WriteOptions extends RequestOptions {
+  /**
+   * Makes the write apply once even if another process, or this one after a restart, makes it again. A repeat gets the first
+   * answer, for a day unless the cluster is set otherwise. Retries within one call are safe without this.
+   */
+  idempotencyKey?: string;
+}
+
+/** The answer to a write in a `Tx`, which is known only after the commit. Return it from the transaction's or step's function. */
+export class Pending<T> {
+  readonly #effect: number;
+  readonly #commit: { results?: Result[] };
+
+  /** @internal */
+  constructor(effect: number, commit: { results?: Result[] }) {
+    this.#effect = effect;
+    this.#commit = commit;
+  }
+
+  /** The answer, once `Client.transact` has committed. A step cannot use this, since its function does not run at a replay. */
+  get value(): T {
+    const result = this.#commit.results?.[this.#effect];
+    if (!result) throw invalid("a write in a Tx has an answer only after the commit: return it from the function");
+    return answerOf(result) as T;
+  }
+
+  /** @internal */
+  get effect(): number {
+    return this.#effect;
+  }
+
+  /** @internal */
+  toJSON(): never {
+    throw new Error("the answer to a write is not known yet, so it cannot be part of a step's result: return it by itself");
+  }
+}
+
+/** @internal */
+export function write<S extends Scope, T>(scope: S, effect: EffectInit, options?: WriteOptions): Promise<Answer<S, T>> {
+  return scope.write(effect, options) as Promise<Answer<S, T>>;
+}
+
+/** @internal */
+export function answerOf({ kind }: Result): unknown {
+  switch (kind.case) {
+    case "put":
+      return Number(kind.value.version);
+    case "add":
+      return Number(kind.value.number);
+    case "append":
+      return Number(kind.value.firstOffset);
+    case "push":
+      return kind.value.jobId;
+    case "pop":
+      return kind.value.jobs[0] && rawJobOf(kind.value.jobs[0]);
+    case "start":
+      return kind.value.created;
+    case "signal":
+      return kind.value.accepted;
+    default:
+      return undefined;
+  }
+}
+
+/** @internal The same answer, from a run's history. */
+export function recordedAnswerOf({ kind, position, number, jobs }: EffectRecord): unknown {
+  if (kind === "push") return jobs[0]?.id;
+  if (kind === "pop") return jobs[0] && rawJobOf(jobs[0]);
+  if (kind === "start" || kind === "signal") return number === 1n;
+  return Number(kind === "add" ? number : position);
+}
+
+/** @internal */
+export function consistencyOf(options?: ReadOptions): Consistency {
+  return options?.stale ? Consistency.STALE : Consistency.LINEARIZABLE;
+}

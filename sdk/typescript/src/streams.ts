@@ -1,0 +1,161 @@
+import type { Client } from "./client.js";
+import { decode, encode, json, millis, whole, type Codec } from "./codec.js";
+import { partOf } from "./driver/driver.js";
+import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
+import type { Read } from "./gen/api/streams_pb.js";
+import { consumeInGroup, type GroupOptions } from "./group.js";
+import { consistencyOf, write } from "./scope.js";
+import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
+
+/** One element of a stream. */
+export interface StreamRecord<T> {
+  /** Without the handle's prefix. */
+  stream: string;
+  /** Counts from 0, without gaps. */
+  offset: number;
+  /** When it was appended, by the cluster's clock. */
+  time: Date;
+  /** What was appended. */
+  value: T;
+}
+
+/** Options of `Streams.append`. */
+export interface AppendOptions extends WriteOptions {
+  /** Only if the first value would get this offset. Otherwise the append fails with `"conflict"`. */
+  ifEnd?: number;
+}
+
+/** Where reading begins. The default is the first record kept. */
+export interface StreamReadOptions extends ReadOptions {
+  /** At this offset. If that is no longer kept, the loop fails with `"truncated"`. */
+  offset?: number;
+  /** At the first record that is not older than this. */
+  since?: Date;
+}
+
+/** How much of a stream is kept. */
+export interface Retention {
+  /** For how long. Left out or 0, there is no limit. */
+  maxAgeMs?: number;
+  /** Up to what size. Left out or 0, there is no limit. */
+  maxBytes?: number;
+}
+
+/** How much of a stream there is. */
+export interface StreamInfo extends Required<Retention> {
+  /** The first offset kept. */
+  first: number;
+  /** The offset that the next record will get. */
+  end: number;
+  /** The size of the records kept. */
+  bytes: number;
+}
+
+/** A consumer group's place in one stream. */
+export interface GroupStream {
+  /** Without the handle's prefix. */
+  stream: string;
+  /** The saved offset of the next record to handle. */
+  next: number;
+  /** The member that reads the stream, if one does. */
+  owner?: string;
+}
+
+/** Declares the streams whose full names are `prefix` followed by the name that each method is given. Records are JSON by default. */
+export function streams<T>(prefix: string, codec: Codec<T> = json): Streams<T> {
+  return new Streams(prefix, codec);
+}
+
+/** A handle on the streams that share a prefix, and whose records are each a T. A stream exists from its first append. */
+export class Streams<T> {
+  readonly #prefix: string;
+  readonly #codec: Codec<T>;
+
+  /** @internal */
+  constructor(prefix: string, codec: Codec<T>) {
+    this.#prefix = prefix;
+    this.#codec = codec;
+  }
+
+  /** Adds all of the values or none, and answers with the offset of the first. */
+  async append<S extends Scope>(scope: S, stream: string, values: readonly T[], options: AppendOptions = {}): Promise<Answer<S, number>> {
+    const records = values.map((value) => encode(this.#codec, value));
+    const append = { stream: this.#prefix + stream, records, ifEnd: whole("ifEnd", options.ifEnd) };
+    return write<S, number>(scope, { case: "append", value: append }, options);
+  }
+
+  /** Gives the offset that the stream's next record will get. */
+  async end(scope: ReadScope, stream: string, options?: ReadOptions): Promise<number> {
+    return Number(await scope.readEnd(this.#prefix + stream, options));
+  }
+
+  /** Yields a stream's records in order, until it has caught up. */
+  read(client: Client, stream: string, options: StreamReadOptions = {}): AsyncGenerator<StreamRecord<T>, void> {
+    return this.#records(client, this.#prefix + stream, options, 0);
+  }
+
+  /** Is `read`, but then waits for new records until its signal aborts. It fetches only when the loop asks, so nothing piles up. */
+  follow(client: Client, stream: string, options: StreamReadOptions = {}): AsyncGenerator<StreamRecord<T>, void> {
+    return this.#records(client, this.#prefix + stream, options, MAX_WAIT_MS);
+  }
+
+  /**
+   * Joins a consumer group, until the signal aborts or the client is closed, when it resolves, or `handle` throws. The members
+   * share out the group's streams, and the group remembers how far each has been read. `handle` gets one stream's records in
+   * order, and different streams' at the same time. Its signal aborts when the stream is to go to another member.
+   *
+   * Every record is handled at least once. Positions are saved every second and when a stream moves, so only a member that dies,
+   * or loses its lease, leaves some to be handled again.
+   */
+  consume(
+    client: Client,
+    group: string,
+    handle: (record: StreamRecord<T>, context: { signal: AbortSignal }) => unknown,
+    options: GroupOptions = {},
+  ): Promise<void> {
+    const follow = (name: string, offset: number, signal: AbortSignal) => this.#records(client, name, { offset, signal }, MAX_WAIT_MS);
+    const streams = options.streams?.map((stream) => this.#prefix + stream);
+    return client.serve(options.signal, (signal) => consumeInGroup({ ...options, streams, client, group, follow, handle }, signal));
+  }
+
+  /** Lists a consumer group's streams. */
+  async describeGroup(client: Client, group: string, { signal }: RequestOptions = {}): Promise<GroupStream[]> {
+    const info = partOf(await client.driver.ask({ kind: { case: "describeGroup", value: { group } } }, signal), "group");
+    return info.streams.map(({ stream, offset, owner }) => ({ stream: this.#short(stream), next: Number(offset), owner: owner || undefined }));
+  }
+
+  /** Sets a stream's retention, in place of the cluster's default. */
+  async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
+    const keep = { maxAgeMs: millis("maxAgeMs", options.maxAgeMs), maxBytes: whole("maxBytes", options.maxBytes) };
+    await client.write({ case: "retain", value: { stream: this.#prefix + stream, ...keep } }, options);
+  }
+
+  /** Says how much of a stream there is. */
+  async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
+    const kind = { case: "describeStream", value: { stream: this.#prefix + stream } } as const;
+    const { firstOffset, end, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
+    return { first: Number(firstOffset), end: Number(end), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
+  }
+
+  async *#records(client: Client, name: string, options: StreamReadOptions, waitMs: number): AsyncGenerator<StreamRecord<T>, void> {
+    let from: Read["from"] = { case: undefined };
+    if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
+    else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
+    for (const stream = this.#short(name); ; ) {
+      const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE } } as const;
+      const reply = await client.driver.ask({ consistency: consistencyOf(options), waitMs, kind }, options.signal);
+      const { records, nextOffset, end } = partOf(reply, "read");
+      for (const { offset, timeMs, data } of records) {
+        yield { stream, offset: Number(offset), time: new Date(Number(timeMs)), value: decode(this.#codec, data, "a record of", name) };
+      }
+      if (waitMs === 0 && nextOffset >= end) return;
+      // A time that is still to come has no offset yet.
+      if (records.length > 0 || from.case !== "timeMs") from = { case: "offset", value: nextOffset };
+    }
+  }
+
+  /** A group may have streams of other handles. */
+  #short(name: string): string {
+    return name.startsWith(this.#prefix) ? name.slice(this.#prefix.length) : name;
+  }
+}

@@ -1,0 +1,238 @@
+import { create } from "@bufbuild/protobuf";
+import { Backoff, ignore } from "./async.js";
+import type { Client } from "./client.js";
+import { text } from "./codec.js";
+import { partOf, type EffectInit } from "./driver/driver.js";
+import { UNCOMMITTED, Turn } from "./driver/turn.js";
+import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
+import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
+import type { Condition, Effect, Result } from "./gen/api/command_pb.js";
+import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
+import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
+import { Pending, type Committed } from "./scope.js";
+
+/** How often a Tx may lose a conflict before it starts to back off. */
+const EAGER_RERUNS = 4;
+
+/** @internal What one execution of a Tx's function knows of those before it. */
+export class Contention {
+  /** The key of the last conflict. */
+  key?: string;
+  needsVersions = false;
+  #losses = 0;
+  #pause?: Backoff;
+
+  /** Resolves when it is time for another execution. */
+  async lost(conflict: Refusal, signal?: AbortSignal): Promise<void> {
+    this.key = conflict.current?.key;
+    if (++this.#losses > EAGER_RERUNS) await (this.#pause ??= new Backoff()).wait(signal);
+  }
+}
+
+/** @internal What one execution of a Tx's function came to. After a throw, the conditions are the reads that led to it. */
+export interface Draft<T> {
+  outcome: { value: T } | { thrown: unknown };
+  conditions: Condition[];
+  effects: Effect[];
+  sent: Effect[];
+  turn?: Turn;
+}
+
+/**
+ * The scope of one transaction or workflow step: all of its writes apply in one log entry, or none does. Its names must share a
+ * route, as `{truck-7}/capacity` and `{truck-7}/manifest` do.
+ *
+ * It takes no locks. Writes are collected, and reads, which see those writes, become conditions of the commit. If another client
+ * has changed something that was read, the function runs again from the start, so it must do nothing but use the Tx.
+ * Operations take effect in the order in which they were called, awaited or not.
+ */
+export class Tx {
+  readonly #client: Client;
+  readonly #contention: Contention;
+  readonly #signal?: AbortSignal;
+  /** Where a step's command will be sent. A transaction has none. */
+  readonly #stepSlot?: number;
+
+  /** As read, without the Tx's own writes. */
+  readonly #keys = new Map<string, KeyValue>();
+  readonly #ends = new Map<string, bigint>();
+  readonly #conditions: Condition[] = [];
+  readonly #effects: Effect[] = [];
+  readonly #sent: Effect[] = [];
+  readonly #commit: { results?: Result[] } = {};
+  #turn?: Turn;
+  /** The first read that failed. It dooms this execution, whether or not the function catches it. */
+  #broken?: unknown;
+  #last: Promise<unknown> = Promise.resolve();
+  #running = true;
+
+  /** @internal */
+  constructor(client: Client, contention: Contention, signal?: AbortSignal, stepSlot?: number) {
+    this.#client = client;
+    this.#contention = contention;
+    this.#signal = signal;
+    this.#stepSlot = stepSlot;
+  }
+
+  /**
+   * The scope for a workflow step's writes to other routes. They are decided with the step, and arrive exactly once, but later.
+   * So they can have no condition, bound or answer. One that fails all the same is a dead letter of `keelson.undelivered`.
+   */
+  get outbox(): Outbox {
+    if (this.#stepSlot === undefined) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
+    return new Outbox((effect) => this.#inOrder(() => void this.#sent.push(create(EffectSchema, { kind: effect }))));
+  }
+
+  /** @internal */
+  static async transact<T>(client: Client, code: (tx: Tx) => T | Promise<T>, signal?: AbortSignal): Promise<Committed<T>> {
+    for (const contention = new Contention(); ; ) {
+      const tx = new Tx(client, contention, signal);
+      const { outcome, conditions, effects, turn } = await tx.draft(code);
+      try {
+        if (conditions.length + effects.length > 0) {
+          tx.#commit.results = (await client.apply({ conditions, effects, endsTurn: turn?.use() }, signal)).results;
+        }
+      } catch (error) {
+        if (codeOf(error) !== Code.CONFLICT) throw error;
+        await contention.lost((error as KeelsonError).refusal, signal);
+        continue;
+      }
+      if ("thrown" in outcome) throw outcome.thrown;
+      return (outcome.value instanceof Pending ? outcome.value.value : outcome.value) as Committed<T>;
+    }
+  }
+
+  /** @internal Runs the function once. */
+  async draft<T>(code: (tx: Tx) => T | Promise<T>): Promise<Draft<T>> {
+    let outcome: Draft<T>["outcome"];
+    try {
+      outcome = { value: await code(this) };
+    } catch (thrown) {
+      outcome = { thrown };
+    }
+    this.#running = false;
+    await this.#last;
+    if (this.#broken) {
+      this.#turn?.pass();
+      return { outcome: { thrown: this.#broken }, conditions: [], effects: [], sent: [] };
+    }
+    const [effects, sent] = "value" in outcome ? [this.#effects, this.#sent] : [[], []];
+    return { outcome, conditions: this.#conditions, effects, sent, turn: this.#turn };
+  }
+
+  /** @internal Without `withVersion`, a key that exists may have any version but 0. */
+  readKey(key: string, withVersion: boolean): Promise<KeyValue> {
+    this.#contention.needsVersions ||= withVersion;
+    return this.#inOrder(() => this.#keyAfter(key, this.#effects.length));
+  }
+
+  /** @internal */
+  readEnd(stream: string): Promise<bigint> {
+    return this.#inOrder(() => this.#end(stream));
+  }
+
+  /** @internal */
+  write(kind: EffectInit): Promise<Pending<unknown>> {
+    const effect = create(EffectSchema, { kind });
+    return this.#inOrder(async () => {
+      await this.#judge(effect);
+      return new Pending(this.#effects.push(effect) - 1, this.#commit);
+    });
+  }
+
+  #inOrder<T>(operation: () => T | Promise<T>): Promise<T> {
+    if (!this.#running) return Promise.reject(invalid("a Tx was used after its function had returned: await each operation"));
+    const result = this.#last.then(operation);
+    this.#last = result.catch(ignore);
+    return result;
+  }
+
+  /** Settles an effect's own condition by reading, and takes it off. So a failed swap throws at once, and the function may go on. */
+  async #judge({ kind }: Effect): Promise<void> {
+    if (kind.case === "put" || kind.case === "delete") {
+      const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
+      if (ifVersion === undefined && ifValue === undefined) return;
+      this.#contention.needsVersions ||= !!ifVersion;
+      const { version, value } = await this.#keyAfter(key, this.#effects.length);
+      if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, value) !== 0))) {
+        throw refuse(Code.CONFLICT, `the key "${key}" is not as expected`);
+      }
+      kind.value.ifVersion = undefined;
+      if (kind.case === "put") kind.value.ifValue = undefined;
+    } else if (kind.case === "append" && kind.value.ifEnd !== undefined) {
+      const [{ stream, ifEnd }, end] = [kind.value, await this.#end(kind.value.stream)];
+      if (end !== ifEnd) {
+        throw new KeelsonError({ ...refuse(Code.CONFLICT, `the stream "${stream}" ends at ${end}, not ${ifEnd}`).refusal, offset: end });
+      }
+      kind.value.ifEnd = undefined;
+    }
+  }
+
+  /** A key as the first so many effects will leave it. It reads the key only if they don't decide that. */
+  async #keyAfter(key: string, effects: number): Promise<KeyValue> {
+    while (--effects >= 0) {
+      const { kind } = this.#effects[effects]!;
+      if (kind.case === "put" && kind.value.key === key) return create(KeyValueSchema, { key, value: kind.value.value, version: UNCOMMITTED });
+      if (kind.case === "delete" && kind.value.key === key) return create(KeyValueSchema, { key });
+      if (kind.case === "add" && kind.value.key === key) {
+        const before = text.decode((await this.#keyAfter(key, effects)).value);
+        const sum = (/^[-+]?\d+$/.test(before) ? BigInt(before) : 0n) + kind.value.delta; // the commit refuses an add to anything else
+        return create(KeyValueSchema, { key, value: text.encode(String(sum)), version: UNCOMMITTED });
+      }
+    }
+    const known = this.#keys.get(key);
+    if (known && (known.version !== UNCOMMITTED || !this.#contention.needsVersions)) return known;
+    const stored = await this.#fetch(key).catch((error: unknown) => this.#break(error));
+    const unchanged = stored.version === UNCOMMITTED ? { key, value: stored.value } : { key, version: stored.version };
+    this.#keys.set(key, stored);
+    this.#conditions.push(create(ConditionSchema, { kind: { case: "key", value: unchanged } }));
+    return stored;
+  }
+
+  /**
+   * Reads are only hints from the leader, and the log judges them. One of them takes a turn: that of the key which was last lost
+   * on, or else the first. None does if the function looks at versions, which swaps on their way don't have yet, or if the command
+   * would reach the key only through another partition.
+   */
+  async #fetch(key: string): Promise<KeyValue> {
+    const [{ driver }, { key: contended, needsVersions }] = [this.#client, this.#contention];
+    const chosen = contended ? key === contended : this.#keys.size === 0;
+    const takesTurn = chosen && !needsVersions && (this.#stepSlot === undefined || driver.owner(this.#stepSlot) === driver.ownerOfName(key));
+    const turn = !takesTurn ? Wish.UNSPECIFIED : contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY;
+    const reply = await driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal);
+    if (reply.turn) this.#turn = new Turn(driver, key, reply.turn);
+    return partOf(reply, "key");
+  }
+
+  async #end(stream: string): Promise<bigint> {
+    let end = this.#ends.get(stream);
+    if (end === undefined) {
+      const asking = this.#client.driver.ask({ consistency: Consistency.HINT, kind: { case: "describeStream", value: { stream } } }, this.#signal);
+      end = partOf(await asking.catch((error: unknown) => this.#break(error)), "stream").end;
+      this.#ends.set(stream, end);
+      this.#conditions.push(create(ConditionSchema, { kind: { case: "stream", value: { stream, end } } }));
+    }
+    for (const { kind } of this.#effects) if (kind.case === "append" && kind.value.stream === stream) end += BigInt(kind.value.records.length);
+    return end;
+  }
+
+  #break(error: unknown): never {
+    this.#broken ??= error;
+    throw error;
+  }
+}
+
+/** See `Tx.outbox`. */
+export class Outbox {
+  readonly #send: (effect: EffectInit) => Promise<void>;
+
+  /** @internal */
+  constructor(send: (effect: EffectInit) => Promise<void>) {
+    this.#send = send;
+  }
+
+  /** @internal */
+  write(effect: EffectInit): Promise<void> {
+    return this.#send(effect);
+  }
+}

@@ -1,0 +1,120 @@
+import { hostname } from "node:os";
+import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
+import { childOf } from "./async.js";
+import type { Client } from "./client.js";
+import type { Logger } from "./consume.js";
+import { CallSlots, type Config, type Handler } from "./engine/config.js";
+import { Execution, PAUSED_ADVICE, troubleOf, type Parting } from "./engine/execution.js";
+import { kindName, placeName } from "./engine/history.js";
+import { servePartitions } from "./engine/serve.js";
+import { invalid } from "./errors.js";
+import { Failure } from "./failure.js";
+import { RunStatus } from "./gen/api/runs_pb.js";
+import { ActivationSchema, HistoryResultSchema } from "./gen/api/workers_pb.js";
+import type { StepIdentity } from "./runs.js";
+import type { RequestOptions } from "./scope.js";
+import type { Implementation } from "./workflow.js";
+
+/** Options of `runWorker`. The defaults suit most. */
+export interface WorkerOptions extends RequestOptions {
+  /** Is shown with the runs that the worker holds. The default is host/pid. */
+  name?: string;
+  /**
+   * Bounds the runs that the worker has in memory from each partition, apart from those in a call. A run that waits for long is in
+   * no worker's memory. The default is 256.
+   */
+  maxRuns?: number;
+  /** Bounds the calls in progress. Those of one step name get at most half. One that finds no room is put off. The default is 8192. */
+  maxCalls?: number;
+  /** Hears of every step, for metrics. If it throws, the run panics. */
+  observe?: (event: StepEvent) => void;
+  /** Hears of panics, paused runs and lost leases. The default is `console`. */
+  logger?: Logger;
+}
+
+/** What `WorkerOptions.observe` hears. A worker's claim of a run counts as a step, whose kind and name are "take". */
+export interface StepEvent extends StepIdentity {
+  /**
+   * - `"starting"`: the code of a commit or a call is about to run.
+   * - `"waiting"`: the cluster has acknowledged the beginning of a wait.
+   * - `"acknowledged"`: the worker has been told of the step's record, or has claimed a new run. At most once, among all workers.
+   * - `"found"`: the step is the last of its branch in a history that is being replayed, so perhaps no worker has seen it before.
+   * - `"replayed"`: the history goes on past the step.
+   */
+  phase: "starting" | "waiting" | "acknowledged" | "found" | "replayed";
+  /** The name of the run's workflow. */
+  workflow: string;
+  /** The run's id. */
+  runId: string;
+  /** For `"starting"`: `Date.now()` just before the worker made sure of its lease. The process may have been frozen since. */
+  leaseCheckedMs: number;
+  /** One more than the failed attempts so far. */
+  attempts: number;
+  /** Counts the reruns of a commit in this worker. */
+  conflicts: number;
+  /** The step's recorded error. */
+  failure?: Failure;
+}
+
+/**
+ * Executes workflows in this process, and rides out any failure of the cluster. When the signal aborts or the client is closed, it
+ * gives steps in progress a second to finish, hands its runs to other workers, and resolves. It rejects if it can never work, as
+ * with too low a right, or if its token ends.
+ *
+ * Any number of workers, in any language, can serve the same workflows. If one dies, or blocks its event loop for two seconds, the
+ * others take over its runs.
+ */
+export async function runWorker(client: Client, workflows: readonly Implementation<any, any>[], options: WorkerOptions = {}): Promise<void> {
+  const { name = `${hostname()}/${process.pid}`, maxRuns = 256, maxCalls = 8192, logger = console } = options;
+  const handlers = new Map(workflows.map((each): [string, Handler] => [each.name, (main, input) => each.play(client, main, input)]));
+  if (handlers.size === 0 || handlers.size < workflows.length) throw invalid("a worker needs one or more workflows, with different names");
+  if (![maxRuns, maxCalls].every((bound) => Number.isSafeInteger(bound) && bound > 0)) {
+    throw invalid(`maxRuns is ${maxRuns} and maxCalls is ${maxCalls}, and each must be 1 or more`);
+  }
+  const sources = workflows.map((each) => ({ workflow: each.name, queue: each.queue?.name }));
+  const config = { driver: client.driver, name, handlers, sources, maxRuns, calls: new CallSlots(maxCalls), logger };
+  await client.serve(options.signal, async (signal) => {
+    const stop = childOf(signal);
+    let failure: unknown;
+    const observe = options.observe && observer(options.observe);
+    await servePartitions({ ...config, observe, stopping: stop.signal }, (error) => stop.abort((failure ??= error)));
+    if (failure) throw failure;
+  });
+}
+
+function observer(observe: (event: StepEvent) => void): Config["observe"] {
+  return (phase, { workflow, hold }, step, event) =>
+    observe({
+      phase,
+      workflow,
+      runId: hold!.runId,
+      place: step ? placeName(step.place) : "",
+      name: step?.name ?? "take",
+      kind: kindName(step?.kind ?? 0),
+      leaseCheckedMs: step?.checkedMs ?? 0,
+      attempts: (step?.failures ?? 0) + 1,
+      conflicts: step?.conflicts ?? 0,
+      failure: event?.failure && new Failure(event.failure),
+    });
+}
+
+/**
+ * Rejects unless a workflow's code still matches a history, which is how to test a change against live runs before deploying it.
+ * The history is JSON from `History.toJSON`, the command line or the HTTP API. It starts no step's code, and needs no cluster.
+ */
+export async function checkHistory(workflow: Implementation<any, any>, history: JsonValue): Promise<void> {
+  const { run, incarnation, input, events } = fromJson(HistoryResultSchema, history, { ignoreUnknownFields: true });
+  if (run?.workflow !== workflow.name) throw invalid(`the JSON is not the history of a run of the workflow "${workflow.name}"`);
+  const { runId, openSteps, cancelRequested, createdAtMs, status } = run;
+  const known = { incarnation, input, history: events, openSteps, cancelRequested, createdAtMs };
+  let execution!: Execution;
+  const parting = await new Promise<Parting>((ended) => {
+    execution = new Execution(create(ActivationSchema, { ...known, hold: { runId }, workflow: workflow.name }), undefined, ended);
+    void execution.play((main) => workflow.play(undefined, main, input));
+  });
+  const trouble = troubleOf(parting);
+  if (trouble) throw new Error(trouble.message.replace(PAUSED_ADVICE, ""));
+  if (!(parting && "finish" in parting) && status >= RunStatus.COMPLETED && status !== RunStatus.TERMINATED) {
+    throw new Error(`run ${workflow.name}/${runId}: history has ended, code asked for ${execution.asked}`);
+  }
+}

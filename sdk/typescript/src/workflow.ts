@@ -1,0 +1,135 @@
+import type { Client } from "./client.js";
+import { decode, encode, json, millis, type Codec } from "./codec.js";
+import { partOf, type EffectInit } from "./driver/driver.js";
+import { MAX_WAIT_MS } from "./driver/limits.js";
+import type { Branch } from "./engine/branch.js";
+import { codeOf, invalid } from "./errors.js";
+import { Failure } from "./failure.js";
+import { Code } from "./gen/api/errors_pb.js";
+import { RunStatus, type RunInfo } from "./gen/api/runs_pb.js";
+import type { Finish } from "./gen/api/workers_pb.js";
+import type { Queue } from "./queue.js";
+import { Run } from "./run.js";
+import { write, type Answer, type RequestOptions, type Scope } from "./scope.js";
+
+/**
+ * A workflow's code. `Run` says what it may do.
+ *
+ * If it throws, the run's compensations are done, and it fails for good. But a `TypeError`, `ReferenceError`, `RangeError` or
+ * `SyntaxError` is taken for a bug: the run panics, backs off and is tried again, so that a fix can be deployed.
+ */
+export type WorkflowCode<In, Out> = (run: Run<In>, input: In) => Promise<Out>;
+
+/** How a workflow's input and result are stored, and where its runs come from. */
+export interface WorkflowOptions<In, Out> {
+  /** The default is that of the queue, or else JSON. */
+  input?: Codec<In>;
+  /** The default is JSON. */
+  output?: Codec<Out>;
+  /**
+   * Has workers turn each job of this queue into a run, with the job's payload as its input. The pop, the ack and the start are one
+   * log entry. `PushOptions.runId` names the run.
+   */
+  queue?: Queue<In>;
+}
+
+/** When a run may begin. The default is at once. */
+export interface StartOptions {
+  /** Only after so long. */
+  delayMs?: number;
+  /** Ready runs of one workflow take turns by this key, so that one tenant cannot starve the rest. Limits can name it. */
+  fairnessKey?: string;
+}
+
+/** Defines a workflow, for those who start it and for `runWorker`. There is nothing to register with the cluster. */
+export function workflow<In = void, Out = void>(
+  name: string,
+  code: WorkflowCode<In, Out>,
+  options?: WorkflowOptions<In, Out>,
+): Implementation<In, Out>;
+/** Declares a workflow whose code is elsewhere, perhaps in another language. */
+export function workflow<In = void, Out = void>(name: string, options?: WorkflowOptions<In, Out>): Workflow<In, Out>;
+export function workflow<In, Out>(name: string, second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>, third?: WorkflowOptions<In, Out>) {
+  return typeof second === "function" ? new Implementation(name, third, second) : new Workflow(name, second);
+}
+
+/** A handle on a durable function. Each execution is a run, with an id whose route decides where its history lives. */
+export class Workflow<In, Out> {
+  /** As it was declared. */
+  readonly name: string;
+  /** How its input is stored. */
+  readonly input: Codec<In>;
+  /** How its result is stored. */
+  readonly output: Codec<Out>;
+  /** The queue whose jobs become its runs. */
+  readonly queue?: Queue<In>;
+
+  /** @internal */
+  constructor(name: string, { input, output, queue }: WorkflowOptions<In, Out> = {}) {
+    this.name = name;
+    this.input = input ?? queue?.codec ?? json;
+    this.output = output ?? json;
+    this.queue = queue;
+  }
+
+  /** Gives a declared workflow its code, for `runWorker`. */
+  implement(code: WorkflowCode<In, Out>): Implementation<In, Out> {
+    return new Implementation(this.name, this, code);
+  }
+
+  /** Begins a run, unless one with this id exists, so it is safe to repeat. It answers whether it did. */
+  async start<S extends Scope>(scope: S, id: string, input: In, options: StartOptions & RequestOptions = {}): Promise<Answer<S, boolean>> {
+    return write<S, boolean>(scope, this.startEffect(id, input, options), options);
+  }
+
+  /** Is `start` and then `result`. */
+  async execute(client: Client, id: string, input: In, options?: StartOptions & RequestOptions): Promise<Out> {
+    await this.start(client, id, input, options);
+    return this.result(client, id, options);
+  }
+
+  /** Waits until a run has ended, even one that has not started yet, and gives its result or throws its `Failure`. */
+  async result(client: Client, id: string, { signal }: RequestOptions = {}): Promise<Out> {
+    let run: RunInfo | undefined;
+    while (!run || run.status < RunStatus.COMPLETED) {
+      try {
+        run = partOf(await client.driver.ask({ waitMs: MAX_WAIT_MS, kind: { case: "describeRun", value: { runId: id } } }, signal), "run");
+      } catch (error) {
+        if (codeOf(error) !== Code.NOT_FOUND) throw error;
+      }
+    }
+    if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);
+    if (run.failure) throw new Failure(run.failure);
+    return decode(this.output, run.result, "the result of the run", id);
+  }
+
+  /** Starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5". It replaces any schedule of that name. */
+  async schedule(client: Client, name: string, cron: string, input: In, options?: RequestOptions): Promise<void> {
+    if (!cron) throw invalid(`the schedule "${name}" has no cron expression: to remove it, use client.runs.unschedule`);
+    await client.write({ case: "schedule", value: { name, cron, workflow: this.name, input: encode(this.input, input) } }, options);
+  }
+
+  /** @internal */
+  startEffect(runId: string, input: In, { delayMs, fairnessKey }: StartOptions): EffectInit {
+    const value = { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey };
+    return { case: "start", value };
+  }
+}
+
+/** A workflow with its code. */
+export class Implementation<In, Out> extends Workflow<In, Out> {
+  readonly #code: WorkflowCode<In, Out>;
+
+  /** @internal */
+  constructor(name: string, options: WorkflowOptions<In, Out> | undefined, code: WorkflowCode<In, Out>) {
+    super(name, options);
+    this.#code = code;
+  }
+
+  /** @internal */
+  play(client: Client | undefined, main: Branch, input: Uint8Array): Promise<Finish["outcome"]> {
+    return Run.play(client, main, this.input, async (run) => {
+      return encode(this.output, await this.#code(run, decode(this.input, input, "the input of the workflow", this.name)));
+    });
+  }
+}

@@ -1,0 +1,332 @@
+// Does what the conformance suite tells it, with this SDK. See sdk/conformance/README.md.
+
+import { once } from "node:events";
+import { writeSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { connect, Failure, KeelsonError, keys, PermanentError, queue, runWorker, signal, streams, text, timedOut, workflow } from "keelson";
+import type { CallContext, Client, ConnectOptions, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
+
+/** The arguments of every op. Where it is a script's step, `op` says which. */
+interface Request
+  extends
+    Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
+    Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop", string>,
+    Record<"id" | "ifVersion" | "ifEnd" | "offset" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
+    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
+    Record<"stale" | "early" | "catch" | "permanent" | "hang", boolean> {
+  client: ConnectOptions;
+  values: string[];
+  steps?: Request[];
+  branches?: Request[][];
+}
+
+const texts = keys("", text);
+const numbers = keys<number>("");
+const records = streams("", text);
+const jobs = queue("jobs", text);
+const orders = queue<Request[] | undefined>("orders");
+const nudge = signal("nudge", text);
+const script = workflow("script", { queue: orders, output: text });
+
+const boom = () => new Error("it went boom", { cause: new Error("boom") });
+
+/** Does the ops that need a client, and leaves the rest to `apply`. */
+async function perform(client: Client, r: Request, signal: AbortSignal): Promise<unknown> {
+  switch (r.op) {
+    case "transact":
+      return transact(client, r, signal);
+    case "scan":
+      return collect(texts.scan(client, { prefix: r.prefix, after: r.after, signal }), (entry) => entry.key);
+    case "watch": {
+      const watch = await texts.watch(client, { key: r.key, prefix: r.prefix, cursor: r.cursor, signal });
+      const changes = r.count ? await collect(watch, (c) => (c.deleted ? `${c.key} deleted` : `${c.key}=${c.value}`), r.count) : [];
+      return { changes, cursor: watch.cursor };
+    }
+    case "read":
+    case "follow":
+      return collect(records[r.op](client, r.name, { offset: r.offset, signal }), showRecord, r.count);
+    case "retain":
+      return records.retain(client, r.name, { maxAgeMs: r.ms });
+    case "group":
+      return gather(r.count, (found, signal) =>
+        records.consume(client, r.name, ({ stream, value }) => found(`${stream} ${value}`), { streams: r.values, signal }),
+      );
+    case "pop":
+      return jobs.pop(client, { leaseMs: r.ms, route: r.route, signal });
+    case "consume":
+      return gather(r.count, (found, signal) => {
+        const handle = ({ payload, attempt, lastError }: Job<string>) => {
+          if (payload === "flaky" && attempt === 1) throw new Error("boom");
+          found(payload + lastError);
+        };
+        return jobs.consume(client, handle, { leaseMs: r.ms, signal });
+      });
+    case "count":
+      return jobs.describe(client);
+    case "dead":
+      return collect(jobs.dead(client), (job) => jobs.decode(job));
+    case "redrive":
+      return jobs.redrive(client);
+    case "limit":
+      return client.limits.set({ queue: jobs.name, key: r.fairnessKey, concurrency: r.count });
+    case "limits":
+      return collect(client.limits.list(), ({ queue, key = "", concurrency }) => [queue, key, concurrency]);
+    case "usage":
+      return collect(client.limits.usage(), ({ limit, active, held }) => [limit.key ?? "", active, held]);
+    default:
+      return operate(client, r, signal);
+  }
+}
+
+/** Does the ops on runs. */
+async function operate(client: Client, r: Request, signal: AbortSignal): Promise<unknown> {
+  const showStep = ({ place, kind, name }: { place: string; kind: string; name: string }) => `${place} ${kind} ${name}`;
+  switch (r.op) {
+    case "work":
+      return new Worker(r).work(client, signal);
+    case "execute":
+      return script.execute(client, r.run, r.steps, { signal });
+    case "result":
+      return script.result(client, r.run, { signal });
+    case "describe": {
+      const { status, openSteps, generation, failure } = await client.runs.describe(r.run);
+      return { status, open: openSteps.map(showStep), generation, is: nameOf(failure), message: failure?.message };
+    }
+    case "history":
+      return (await client.runs.history(r.run)).steps.map(showStep);
+    case "runs":
+      return collect(client.runs.list({ status: r.status as RunStatus }), (run) => run.id);
+    case "cancel":
+    case "terminate":
+    case "pause":
+    case "resume":
+      return client.runs[r.op](r.run);
+    case "fork":
+      return client.runs.fork(r.run, r.name, r.count);
+    case "schedule":
+      return script.schedule(client, r.name, r.cron, r.steps);
+    case "unschedule":
+      return client.runs.unschedule(r.name);
+    case "schedules":
+      return collect(client.runs.schedules(), ({ name, cron }) => `${name} ${cron}`);
+    default:
+      return apply(client, r, signal);
+  }
+}
+
+/** Does the ops that can be part of a transaction. */
+async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<unknown> {
+  const [reader, options] = [scope as Client | Tx, { signal, idempotencyKey: r.once, stale: r.stale }];
+  switch (r.op) {
+    case "get":
+      return (await texts.lookup(reader, r.key, options))?.value;
+    case "put": {
+      const version = await texts.put(scope, r.key, r.value, { ...options, ttlMs: r.ms, ifVersion: r.ifVersion, ifValue: r.ifValue });
+      return (r.ifVersion ?? r.ifValue) === undefined ? undefined : version;
+    }
+    case "delete":
+      return texts.delete(scope, r.key, { ...options, ifVersion: r.ifVersion });
+    case "add":
+      return numbers.add(scope, r.key, r.by, { ...options, min: r.min, max: r.max });
+    case "swap": {
+      const sum = ((await numbers.get(reader, r.key)) ?? 0) + 1;
+      await numbers.put(scope, r.key, sum);
+      return sum;
+    }
+    case "append":
+      return records.append(scope, r.name, r.values, { ...options, ifEnd: r.ifEnd });
+    case "end":
+      return records.end(reader, r.name, options);
+    case "push": {
+      const { route, priority, orderKey, fairnessKey, maxAttempts } = r;
+      return jobs.push(scope, r.value, { ...options, route, priority, orderKey, fairnessKey, maxAttempts, delayMs: r.ms });
+    }
+    case "ack":
+      return jobs.ack(reader, r);
+    case "extend":
+      return jobs.extend(reader, r, r.ms);
+    case "release":
+      return jobs.release(reader, r, { error: new Error("boom"), delayMs: r.ms ?? 0 });
+    case "start":
+      return script.start(scope, r.run, r.steps);
+    case "order":
+      return orders.push(scope, r.steps, { ...options, runId: r.run });
+    case "signal":
+      return nudge.send(scope, r.run, r.value, { key: r.key, beforeStart: r.early });
+    case "fail":
+      throw boom();
+    default:
+      throw new Error(`there is no op "${r.op}"`);
+  }
+}
+
+/** Answers with a list of its steps' answers, or with whether it applied if it has a key. */
+async function transact(client: Client, r: Request, signal: AbortSignal): Promise<unknown> {
+  const code = async (tx: Tx) => {
+    const answers: unknown[] = [];
+    for (const step of r.steps!) {
+      const forgive = (error: unknown) => (step.catch && (error as KeelsonError).code === "conflict" ? "conflict" : Promise.reject(error));
+      answers.push(await apply(tx, step).catch(forgive));
+    }
+    return answers;
+  };
+  if (r.once) return client.transactOnce(r.once, code, { signal });
+  return (await client.transact(code, { signal })).map((answer) => (answer instanceof Object ? (answer as Pending<unknown>).value : answer));
+}
+
+/** Plays scripts. Its request says which edition of the code it stands for, and where it is to come to harm. */
+class Worker {
+  readonly #attempts = new Map<string, number>();
+
+  constructor(private readonly request: Request) {
+    request.edition ??= 0;
+  }
+
+  work(client: Client, signal: AbortSignal): Promise<void> {
+    const phases = { starting: "starting", waiting: "waiting", acknowledged: "recorded", found: "recorded", replayed: "" };
+    return runWorker(client, [script.implement((run, steps) => this.#play(run, steps))], {
+      signal,
+      logger: { warn() {}, error() {} },
+      observe: ({ phase, name }) => phases[phase] && this.#pass(`${phases[phase]} ${name}`, ""),
+    });
+  }
+
+  #pass(point: string, key: string): void {
+    say({ event: point, key, worker: this.request.id });
+    if (point !== this.request.name) return;
+    this.request.name = "";
+    process.kill(process.pid, this.request.stop === "kill" ? "SIGKILL" : "SIGSTOP");
+  }
+
+  async #play(run: Run, steps: Request[] | undefined): Promise<string> {
+    const answers = [];
+    for (const step of steps ?? []) {
+      if (step.edition > this.request.edition) continue;
+      try {
+        answers.push(await this.#take(run, step));
+      } catch (error) {
+        if (!step.catch) throw error;
+        answers.push(`caught:${nameOf(error)}`);
+      }
+    }
+    return answers.filter(Boolean).join(" ");
+  }
+
+  async #take(run: Run, step: Request): Promise<string | void> {
+    const { name } = step;
+    switch (step.op) {
+      case "add":
+        return String(await run.commit(name, (tx) => numbers.add(tx, step.key, step.by, { min: step.min, max: step.max })));
+      case "commit":
+        return run.commit(name, (tx) => commit(tx, step), { codec: text });
+      case "call":
+        return run.call(name, (context) => this.#call(step, context), { maxAttempts: step.maxAttempts, firstDelayMs: step.ms ?? 1, codec: text });
+      case "sleep":
+        return run.sleep(name, step.ms);
+      case "wait": {
+        const payload = await (step.ms ? run.wait(nudge, { timeoutMs: step.ms }) : run.wait(nudge));
+        return payload === timedOut ? "late" : payload;
+      }
+      case "now":
+        return String((await run.now()).getFullYear() > 2000);
+      case "version":
+        return `v${await run.version(name, this.request.edition)}`;
+      case "parallel": {
+        const branches = step.branches!.map((steps) => (arm: Run) => this.#play(arm, steps));
+        return `(${(await run.parallel(name, branches)).join("|")})`;
+      }
+      case "child":
+        return run.waitForChild(await run.startChild(name, script, step.run, step.steps));
+      case "compensate":
+        return run.compensate((run) => this.#play(run, step.steps));
+      case "again":
+        return (run as Run<Request[] | undefined>).continueAsNew(step.steps);
+      case "bug":
+        if (this.request.edition === 0) throw new TypeError("a bug");
+        return "mended";
+      default:
+        throw boom();
+    }
+  }
+
+  async #call(step: Request, { idempotencyKey, signal }: CallContext): Promise<string> {
+    const attempt = (this.#attempts.get(idempotencyKey) ?? 0) + 1;
+    this.#attempts.set(idempotencyKey, attempt);
+    this.#pass(`called ${step.name}`, idempotencyKey);
+    if (step.hang) {
+      await once(signal, "abort");
+      this.#pass(`aborted ${step.name}`, idempotencyKey);
+      throw signal.reason;
+    }
+    if (step.permanent) throw new PermanentError("it went boom", { cause: new Error("boom") });
+    if (attempt <= step.fails) throw new Error("boom");
+    return "ok";
+  }
+}
+
+/** Answers with what its swaps have left. Its branches go through the outbox. */
+async function commit(tx: Tx, step: Request): Promise<string> {
+  let sums = "";
+  for (const op of step.steps ?? []) {
+    const answer = await apply(tx, op).catch((cause: Error) => Promise.reject(new PermanentError(cause.message, { cause })));
+    if (op.op === "swap") sums += answer;
+  }
+  for (const [op] of step.branches ?? []) await apply(tx.outbox, op!);
+  return sums;
+}
+
+async function collect<T>(items: AsyncIterable<T>, show: (item: T) => unknown, count = Infinity): Promise<unknown[]> {
+  const shown = [];
+  for await (const item of items) if (shown.push(show(item)) === count) break;
+  return shown;
+}
+
+/** Runs a consumer until it has found so many things. */
+async function gather(count: number, consume: (found: (item: string) => void, signal: AbortSignal) => Promise<void>): Promise<string[]> {
+  const [all, stop] = [[] as string[], new AbortController()];
+  await consume((item) => all.push(item) === count && stop.abort(), stop.signal);
+  return all;
+}
+
+function showRecord({ offset, value }: StreamRecord<string>): string {
+  return `${offset} ${value}`;
+}
+
+/** Shows what code can still tell about a recorded failure. */
+function nameOf(error: unknown): string {
+  if (!(error instanceof Failure)) return (error as { cause?: Error } | undefined)?.cause?.message ?? "";
+  return error.is("boom") ? "boom" : (error.code ?? (error.kind === "application" ? "" : error.kind));
+}
+
+function explain(error: Error): object {
+  const { message } = error;
+  return error instanceof KeelsonError
+    ? { code: error.code, unknown: error.outcomeUnknown, offset: error.offset, message }
+    : { is: nameOf(error), message };
+}
+
+/** It does not return before the line is written, since the process may kill itself next. */
+function say(line: object): void {
+  for (let rest = Buffer.from(JSON.stringify(line) + "\n"); rest.length > 0; ) rest = rest.subarray(writeSync(1, rest));
+}
+
+const clients = new Map<string, Promise<Client>>();
+const aborts = new Map<number, AbortController>();
+
+async function serve(r: Request): Promise<unknown> {
+  if (r.op === "abort") return aborts.get(r.target)!.abort();
+  const [name, abort] = [JSON.stringify(r.client), new AbortController()];
+  aborts.set(r.id, abort);
+  if (r.timeoutMs) setTimeout(() => abort.abort(), r.timeoutMs);
+  if (!clients.has(name)) clients.set(name, connect(r.client));
+  return perform(await clients.get(name)!, r, abort.signal);
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const request = JSON.parse(line) as Request;
+  serve(request).then(
+    (value) => say({ id: request.id, value }),
+    (error: Error) => say({ id: request.id, error: explain(error) }),
+  );
+}
+process.exit();
