@@ -3,6 +3,7 @@ package keelson
 import (
 	"encoding/json"
 	"math"
+	"reflect"
 	"testing"
 )
 
@@ -18,7 +19,10 @@ func agreesWithJSON[T comparable](t *testing.T, values ...T) {
 			t.Errorf("%v was stored as %q, not %q: %v", value, got, want, err)
 		}
 	}
-	for _, data := range []string{"", "{}", `{"a":1}`, "null", "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
+	if _, err := decode[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
+		t.Errorf("no bytes were read as a %T with the error %v, and only struct{} may be stored so", values[0], err)
+	}
+	for _, data := range []string{" ", "{}", `{"a":1}`, "null", "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
 		var want T
 		wantErr := json.Unmarshal([]byte(data), &want)
 		if got, err := decode[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {

@@ -2,6 +2,9 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -10,15 +13,28 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// The expected key was made with sha256sum, from the recipe in journal/worker.md.
+// The expected keys were made by another program, from the recipe in docs/protocol.md.
 func TestIdempotencyKeyNeverChanges(t *testing.T) {
-	r := &run{
-		Activation: &api.Activation{Hold: &api.Hold{RunId: "b1"}, Incarnation: []byte("life")},
-		worker:     &worker{Config: Config{Namespace: "default"}},
+	var vectors struct {
+		Keys []struct {
+			Namespace, Run, Branch, Key string
+			Number                      uint32
+			Incarnation                 []byte
+		}
 	}
-	s := &step{Branch: &Branch{run: r}, place: api.Place{Branch: "4.1/", Number: 2}}
-	if got, want := s.idempotencyKey(), "5d1a1dad0340c23358bc0b9e08c50642"; got != want {
-		t.Errorf("the key is %s, and was %s", got, want)
+	text, err := os.ReadFile("../../sdk/conformance/testdata/vectors.json")
+	if err = errors.Join(err, json.Unmarshal(text, &vectors)); err != nil || len(vectors.Keys) == 0 {
+		t.Fatal("there are no vectors: ", err)
+	}
+	for _, v := range vectors.Keys {
+		r := &run{
+			Activation: &api.Activation{Hold: &api.Hold{RunId: v.Run}, Incarnation: v.Incarnation},
+			worker:     &worker{Config: Config{Namespace: v.Namespace}},
+		}
+		s := &step{Branch: &Branch{run: r}, place: api.Place{Branch: v.Branch, Number: v.Number}}
+		if got := s.idempotencyKey(); got != v.Key {
+			t.Errorf("the key is %s, and was %s", got, v.Key)
+		}
 	}
 }
 

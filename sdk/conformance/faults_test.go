@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -57,6 +58,19 @@ func checkEveryKind(c client, workers ...call) {
 	}
 }
 
+// starting keeps new processes from starving each other.
+var starting = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// harm starts everyKind, and returns a worker in a new process once that has come to harm at a point.
+func harm(c client, sdk, how, point string) call {
+	starting <- struct{}{}
+	defer func() { <-starting }()
+	c.begin(everyKind).value()
+	worker := client{startSubject(c.t, sdk), c.t, c.options}.begin(`work {"name": %q, "stop": %q}`, point, how)
+	worker.awaitEvent(point)
+	return worker
+}
+
 func TestAWorkerIsKilledAtEveryStep(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3})
@@ -82,12 +96,9 @@ func TestAWorkerIsKilledAtEveryStep(t *testing.T) {
 		for point := range points {
 			for heirSDK, heir := range heirs {
 				deaths.run(t, point+"/"+heirSDK, func(t *testing.T) {
-					place := newPlace(c)
-					victim, heir := client{startSubject(t, sdk), t, place}, client{heir, t, place}
-					heir.begin(everyKind).value()
-					first := victim.begin(`work {"name": %q, "stop": "kill"}`, point)
-					first.awaitEvent(point)
-					<-victim.exited
+					heir := client{heir, t, newPlace(c)}
+					first := harm(heir, sdk, "kill", point)
+					<-first.exited
 					second := heir.begin("work")
 					checkEveryKind(heir, first, second)
 					second.stop()
@@ -106,18 +117,15 @@ func TestAFrozenWorkerIsFenced(t *testing.T) {
 		defer naps.Wait()
 		for _, point := range []string{"starting home", "starting away", "called charge", "recorded home", "starting undo"} {
 			naps.run(t, point, func(t *testing.T) {
-				place := newPlace(c)
-				sleeper, heir := client{startSubject(t, sdk), t, place}, client{heir, t, place}
-				heir.begin(everyKind).value()
-				first := sleeper.begin(`work {"name": %q, "stop": "freeze"}`, point)
-				first.awaitEvent(point)
+				heir := client{heir, t, newPlace(c)}
+				first := harm(heir, sdk, "freeze", point)
 				second := heir.begin("work")
 				checkEveryKind(heir, first, second)
 				second.stop()
 
 				// Once it has done another run, it has done all that it will with the old one.
 				before := len(first.told())
-				check(t, sleeper.Signal(syscall.SIGCONT))
+				check(t, first.Signal(syscall.SIGCONT))
 				heir.begin(`execute {"run": "next", "steps": [{"op": "sleep", "name": "next", "ms": 300}]}`).value()
 				first.stop()
 				for _, l := range first.told()[before:] {
@@ -146,7 +154,7 @@ func TestFailoverAndSplit(t *testing.T) {
 		consumer := user.begin(`consume {"count": %d}`, rounds*width)
 
 		var changes, payloads []string
-		for round, harm := range [rounds]func(){func() {}, func() { check(t, leader.Kill()) }, func() { split(t, c, leader) }, func() {}} {
+		for round, change := range [rounds]func(){func() {}, func() { check(t, leader.Kill()) }, func() { split(t, c, leader) }, func() {}} {
 			var calls []call
 			for i := range width {
 				changes, payloads = append(changes, fmt.Sprintf(`"n/%d=%d"`, i, round+1)), append(payloads, fmt.Sprintf(`"%d.%d"`, round, i))
@@ -158,7 +166,7 @@ func TestFailoverAndSplit(t *testing.T) {
 						{"op": "sleep", "name": "nap", "ms": 200}, {"op": "add", "name": "add", "key": "runs", "by": 1}]}`, round, i))
 			}
 			calls[0].value() // the others are under way
-			harm()
+			change()
 			for _, k := range calls[1:] {
 				k.value()
 			}

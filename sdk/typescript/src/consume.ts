@@ -91,6 +91,8 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;
-    logger.warn(`keelson: the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`);
+    logger.warn(
+      `keelson: the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`,
+    );
   }
 }

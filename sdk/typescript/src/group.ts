@@ -95,7 +95,14 @@ class Member<R extends { offset: number }> {
     const positions = (stopped: boolean) =>
       [...this.#readers].filter(([, reader]) => reader.stopped === stopped).map(([stream, { next }]) => ({ stream, offset: BigInt(next) }));
     const { client, group } = this.#of;
-    const value = { ...change, group, member: this.#name, leaseMs: BigInt(this.#leaseMs), holding: positions(false), releasing: positions(true) };
+    const value = {
+      ...change,
+      group,
+      member: this.#name,
+      leaseMs: BigInt(this.#leaseMs),
+      holding: positions(false),
+      releasing: positions(true),
+    };
     // A timer may fire a millisecond or two before the clock says so.
     const leftMs = this.#leaseEnd - performance.now() + 3;
     const result = await within(leftMs, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
@@ -113,7 +120,7 @@ class Member<R extends { offset: number }> {
 
   async #read(stream: string, reader: Reader): Promise<void> {
     const { signal } = reader.stop;
-    for (let handling = false; ; ) {
+    for (let handling = false; ;) {
       try {
         for await (const record of this.#of.follow(stream, reader.next, signal)) {
           if (signal.aborted) return;

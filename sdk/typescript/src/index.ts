@@ -15,14 +15,33 @@ export { KeelsonError, type ErrorCode } from "./errors.js";
 export { Failure, PermanentError, type FailureKind } from "./failure.js";
 export type { GroupOptions } from "./group.js";
 export type { Job } from "./job.js";
-export { keys, type AddOptions, type Change, type Entry, type Keys, type PutOptions, type ScanOptions, type Watch, type WatchOptions } from "./keys.js";
+export {
+  keys,
+  type AddOptions,
+  type Change,
+  type Entry,
+  type Keys,
+  type PutOptions,
+  type ScanOptions,
+  type Watch,
+  type WatchOptions,
+} from "./keys.js";
 export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
 export { queue, type Leased, type PopOptions, type PushOptions, type Queue, type QueueInfo, type ReleaseOptions } from "./queue.js";
 export { timedOut, type CallContext, type Child, type Deadline, type Run, type StepOptions } from "./run.js";
 export type { ControlOptions, History, OpenStep, RunFilter, RunInfo, Runs, RunStatus, Schedule, StepIdentity, StepRecord } from "./runs.js";
 export type { Answer, Committed, Pending, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 export { signal, type Signal, type SignalOptions } from "./signal.js";
-export { streams, type AppendOptions, type GroupStream, type Retention, type StreamInfo, type StreamReadOptions, type StreamRecord, type Streams } from "./streams.js";
+export {
+  streams,
+  type AppendOptions,
+  type GroupStream,
+  type Retention,
+  type StreamInfo,
+  type StreamReadOptions,
+  type StreamRecord,
+  type Streams,
+} from "./streams.js";
 export type { Outbox, Tx } from "./tx.js";
 export { checkHistory, runWorker, type StepEvent, type WorkerOptions } from "./worker.js";
 export { workflow, type Implementation, type StartOptions, type Workflow, type WorkflowCode, type WorkflowOptions } from "./workflow.js";

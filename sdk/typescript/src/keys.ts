@@ -112,7 +112,12 @@ export class Keys<T> {
 
   /** Changes a key that holds a whole number, and answers with the sum. An absent key counts as 0. It never conflicts. */
   async add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
-    const add = { key: this.#prefix + key, delta: whole("the delta", delta), min: whole("min", options.min), max: whole("max", options.max) };
+    const add = {
+      key: this.#prefix + key,
+      delta: whole("the delta", delta),
+      min: whole("min", options.min),
+      max: whole("max", options.max),
+    };
     return write<S, number>(scope, { case: "add", value: add }, options);
   }
 

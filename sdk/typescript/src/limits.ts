@@ -63,8 +63,11 @@ export class Limits {
     const limit = { scope: { queue, workflow, key, eachKey }, concurrency, rate, burst };
     const result = await driver.applyOne({ case: "setLimit", value: limit }, {}, signal);
     const minVersion = result.case === "setLimit" ? result.value.version : 0n;
-    for (let version = 0n; version < minVersion; ) {
-      const asking = driver.ask({ ...LAST_SLOT, waitMs: MAX_WAIT_MS, kind: { case: "listLimits", value: { minVersion, limit: 1 } } }, signal);
+    for (let version = 0n; version < minVersion;) {
+      const asking = driver.ask(
+        { ...LAST_SLOT, waitMs: MAX_WAIT_MS, kind: { case: "listLimits", value: { minVersion, limit: 1 } } },
+        signal,
+      );
       ({ version } = partOf(await asking.catch((error: unknown) => Promise.reject(giveUp(error, true))), "listLimits"));
     }
   }
@@ -107,6 +110,7 @@ export function limitOf({ scope, concurrency, rate, burst }: LimitMessage): Limi
 }
 
 function compareLimits(a: LimitMessage, b: LimitMessage): number {
-  const order = ({ queue, workflow, key, eachKey }: LimitScope) => `${queue ? "q" + queue : "w" + workflow}\0${key}${eachKey ? "\x01" : ""}`;
+  const order = ({ queue, workflow, key, eachKey }: LimitScope) =>
+    `${queue ? "q" + queue : "w" + workflow}\0${key}${eachKey ? "\x01" : ""}`;
   return compareNames(order(a.scope!), order(b.scope!));
 }

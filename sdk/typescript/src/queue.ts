@@ -88,7 +88,11 @@ export class Queue<T> {
   async push<S extends Scope>(scope: S, payload: T, options: PushOptions = {}): Promise<Answer<S, string>> {
     const { route, priority, orderKey, fairnessKey, maxAttempts, runId } = options;
     const job = { queue: this.name, payload: encode(this.codec, payload), delayMs: millis("delayMs", options.delayMs) };
-    return write<S, string>(scope, { case: "push", value: { ...job, route, priority, orderKey, fairnessKey, maxAttempts, runId } }, options);
+    return write<S, string>(
+      scope,
+      { case: "push", value: { ...job, route, priority, orderKey, fairnessKey, maxAttempts, runId } },
+      options,
+    );
   }
 
   /**
@@ -142,7 +146,9 @@ export class Queue<T> {
    * Tx with the writes that the job stands for: they then apply exactly once.
    */
   consume(client: Client, handle: (job: Job<T>, context: { signal: AbortSignal }) => unknown, options: ConsumeOptions = {}): Promise<void> {
-    return client.serve(options.signal, async (stop) => consumeJobs({ ...options, ...this.#pop(options), client, source: this, handle }, stop));
+    return client.serve(options.signal, async (stop) =>
+      consumeJobs({ ...options, ...this.#pop(options), client, source: this, handle }, stop),
+    );
   }
 
   /** Adds up the counts of all partitions. */
@@ -179,7 +185,7 @@ export class Queue<T> {
     // Counting first sets an end, even if the jobs die again as fast as they are revived. If some are missing, they may have gone
     // in a split: the second count then fails with MOVED, and the halves are taken in turn.
     await eachPart(driver, spanOf(client.namespace), async (part) => {
-      for (let dead = Number((await this.#count(client, part, signal)).dead); dead > 0; ) {
+      for (let dead = Number((await this.#count(client, part, signal)).dead); dead > 0;) {
         const jobs = await revive(part.slot, Math.min(dead, MAX_PAGE));
         if (jobs === 0) return void (await this.#count(client, part, signal));
         dead -= jobs;

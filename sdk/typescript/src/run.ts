@@ -116,7 +116,9 @@ export class Run<In = never> {
       });
       return Object.assign("value" in outcome ? { result: outcome.value } : failedWith(outcome.thrown), draft);
     };
-    const event = await this.#branch.take(StepKind.COMMIT, name, (step) => step.commit(policy, attempt, (conflict) => contention.lost(conflict)));
+    const event = await this.#branch.take(StepKind.COMMIT, name, (step) =>
+      step.commit(policy, attempt, (conflict) => contention.lost(conflict)),
+    );
     const effect = codec === json && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
     const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
     return (record ? recordedAnswerOf(record) : this.#outcome(event, codec)) as Committed<T>;
@@ -161,7 +163,10 @@ export class Run<In = never> {
   ): Promise<Results>;
   async parallel(name: string, branches: readonly ((run: Run) => Promise<unknown>)[]): Promise<readonly unknown[]> {
     if (branches.length > MAX_BRANCHES) {
-      throw refuse(Code.TOO_LARGE, `the parallel step "${name}" has ${branches.length} branches, and the limit is ${MAX_BRANCHES}: do them in batches`);
+      throw refuse(
+        Code.TOO_LARGE,
+        `the parallel step "${name}" has ${branches.length} branches, and the limit is ${MAX_BRANCHES}: do them in batches`,
+      );
     }
     const [arms, results, errors] = [[] as Run[], [] as unknown[], [] as { thrown: unknown }[]];
     await this.#branch.parallel(name, branches.length, async (index, arm) => {
@@ -254,7 +259,7 @@ export class Run<In = never> {
 
   async #compensate(cause: unknown): Promise<unknown> {
     this.#branch.compensating = true;
-    for (let undo; (undo = this.#undo.pop()); ) {
+    for (let undo; (undo = this.#undo.pop());) {
       try {
         await undo(this);
       } catch (thrown) {
@@ -271,7 +276,9 @@ export class Run<In = never> {
     try {
       return codec.decode(result);
     } catch (error) {
-      return this.#branch.run.mismatch(`step ${placeName(place!)}: the result of "${name}" in its history does not fit the code: ${messageOf(error)}`);
+      return this.#branch.run.mismatch(
+        `step ${placeName(place!)}: the result of "${name}" in its history does not fit the code: ${messageOf(error)}`,
+      );
     }
   }
 }

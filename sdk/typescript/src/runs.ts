@@ -209,7 +209,10 @@ export class Runs {
     const all = merge<ListSchedulesResult_Entry, string>(driver, spanOf(driver.namespace), {
       compare: (a, b) => compareNames(a.schedule!.name, b.schedule!.name),
       fetch: async (part, after, limit) => {
-        const page = partOf(await driver.ask({ ...part, kind: { case: "listSchedules", value: { after, limit } } }, signal), "listSchedules");
+        const page = partOf(
+          await driver.ask({ ...part, kind: { case: "listSchedules", value: { after, limit } } }, signal),
+          "listSchedules",
+        );
         return { items: page.schedules, next: page.more && page.schedules.at(-1)?.schedule?.name };
       },
     });

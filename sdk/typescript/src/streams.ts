@@ -121,7 +121,11 @@ export class Streams<T> {
   /** Lists a consumer group's streams. */
   async describeGroup(client: Client, group: string, { signal }: RequestOptions = {}): Promise<GroupStream[]> {
     const info = partOf(await client.driver.ask({ kind: { case: "describeGroup", value: { group } } }, signal), "group");
-    return info.streams.map(({ stream, offset, owner }) => ({ stream: this.#short(stream), next: Number(offset), owner: owner || undefined }));
+    return info.streams.map(({ stream, offset, owner }) => ({
+      stream: this.#short(stream),
+      next: Number(offset),
+      owner: owner || undefined,
+    }));
   }
 
   /** Sets a stream's retention, in place of the cluster's default. */
@@ -141,7 +145,7 @@ export class Streams<T> {
     let from: Read["from"] = { case: undefined };
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
-    for (const stream = this.#short(name); ; ) {
+    for (const stream = this.#short(name); ;) {
       const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE } } as const;
       const reply = await client.driver.ask({ consistency: consistencyOf(options), waitMs, kind }, options.signal);
       const { records, nextOffset, end } = partOf(reply, "read");

@@ -85,7 +85,7 @@ export class Tx {
 
   /** @internal */
   static async transact<T>(client: Client, code: (tx: Tx) => T | Promise<T>, signal?: AbortSignal): Promise<Committed<T>> {
-    for (const contention = new Contention(); ; ) {
+    for (const contention = new Contention(); ;) {
       const tx = new Tx(client, contention, signal);
       const { outcome, conditions, effects, turn } = await tx.draft(code);
       try {
@@ -172,7 +172,8 @@ export class Tx {
   async #keyAfter(key: string, effects: number): Promise<KeyValue> {
     while (--effects >= 0) {
       const { kind } = this.#effects[effects]!;
-      if (kind.case === "put" && kind.value.key === key) return create(KeyValueSchema, { key, value: kind.value.value, version: UNCOMMITTED });
+      if (kind.case === "put" && kind.value.key === key)
+        return create(KeyValueSchema, { key, value: kind.value.value, version: UNCOMMITTED });
       if (kind.case === "delete" && kind.value.key === key) return create(KeyValueSchema, { key });
       if (kind.case === "add" && kind.value.key === key) {
         const before = text.decode((await this.#keyAfter(key, effects)).value);
@@ -197,7 +198,8 @@ export class Tx {
   async #fetch(key: string): Promise<KeyValue> {
     const [{ driver }, { key: contended, needsVersions }] = [this.#client, this.#contention];
     const chosen = contended ? key === contended : this.#keys.size === 0;
-    const takesTurn = chosen && !needsVersions && (this.#stepSlot === undefined || driver.owner(this.#stepSlot) === driver.ownerOfName(key));
+    const takesTurn =
+      chosen && !needsVersions && (this.#stepSlot === undefined || driver.owner(this.#stepSlot) === driver.ownerOfName(key));
     const turn = !takesTurn ? Wish.UNSPECIFIED : contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY;
     const reply = await driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal);
     if (reply.turn) this.#turn = new Turn(driver, key, reply.turn);
@@ -207,12 +209,16 @@ export class Tx {
   async #end(stream: string): Promise<bigint> {
     let end = this.#ends.get(stream);
     if (end === undefined) {
-      const asking = this.#client.driver.ask({ consistency: Consistency.HINT, kind: { case: "describeStream", value: { stream } } }, this.#signal);
+      const asking = this.#client.driver.ask(
+        { consistency: Consistency.HINT, kind: { case: "describeStream", value: { stream } } },
+        this.#signal,
+      );
       end = partOf(await asking.catch((error: unknown) => this.#break(error)), "stream").end;
       this.#ends.set(stream, end);
       this.#conditions.push(create(ConditionSchema, { kind: { case: "stream", value: { stream, end } } }));
     }
-    for (const { kind } of this.#effects) if (kind.case === "append" && kind.value.stream === stream) end += BigInt(kind.value.records.length);
+    for (const { kind } of this.#effects)
+      if (kind.case === "append" && kind.value.stream === stream) end += BigInt(kind.value.records.length);
     return end;
   }
 

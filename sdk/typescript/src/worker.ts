@@ -64,7 +64,11 @@ export interface StepEvent extends StepIdentity {
  * Any number of workers, in any language, can serve the same workflows. If one dies, or blocks its event loop for two seconds, the
  * others take over its runs.
  */
-export async function runWorker(client: Client, workflows: readonly Implementation<any, any>[], options: WorkerOptions = {}): Promise<void> {
+export async function runWorker(
+  client: Client,
+  workflows: readonly Implementation<any, any>[],
+  options: WorkerOptions = {},
+): Promise<void> {
   const { name = `${hostname()}/${process.pid}`, maxRuns = 256, maxCalls = 8192, logger = console } = options;
   const handlers = new Map(workflows.map((each): [string, Handler] => [each.name, (main, input) => each.play(client, main, input)]));
   if (handlers.size === 0 || handlers.size < workflows.length) throw invalid("a worker needs one or more workflows, with different names");

@@ -49,7 +49,11 @@ export function workflow<In = void, Out = void>(
 ): Implementation<In, Out>;
 /** Declares a workflow whose code is elsewhere, perhaps in another language. */
 export function workflow<In = void, Out = void>(name: string, options?: WorkflowOptions<In, Out>): Workflow<In, Out>;
-export function workflow<In, Out>(name: string, second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>, third?: WorkflowOptions<In, Out>) {
+export function workflow<In, Out>(
+  name: string,
+  second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>,
+  third?: WorkflowOptions<In, Out>,
+) {
   return typeof second === "function" ? new Implementation(name, third, second) : new Workflow(name, second);
 }
 

@@ -171,7 +171,9 @@ async function transact(client: Client, r: Request, signal: AbortSignal): Promis
     return answers;
   };
   if (r.once) return client.transactOnce(r.once, code, { signal });
-  return (await client.transact(code, { signal })).map((answer) => (answer instanceof Object ? (answer as Pending<unknown>).value : answer));
+  return (await client.transact(code, { signal })).map((answer) =>
+    answer instanceof Object ? (answer as Pending<unknown>).value : answer,
+  );
 }
 
 /** Plays scripts. Its request says which edition of the code it stands for, and where it is to come to harm. */
@@ -220,7 +222,11 @@ class Worker {
       case "commit":
         return run.commit(name, (tx) => commit(tx, step), { codec: text });
       case "call":
-        return run.call(name, (context) => this.#call(step, context), { maxAttempts: step.maxAttempts, firstDelayMs: step.ms ?? 1, codec: text });
+        return run.call(name, (context) => this.#call(step, context), {
+          maxAttempts: step.maxAttempts,
+          firstDelayMs: step.ms ?? 1,
+          codec: text,
+        });
       case "sleep":
         return run.sleep(name, step.ms);
       case "wait": {
@@ -307,7 +313,7 @@ function explain(error: Error): object {
 
 /** It does not return before the line is written, since the process may kill itself next. */
 function say(line: object): void {
-  for (let rest = Buffer.from(JSON.stringify(line) + "\n"); rest.length > 0; ) rest = rest.subarray(writeSync(1, rest));
+  for (let rest = Buffer.from(JSON.stringify(line) + "\n"); rest.length > 0;) rest = rest.subarray(writeSync(1, rest));
 }
 
 const clients = new Map<string, Promise<Client>>();

@@ -14,11 +14,14 @@ export function gateway(addr: string): (key: string, reference: string) => Promi
   const agent = new Agent({ keepAlive: true, maxSockets: MAX_CONNECTIONS, maxFreeSockets: MAX_CONNECTIONS, timeout: TIMEOUT_MS });
   return (key, reference) =>
     new Promise((resolve, reject) => {
-      const charge = request({ agent, hostname, port, method: "POST", path: "/charges", headers: { "Idempotency-Key": key } }, (response) => {
-        response.resume();
-        if (response.statusCode === 200) resolve();
-        else reject(response.statusCode === 402 ? new PermanentError(DECLINED) : new Error(`charge: ${response.statusCode}`));
-      });
+      const charge = request(
+        { agent, hostname, port, method: "POST", path: "/charges", headers: { "Idempotency-Key": key } },
+        (response) => {
+          response.resume();
+          if (response.statusCode === 200) resolve();
+          else reject(response.statusCode === 402 ? new PermanentError(DECLINED) : new Error(`charge: ${response.statusCode}`));
+        },
+      );
       charge.on("error", reject).on("timeout", () => charge.destroy());
       charge.end(reference);
     });

@@ -151,7 +151,7 @@ export class Driver {
     if (entering !== true && !(await entering)) throw giveUp(signal?.reason, false);
     try {
       let last: Refusal | undefined;
-      for (let patienceMs = FIRST_PATIENCE_MS, pause: Backoff | undefined; ; ) {
+      for (let patienceMs = FIRST_PATIENCE_MS, pause: Backoff | undefined; ;) {
         const ended = signal?.aborted ? signal : this.connection.life;
         if (ended.aborted) throw giveUp(ended.reason, request.doubt, this.connection.barred?.refusal ?? last);
         const answer = await this.connection.attempt(call, waitMs, patienceMs, signal);

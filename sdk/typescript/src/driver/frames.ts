@@ -37,7 +37,7 @@ export class FrameReader {
     const data = new Uint8Array(joined.buffer, joined.byteOffset, joined.length); // whose slices cost less than a Buffer's
     const messages: Uint8Array[] = [];
     let start = 0;
-    for (this.#missing = 0; start < data.length; ) {
+    for (this.#missing = 0; start < data.length;) {
       let [at, length, more] = [start, 0, true];
       for (; more && at < data.length; at++) {
         length += (data[at]! & 0x7f) * 2 ** (7 * (at - start));

@@ -23,6 +23,7 @@ export class Turn {
   /** Ends a turn for which no command will come. */
   pass(): void {
     const endsTurn = this.use();
-    if (endsTurn) this.driver.ask({ consistency: Consistency.HINT, endsTurn, kind: { case: "get", value: { key: this.key } } }).catch(ignore);
+    if (endsTurn)
+      this.driver.ask({ consistency: Consistency.HINT, endsTurn, kind: { case: "get", value: { key: this.key } } }).catch(ignore);
   }
 }

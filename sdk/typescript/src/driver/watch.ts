@@ -63,7 +63,7 @@ export class Watcher {
         )
         .then(() => arrived.ring());
     try {
-      for (this.#marks.forEach(follow); ; ) {
+      for (this.#marks.forEach(follow); ;) {
         if (arrivals.length === 0) await arrived.next();
         const { mark, page, error } = arrivals.shift()!;
         if (!page) {

@@ -45,7 +45,12 @@ export function jitter(ms: number): bigint {
 export function idempotencyKey(namespace: string, runId: string, place: Pick<Place, "branch" | "number">, incarnation: Uint8Array): string {
   const number = Buffer.allocUnsafe(4);
   number.writeUInt32BE(place.number);
-  return createHash("sha256").update(`${namespace}\0${runId}\0${place.branch}\0`).update(number).update(incarnation).digest("hex").slice(0, 32);
+  return createHash("sha256")
+    .update(`${namespace}\0${runId}\0${place.branch}\0`)
+    .update(number)
+    .update(incarnation)
+    .digest("hex")
+    .slice(0, 32);
 }
 
 /** One execution of a step's code. */

@@ -93,7 +93,9 @@ export class Branch {
     if (busy === "ended") {
       void this.run.panic(`${what} was given the run of a branch that has ended: use the one that was passed to the calling function`);
     } else if (busy?.kind === StepKind.JOIN) {
-      void this.run.panic(`${what} was started during the parallel step "${busy.name}": await that, and in its branches use their own runs`);
+      void this.run.panic(
+        `${what} was started during the parallel step "${busy.name}": await that, and in its branches use their own runs`,
+      );
     } else if (busy) {
       void this.run.panic(
         `${what} was started during the step "${busy.name}": await each step before the next, and start none inside another's code. ` +
@@ -139,8 +141,8 @@ export class Branch {
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
     run.asked = describeStep(step);
-    // Waiting in any case lets the other steps of a Promise.all show themselves, before the first has done anything.
-    await (run.history.unmatched > 0 ? run.stall() : undefined);
+    // Once all promises that can go on have done so, a Promise.all or a missing await has shown, before the step has done anything.
+    await (run.history.unmatched > 0 ? run.stall() : new Promise((drained) => process.nextTick(drained)));
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
     if (run.lease.config.stopping.aborted) return step.standDown();
     // Only the observer, which is the user's code, can throw here.

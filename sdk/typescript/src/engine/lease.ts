@@ -171,7 +171,9 @@ export class Lease {
     if (trouble) this.config.logger.error(`keelson: the run ${workflow}/${hold!.runId} cannot go on: ${trouble.message}`);
     while (parting && !this.#life.signal.aborted) {
       const effect: EffectInit =
-        "finish" in parting ? { case: "finish", value: { hold, outcome: parting.finish } } : { case: "yield", value: { hold, reason: parting.yield } };
+        "finish" in parting
+          ? { case: "finish", value: { hold, outcome: parting.finish } }
+          : { case: "yield", value: { hold, reason: parting.yield } };
       try {
         return void (await this.config.driver.applyOne(effect));
       } catch (error) {

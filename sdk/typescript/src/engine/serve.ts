@@ -35,7 +35,9 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
       if (stopping.aborted || reason === "split") continue;
       const { life } = driver.connection;
       if (life.aborted || FATAL.includes(codeOf(reason))) return fail(life.aborted ? giveUp(life.reason, false) : reason);
-      logger.warn(`keelson: the lease on partition ${driver.owner(slot).id} has ended, and its runs will be claimed anew: ${messageOf(reason)}`);
+      logger.warn(
+        `keelson: the lease on partition ${driver.owner(slot).id} has ended, and its runs will be claimed anew: ${messageOf(reason)}`,
+      );
       if (codeOf(reason) !== Code.LEASE_LOST) await sleep(RENEW_EVERY_MS, stopping);
     }
   };

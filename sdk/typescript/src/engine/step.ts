@@ -74,7 +74,9 @@ export class Step {
 
   /** Ends with a signal, a timer or a child. */
   async wait(wait: StepFields["wait"]): Promise<Event> {
-    return this.open ? this.#settle(await this.#await(this.#run.activation.news, this.#patienceUntil(this.open.wakeAtMs))) : this.record({ wait });
+    return this.open
+      ? this.#settle(await this.#await(this.#run.activation.news, this.#patienceUntil(this.open.wakeAtMs)))
+      : this.record({ wait });
   }
 
   /** Records a result together with its effects. `code` is told the slot that its command will be sent to. */
@@ -124,7 +126,8 @@ export class Step {
 
   /** Runs the step's code once, unless the run has stopped. Nothing is awaited between the check of the lease and the code. */
   async #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>): Promise<Product | undefined> {
-    for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now()) await this.#lease.changed.next();
+    for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now())
+      await this.#lease.changed.next();
     if (this.#run.stopped) return undefined;
     this.observe("starting");
     return Attempt.make(this.#run, policy.timeoutMs, code);
@@ -160,7 +163,11 @@ export class Step {
 
   #command({ result, failure, sent, wait, retry }: StepFields, conditions?: Product["conditions"], effects?: Product["effects"]): Command {
     const [{ place, name, kind }, { hold }, { compensating }] = [this, this.#run.activation, this.branch];
-    return create(CommandSchema, { conditions, effects, step: { hold, place, name, kind, compensating, result, failure, sent, wait, retry } });
+    return create(CommandSchema, {
+      conditions,
+      effects,
+      step: { hold, place, name, kind, compensating, result, failure, sent, wait, retry },
+    });
   }
 
   /** Gives the event of an outcome, which for a refusal it has to record first. */
@@ -169,7 +176,9 @@ export class Step {
     const { refusal, event } = outcome;
     if (refusal) {
       const message = `step ${placeName(this.place)}, ${describeStep(this)}, cannot be recorded: ${refusal.message}`;
-      return this.#run.leave(isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } });
+      return this.#run.leave(
+        isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } },
+      );
     }
     this.observe("acknowledged", event);
     return event!;
@@ -213,7 +222,7 @@ export class Step {
 
   /** Sends an attempt again if it may have overtaken the message that opens the step. */
   async #applyAtSite(command: Command): Promise<StepOutcome> {
-    for (const pause = new Backoff(); ; ) {
+    for (const pause = new Backoff(); ;) {
       const outcome = await this.#apply(command);
       if (outcome.refusal?.code !== Code.LEASE_LOST) return outcome;
       await pause.wait();
@@ -250,7 +259,9 @@ export class Step {
     for (const until = performance.now() + patienceMs; ; patienceMs = until - performance.now()) {
       if (patienceMs <= 0) run.rest(this.branch, news);
       if (run.stopped) return never();
-      const outcome = await this.#ask(patienceMs > 0 ? Math.ceil(patienceMs) : MAX_WAIT_MS, !!(this.#site || this.open?.remote)).catch(ignore);
+      const outcome = await this.#ask(patienceMs > 0 ? Math.ceil(patienceMs) : MAX_WAIT_MS, !!(this.#site || this.open?.remote)).catch(
+        ignore,
+      );
       run.wake(this.branch);
       if (!outcome || run.stopped) return run.leave(HAND_BACK); // Even "lease lost" is only a hint here.
       if (this.#isDecided(outcome)) return outcome;

@@ -98,7 +98,7 @@ export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
  */
 export type SetLimitResult = Message<"keelson.v1.SetLimitResult"> & {
   /**
-   * Counts the changes to the namespace's limits. See ListLimits.min_version.
+   * Rises with each change to the namespace's limits. See ListLimits.min_version.
    *
    * @generated from field: uint64 version = 1;
    */

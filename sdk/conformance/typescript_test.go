@@ -1,0 +1,61 @@
+package conformance
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/process"
+)
+
+// node runs programs of Node's in a folder, with a cluster at $KEELSON_ADDR.
+type node struct {
+	t         *testing.T
+	dir, addr string
+}
+
+func (n node) run(name string, args ...string) string {
+	n.t.Helper()
+	cmd := exec.CommandContext(n.t.Context(), name, args...)
+	cmd.Dir, cmd.Env = n.dir, append(os.Environ(), "KEELSON_ADDR="+n.addr)
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		n.t.Fatalf("%s: %v\n%s", cmd, err, output)
+	}
+	return string(output)
+}
+
+func inTypeScript(t *testing.T, opts cluster.Options) node {
+	t.Parallel()
+	sdk, err := process.TypeScript()
+	check(t, err)
+	return node{t, sdk, clustertest.Start(t, opts).Nodes[0].Addr}
+}
+
+func TestTypeScriptsOwnTests(t *testing.T) {
+	sdk := inTypeScript(t, cluster.Options{Partitions: 2})
+	files, _ := filepath.Glob(filepath.Join(sdk.dir, "dist", "test", "*.test.js"))
+	if len(files) == 0 {
+		t.Fatal("there are no tests")
+	}
+	sdk.run("node", append([]string{"--test", "--test-reporter=spec"}, files...)...)
+}
+
+// The project gets the SDK's one dependency from the SDK's own copy, so the test needs no network. It has no types for Node.
+func TestThePackageServesAnEmptyProject(t *testing.T) {
+	sdk := inTypeScript(t, cluster.Options{Nodes: 1})
+	project := node{t, t.TempDir(), sdk.addr}
+	sdk.run("npm", "pack", "--ignore-scripts", "--pack-destination", project.dir, ".", "./node_modules/@bufbuild/protobuf")
+	packages, _ := filepath.Glob(filepath.Join(project.dir, "*.tgz"))
+	check(t, os.WriteFile(filepath.Join(project.dir, "package.json"), []byte(`{"type": "module"}`), 0o600))
+	project.run("npm", append([]string{"install", "--offline", "--no-audit"}, packages...)...)
+	project.run("cp", filepath.Join(sdk.dir, "examples", "hello.ts"), filepath.Join(sdk.dir, "test", "types.ts"), ".")
+	project.run(filepath.Join(sdk.dir, "node_modules", ".bin", "tsc"), "--strict", "--module", "nodenext", "--target", "es2022", "hello.ts", "types.ts")
+	if said := project.run("node", "hello.js"); strings.TrimSpace(said) != "Hello, world! This is visit 1." {
+		t.Errorf("hello said %q", said)
+	}
+}

@@ -1,0 +1,183 @@
+// What only this SDK can get wrong. The conformance suite has the rest.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { describe, test } from "node:test";
+import { checkHistory, type Failure, keys, PermanentError, queue, runWorker, signal, timedOut, workflow, type Run } from "keelson";
+import { eventually, open, serve, until } from "./fixture.js";
+
+const counts = keys<number>("");
+const go = signal("go");
+
+describe("a workflow", { concurrency: true }, () => {
+  test("cannot catch its suspension", async (t) => {
+    const seen: string[] = [];
+    const greedy = workflow("greedy", async (run) => {
+      seen.push("top");
+      try {
+        await run.wait(go);
+      } catch {
+        seen.push("catch");
+      } finally {
+        seen.push("finally");
+      }
+    });
+    const client = await serve(t, [greedy]);
+    await greedy.start(client, "r", undefined);
+    await until(client, "r", (run) => run.status === "waiting");
+    await go.send(client, "r", undefined);
+    await greedy.result(client, "r");
+    assert.match(seen.join(" "), /^top top (top )*finally( top finally)*$/);
+  });
+
+  test("cannot catch its fencing", async (t) => {
+    const seen: string[] = [];
+    const stubborn = workflow("stubborn", async (run) => {
+      const pauseOnce = async () => void (seen.push("call") === 1 && (await client.runs.pause(run.id)));
+      await run.call("first", pauseOnce).catch(() => seen.push("catch"));
+      seen.push("after");
+    });
+    const client = await serve(t, [stubborn]);
+    await stubborn.start(client, "r", undefined);
+    await until(client, "r", (run) => run.status === "paused" && !run.worker);
+    await client.runs.resume("r");
+    await stubborn.result(client, "r");
+    assert.match(seen.join(" "), /^call call( call)*( after)+$/);
+  });
+
+  const misuses: Record<string, [(run: Run, step: () => void) => Promise<unknown>, RegExp]> = {
+    "Promise.all": [
+      (run, step) => Promise.all([run.call("a", step), run.call("b", step)]),
+      /"b" was started during the step "a".*run\.parallel/,
+    ],
+    "steps that meet only later": [
+      (run, step) =>
+        Promise.all([
+          run.call("a", step),
+          Promise.resolve()
+            .then()
+            .then()
+            .then()
+            .then(() => run.call("b", step)),
+        ]),
+      /run\.parallel/,
+    ],
+    "Promise.race": [(run, step) => Promise.race([run.commit("a", step), run.sleep("b", 1)]), /run\.parallel/],
+    "a step that is not awaited": [async (run, step) => void run.call("a", step), /ended during the step "a"/],
+    "a step inside a step": [(run, step) => run.call("a", () => run.call("b", step), { timeoutMs: 100 }), /"b" was started during/],
+    "the outer run in a branch": [(run, step) => run.parallel("p", [() => run.call("a", step)]), /during the parallel step "p"/],
+    "a bug in a branch": [(run) => run.parallel("p", [async () => JSON.parse("{")]), /SyntaxError/],
+  };
+  for (const [name, [misuse, advice]] of Object.entries(misuses)) {
+    test(`panics at ${name}, and has done nothing`, async (t) => {
+      let steps = 0;
+      const wrong = workflow("wrong", (run) => misuse(run, () => void steps++).catch(() => "swallowed"));
+      const client = await serve(t, [wrong]);
+      await wrong.start(client, "r", undefined);
+      const run = await until(client, "r", (run) => run.failure);
+      assert.match(run.failure!.message, advice);
+      assert.deepEqual([run.failure!.kind, run.steps, steps], ["panic", 0, 0]);
+    });
+  }
+
+  test("gives up an attempt at its time-out, even if that does not listen", async (t) => {
+    const signals: AbortSignal[] = [];
+    const slow = workflow("slow", (run) =>
+      run.call("hang", ({ signal }) => new Promise(() => signals.push(signal)), { timeoutMs: 20, maxAttempts: 2, firstDelayMs: 1 }),
+    );
+    await assert.rejects(slow.execute(await serve(t, [slow]), "r", undefined), (error: Failure) => error.is("TimeoutError"));
+    assert.deepEqual(
+      signals.map(({ aborted }) => aborted),
+      [true, true],
+    );
+  });
+
+  test("sees the same at a replay as the first time", async (t) => {
+    class Declined extends PermanentError {
+      override name = "Declined";
+    }
+    const jobs = queue<{ n: number }>("jobs");
+    const views: unknown[] = [];
+    const same = workflow("same", async (run) => {
+      const random = await run.random();
+      views.push([
+        await run.now(),
+        [random(), random()],
+        await run.call("date", () => new Date(0)),
+        await run.call("nothing", () => undefined),
+        await run.call("decline", () => Promise.reject(new Declined("no"))).catch((error: Failure) => error.is("Declined")),
+        await run.commit("push", (tx) => jobs.push(tx, { n: 7 }, { route: "t" })),
+        jobs.decode((await run.commit("pop", (tx) => jobs.popFrom(tx, { route: "t" })))!).payload,
+        (await run.wait(go, { until: new Date(0) })) === timedOut,
+      ]);
+      await run.sleep("leave", 300);
+    });
+    await same.execute(await serve(t, [same]), "r", undefined);
+    assert.deepEqual(views[0], views.at(-1));
+    assert.deepEqual(
+      [views.length > 1, (views[0] as unknown[]).slice(2).toSpliced(3, 1)],
+      [true, ["1970-01-01T00:00:00.000Z", undefined, true, { n: 7 }, true]],
+    );
+  });
+
+  test("fails clearly if a result cannot be stored", async (t) => {
+    const odd = workflow("odd", async (run, what: string) => {
+      if (what === "nested") await run.commit("c", async (tx) => ({ sum: await counts.add(tx, "n", 1) }));
+      if (what === "large step") await run.call("c", () => "x".repeat(2 << 20));
+      return what === "bigint" ? 1n : "x".repeat(2 << 20);
+    });
+    const client = await serve(t, [odd]);
+    for (const [what, code] of Object.entries({ nested: "invalid", bigint: "invalid", "large step": "too_large", large: "too_large" })) {
+      await assert.rejects(odd.execute(client, what, what), { name: "Failure", code });
+    }
+    assert.equal(await counts.get(client, "n"), undefined);
+  });
+
+  test("is checked against its history without a cluster", async (t) => {
+    const code = (...names: string[]) =>
+      workflow("steps", async (run) => {
+        for (const name of names) await run.parallel(name, [(arm) => arm.call(name, () => assert.equal(names.length, 2))]);
+      });
+    const client = await serve(t, [code("a", "b")]);
+    await code().execute(client, "r", undefined);
+    const history = JSON.parse(JSON.stringify(await client.runs.history("r")));
+    await checkHistory(code("a", "b"), history);
+    await assert.rejects(checkHistory(code("a", "c"), history), /step 1: history has join "b", code asked for join "c"$/);
+    await assert.rejects(checkHistory(code("a"), history), /history has join "b", but the code has ended/);
+    await assert.rejects(checkHistory(code("a", "b", "c"), history), /history has ended, code asked for call "c"/);
+  });
+
+  test("gets the trace that it was started for", async (t) => {
+    const trace = { traceparent: `00-${"1".repeat(32)}-${"2".repeat(16)}-01`, tracestate: "a=b" };
+    const traced = workflow("traced", async (run) => (await run.sleep("leave", 300), run.trace));
+    const { namespace } = await serve(t, [traced]);
+    assert.deepEqual(await traced.execute(await open(t, { namespace, trace: () => trace }), "r", undefined), trace);
+  });
+});
+
+describe("a worker", { concurrency: true }, () => {
+  test("hands its runs over when it stops, and aborts their calls", async (t) => {
+    let calls = 0;
+    const long = workflow("long", (run) => run.call("c", async ({ signal }) => void (++calls === 1 && (await once(signal, "abort")))));
+    const [client, stop] = [await open(t), new AbortController()];
+    const first = runWorker(client, [long], { signal: stop.signal });
+    await long.start(client, "r", undefined);
+    await eventually(() => calls === 1);
+    stop.abort();
+    await first;
+    assert.equal((await client.runs.describe("r")).worker, undefined);
+    void runWorker(client, [long]);
+    await long.result(client, "r");
+  });
+
+  test("puts off calls beyond its bound, and counts no attempt for that", async (t) => {
+    let [running, most] = [0, 0];
+    const busy = workflow("busy", async (run) => {
+      const code = async () => void ((most = Math.max(most, ++running)), await counts.add(client, "n", 1), running--);
+      await run.call("c", code, { maxAttempts: 1 });
+    });
+    const client = await serve(t, [busy], { maxCalls: 4, maxRuns: 8 });
+    await Promise.all(Array.from({ length: 8 }, (_, i) => busy.execute(client, `{r}${i}`, undefined)));
+    assert.ok(most <= 2);
+  });
+});
