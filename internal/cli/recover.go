@@ -29,6 +29,8 @@ Whatever a partition acknowledged after the time of its heir may be lost. If any
   - runs lose their start or their last steps, and signals and sent effects that had arrived are gone
   - a run does its lost steps again, so their effects in other partitions may apply twice. Where that is
     known or suspected the run is paused: see "keelson workflow ls --status paused"
+  - a limit that had just been changed may differ between partitions until it is set again
+Limits count afresh, so for a while more work may go on at once than they allow.
 Unconfirmed entries are kept, so a request that ended with an unknown outcome may turn out to be applied.
 `
 

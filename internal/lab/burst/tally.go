@@ -77,7 +77,9 @@ func (t *tally) report(cpu time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	waits := slices.Sorted(slices.Values(t.othersWaited))
-	at := func(percent int) time.Duration { return waits[(len(waits)-1)*percent/100].Round(100 * time.Microsecond) }
+	at := func(percent int) time.Duration {
+		return waits[(len(waits)-1)*percent/100].Round(100 * time.Microsecond)
+	}
 	if len(waits) > 0 {
 		fmt.Printf("the others' %d jobs waited: p50 %v, p99 %v, worst %v\n", len(waits), at(50), at(99), at(100))
 	}

@@ -130,11 +130,12 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	t.judge(load, history.Durable, history.Linearizable)
 }
 
+// The directory and partition 1 are on the other three nodes, and never stop.
 func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Nodes: 6, Partitions: 2})
 	load := t.startLoad(chaos.Errands, chaos.Couriers, t.work())
-	hosts, key := t.Hosts(1), keyIn(t.Layout.Partition(1))
-	client := t.connect(t.Hosts(2)[0])
+	hosts, key := t.Hosts(2), keyIn(t.Layout.Partition(2))
+	client := t.connect(t.Hosts(1)[0])
 	direct := client.With(t.ctx)
 	t.check(texts.Put(direct, key, "kept"), t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
 	t.progress(load)

@@ -131,13 +131,13 @@ func (g *Gossip) Run(ctx context.Context) {
 	}
 }
 
-// Introduce calls some nodes, the neighbours and the seeds, and returns once each has answered or failed to.
+// Introduce calls the neighbours, some other nodes and the seeds, up to maxCalls, and returns once each has answered or failed to.
 func (g *Gossip) Introduce(ctx context.Context, addrs []string) {
-	addrs = slices.Concat(addrs, neighbours(g.cfg.Layout(), g.cfg.Addr), g.cfg.Seeds)
-	slices.Sort(addrs)
+	called := map[string]bool{g.cfg.Addr: true}
 	var all sync.WaitGroup
-	for _, addr := range slices.Compact(addrs) {
-		if addr != g.cfg.Addr {
+	for _, addr := range slices.Concat(neighbours(g.cfg.Layout(), g.cfg.Addr), addrs, g.cfg.Seeds) {
+		if !called[addr] && len(called) <= maxCalls {
+			called[addr] = true
 			all.Go(func() { g.call(ctx, addr) })
 		}
 	}

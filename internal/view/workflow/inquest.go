@@ -28,15 +28,8 @@ var inquestKey = state.Key{byte(Inquests)}.Name("").In(state.WholePartition)
 // from the first to the second, but not back.
 var inquired = []state.Table{held, troubled, children}
 
-// Bereave notes that entries are lost. It ends every lease, since workers may know more of their runs than is left.
+// Bereave notes that entries are lost.
 func Bereave(tx *state.Tx) {
-	for _, key := range keysFrom(tx, state.Key{byte(Leases)}, math.MaxInt) {
-		tx.Enter(key.Namespace())
-		lease, parts := new(pb.Lease), key.Parts()
-		tx.Load(key, lease)
-		tx.Reschedule(state.Deadlines, key, lease.ScheduledMs, 0)
-		endLease(tx, parts.Uint())
-	}
 	var inquest pb.Inquest
 	tx.Load(inquestKey, &inquest)
 	inquest.Bereaved = true
@@ -49,7 +42,20 @@ func OpenInquest(tx *state.Tx) {
 	tx.Load(inquestKey, &inquest)
 	tx.Reschedule(state.Deadlines, inquestKey, inquest.ScheduledMs, tx.Now)
 	inquest.From, inquest.ScheduledMs = state.Key{byte(inquired[0])}, tx.Now
-	tx.Save(inquestKey, &inquest)
+	if tx.Save(inquestKey, &inquest); inquest.Bereaved {
+		voidLeases(tx)
+	}
+}
+
+// voidLeases ends every hold at once, since workers may know more of their runs than is left. But a worker may
+// start a step's code for as long as it believes in its lease, so the runs are freed only a full length later.
+func voidLeases(tx *state.Tx) {
+	for _, key := range keysFrom(tx, state.Key{byte(Leases)}, math.MaxInt) {
+		var lease pb.Lease
+		tx.Load(key, &lease)
+		tx.Delete(key)
+		tx.Reschedule(state.Deadlines, key, lease.ScheduledMs, tx.After(lease.LengthMs))
+	}
 }
 
 // inquire looks at the next rows.

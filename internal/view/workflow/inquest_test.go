@@ -110,6 +110,7 @@ func TestARunIsPausedIfItsHomeMayHaveLostAnOutcome(t *testing.T) {
 	c.wantPausedOver(h.id(), "may have had its effects")
 	want(t, "effect", c.value(key), "1")
 	c.control(h.id(), api.Control_ACTION_RESUME)
+	c.pass(longLease + 1)
 	c.worker(home, longLease).take().finish("")
 }
 
@@ -130,6 +131,8 @@ func TestARecoveredPartitionsNewMessagesAreNoDuplicatesAndItsOldHoldsAreVoid(t *
 	c.settle()
 	recoverHome()
 	c.refused(w.renew(), api.Code_CODE_LEASE_LOST)
+	c.worker(home, longLease).findsNothing() // while the old holder may believe in its lease
+	c.pass(longLease + 1)
 	again := c.worker(home, longLease).take()
 	if again.Hold.Epoch <= h.Hold.Epoch+6 {
 		t.Errorf("epoch %d may have been given out before", again.Hold.Epoch)
@@ -166,6 +169,7 @@ func TestAParentHearsOfAChildWhoseEndOrStartWasLost(t *testing.T) {
 	recoverHome()
 	recoverThird()
 	c.settle()
+	c.pass(longLease + 1)
 	parent = c.worker(home, longLease).take()
 	parent.step("2", awaitChild(ended))
 	parent.step("3", awaitChild(unborn))
@@ -201,4 +205,70 @@ func TestAWatchThatSawLostChangesIsToldToReadAgain(t *testing.T) {
 	}
 	c.refused(c.ask(&api.Changes{Key: key, After: &lost}), api.Code_CODE_TRUNCATED)
 	want(t, "changes", len(c.ok(c.ask(&api.Changes{Key: key, After: &kept})).GetChanges().Changes), 1)
+}
+
+// Whichever partition loses whichever of the messages, all work is handed out in the end, and the limit then holds again.
+func TestNoLimitStaysShutAfterARecovery(t *testing.T) {
+	for victim := range partitionCount {
+		for stage := range 5 {
+			t.Run(fmt.Sprintf("partition %d loses all from stage %d", victim, stage), func(t *testing.T) {
+				c := newCluster(t)
+				scope, recoverVictim := &api.LimitScope{Workflow: flow}, func() {}
+				start := func(name string) { c.do(&api.Start{RunId: in(site, name), Workflow: flow}) }
+				finishAll := func() (most int) {
+					for c.settle(); ; c.settle() {
+						runs := c.worker(site, longLease).claim(10)
+						if most = max(most, len(runs)); len(runs) == 0 {
+							return most
+						}
+						for _, h := range runs {
+							h.finish("")
+						}
+					}
+				}
+				for i, act := range []func(){
+					func() {
+						c.do(&api.Limit{Scope: scope, Concurrency: 2})
+						c.settle()
+						c.do(&api.Limit{Scope: scope, Concurrency: 1})
+					},
+					func() { c.settle(); start("a"); start("b") },
+					c.settle,
+					func() { c.worker(site, 5*second).take().finish("") },
+					c.settle,
+				} {
+					if act(); i == stage {
+						recoverVictim = c.survivor(victim)
+					}
+				}
+				recoverVictim()
+				c.pass(longLease + 1)
+				start("c")
+				finishAll()
+				for _, name := range []string{"a", "b", "c"} {
+					if run := c.ask(&api.DescribeRun{RunId: in(site, name)}).GetRun(); run != nil && !run.Status.Ended() {
+						t.Errorf("%v", run)
+					}
+				}
+				c.do(&api.Limit{Scope: scope, Concurrency: 1})
+				c.settle()
+				start("d")
+				start("e")
+				want(t, "runs at once", finishAll(), 1)
+				c.wantStatus(in(site, "e"), api.RunStatus_RUN_STATUS_COMPLETED)
+			})
+		}
+	}
+}
+
+func TestAJobWhoseGrantWasLostAsksAgain(t *testing.T) {
+	c := newCluster(t)
+	c.do(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+	c.settle()
+	c.do(&api.Push{Queue: "q", Route: routes[site]})
+	recoverSite := c.survivor(site)
+	c.settle()
+	recoverSite()
+	c.settle()
+	want(t, "jobs", len(c.do(&api.Pop{Queue: "q", Route: routes[site]}).GetPop().Jobs), 1)
 }

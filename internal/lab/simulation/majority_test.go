@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
+)
+
+var recoveries = flag.Uint64("recoveries", 6, "how many seeds, from the first, TestARecoveryThatLosesNothingBreaksNoPromise plays")
+
+// One node of three dies, and once the other two have committed without it, so does a second. The last has
+// every write, so the leaps, the void leases and the inquests must cost nothing but time.
+func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
+	for seed := *first; seed < *first+*recoveries; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		// On three nodes both partitions are recovered, and on six only one.
+		s := shape{nodes: 3 + 3*int(seed%2), partitions: 2, replicas: 3, sizes: []int{3}, flushBytes: 128 << 10}
+		c := newCluster(newWorld(seed), s, io.Discard)
+		err := c.play(func() {
+			c.await(c.unwell)
+			c.startLoad()
+			n := newNemesis(c)
+			n.loseMajority(c.layout.Partition(1).Nodes)
+			n.control()
+			n.mend()
+			c.Run(time.Second)
+			c.windDown()
+			c.audit()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (n *nemesis) loseMajority(nodes []uint32) {
+	order := n.Rand.Perm(len(nodes))
+	first, second, heir := nodes[order[0]], nodes[order[1]], nodes[order[2]]
+	stricken := slices.DeleteFunc(slices.Clone(n.layout.DataPartitions()), func(p *api.Partition) bool { return !slices.Contains(p.Nodes, heir) })
+	n.Run(n.upTo(3 * time.Second))
+	n.down[first], n.down[second] = true, true
+	n.Node(first).PowerCut()
+	n.Run(time.Second)
+	for _, p := range stricken {
+		before := n.groups[p.Id].committed
+		n.await(func() string {
+			return map[bool]string{true: fmt.Sprint("a commit in partition ", p.Id)}[n.groups[p.Id].committed == before]
+		})
+	}
+	n.Run(n.upTo(time.Second))
+	n.Node(second).PowerCut()
+	n.Run(n.upTo(5 * time.Second))
+
+	n.join()
+	n.join()
+	n.publish(func(l *api.Layout) {
+		l.Recovered, l.Configured = l.Version, l.Version
+		l.Nodes = slices.DeleteFunc(l.Nodes, func(node *api.Node) bool { return node.Id == first || node.Id == second })
+		for _, p := range stricken {
+			q := l.Partition(p.Id)
+			q.Nodes, q.Recoveries, q.Placed = []uint32{heir}, 1, l.Version
+		}
+	}, "nodes %d and %d are given up", first, second)
+	for _, p := range stricken {
+		n.await(func() string {
+			over := false
+			n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1) })
+			return map[bool]string{false: fmt.Sprint("the heir of partition ", p.Id)}[over]
+		})
+		n.place(n.layout.Partition(p.Id), append(without(n.wanted(), heir)[:2], heir))
+	}
+}

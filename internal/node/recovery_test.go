@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// The news is held back, so that the two have time to elect one of themselves.
+func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
+	t.Parallel()
+	var heir atomic.Value
+	news := make(chan struct{})
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: func(_ int, cfg *node.Config) {
+		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == heir.Load() {
+				select {
+				case <-news:
+				case <-ctx.Done():
+				}
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+	}})
+	admin := func(i int) apiconnect.ClusterClient {
+		return apiconnect.NewClusterClient(c.Client.HTTP(0), "http://"+c.Addrs[i])
+	}
+	c.Stop(0)
+	c.Stop(1)
+	c.Await("the recovery", func() bool {
+		_, err := admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+		return err == nil
+	})
+
+	heir.Store(c.Addrs[2])
+	// A node asks around for a second, and then takes silence for an answer.
+	asking, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+	defer cancel()
+	c.Restart(1)
+	c.Restart(0) // the first member stands for election at once
+	if _, err := apiconnect.NewKeysClient(c.Client.HTTP(0), "http://"+c.Addrs[0]).Put(asking, &api.Put{Key: "k"}); err == nil {
+		t.Fatal("the old group has taken a write")
+	}
+	close(news)
+	for _, n := range []*node.Node{c.Node(0), c.Node(1)} {
+		if <-n.Done(); !errors.Is(n.Err(), node.ErrRemoved) {
+			t.Errorf("it ended with %v", n.Err())
+		}
+	}
+}
