@@ -11,6 +11,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [log time](log-time.md) ·
 [idle groups](idle-groups.md) ·
 [old and empty disks](old-disks.md), with the proof ·
+[a majority that is gone](lost-majority.md) ·
+[formats](formats.md) ·
 [moves](moves.md) ·
 [splits](splits.md)
 

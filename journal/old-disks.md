@@ -133,4 +133,4 @@ is cut off from all of them for that long, it cannot tell, and starts.
 If a replica's witness names an entry that no log has any more, and most nodes know that they have lost data, it waits
 for an operator. That is what a group of one does with an old disk. After a reboot it has no way to tell, and starts.
 With a majority of the disks empty or damaged, no leader can add new members. The group then waits with all its
-folders kept, and nothing rebuilds it from the survivor yet.
+folders kept, until an operator [recovers](lost-majority.md) it.

@@ -67,18 +67,18 @@ func (s *Shape) Needs(data []byte) (format uint32, err error) {
 		if n < 0 || number <= 0 || int(number) >= len(s.fields) || s.fields[number].since == 0 {
 			return 0, fmt.Errorf("%s has no field %d", s.name, number)
 		}
-		f, needs := &s.fields[number], uint32(Oldest)
-		if n, needs, err = f.consume(kind, data[n:], n); err != nil {
+		f := &s.fields[number]
+		length, needs, err := f.consume(kind, data[n:])
+		if err != nil {
 			return 0, fmt.Errorf("in field %d of %s: %w", number, s.name, err)
 		}
-		data, format = data[n:], max(format, f.since, needs)
+		data, format = data[n+length:], max(format, f.since, needs)
 	}
 	return format, nil
 }
 
-// consume reads one value, and adds its length to that of its tag.
-func (f *field) consume(kind protowire.Type, data []byte, tagBytes int) (length int, needs uint32, err error) {
-	var n int
+// consume reads one value.
+func (f *field) consume(kind protowire.Type, data []byte) (n int, needs uint32, err error) {
 	switch kind {
 	case protowire.VarintType:
 		var value uint64
@@ -99,7 +99,7 @@ func (f *field) consume(kind protowire.Type, data []byte, tagBytes int) (length 
 	if n < 0 {
 		return 0, 0, protowire.ParseError(n)
 	}
-	return tagBytes + n, needs, err
+	return n, needs, err
 }
 
 func varint(data []byte) (value uint64, n int) {

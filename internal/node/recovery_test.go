@@ -33,8 +33,8 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 	admin := func(i int) apiconnect.ClusterClient {
 		return apiconnect.NewClusterClient(c.Client.HTTP(0), "http://"+c.Addrs[i])
 	}
-	c.Stop(0)
 	c.Stop(1)
+	c.Stop(0)
 	c.Await("the recovery", func() bool {
 		_, err := admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
 		return err == nil

@@ -1,0 +1,21 @@
+package driver
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+func TestANodeThatHasNotHeardOfARecoveryIsNotUsed(t *testing.T) {
+	layout := func(version, recovered uint64) *api.Layout {
+		return &api.Layout{Version: version, Recovered: recovered, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}}
+	}
+	d := new(Driver)
+	d.routes.Store(&routes{layout: layout(9, 7)})
+	if d.accept(layout(6, 0)) == nil {
+		t.Error("a node from before the recovery is accepted")
+	}
+	if err := d.accept(layout(7, 7)); err != nil {
+		t.Errorf("a node that is merely behind is refused: %v", err)
+	}
+}
