@@ -10,6 +10,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -31,7 +33,7 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 		}
 	}})
 	admin := func(i int) apiconnect.ClusterClient {
-		return apiconnect.NewClusterClient(c.Client.HTTP(0), "http://"+c.Addrs[i])
+		return apiconnect.NewClusterClient(c.Client.At(c.Addrs[i]))
 	}
 	c.Stop(1)
 	c.Stop(0)
@@ -46,7 +48,7 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 	defer cancel()
 	c.Restart(1)
 	c.Restart(0) // the first member stands for election at once
-	if _, err := apiconnect.NewKeysClient(c.Client.HTTP(0), "http://"+c.Addrs[0]).Put(asking, &api.Put{Key: "k"}); err == nil {
+	if _, err := apiconnect.NewKeysClient(c.Client.At(c.Addrs[0])).Put(asking, &api.Put{Key: "k"}); err == nil {
 		t.Fatal("the old group has taken a write")
 	}
 	close(news)
@@ -54,5 +56,24 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 		if <-n.Done(); !errors.Is(n.Err(), node.ErrRemoved) {
 			t.Errorf("it ended with %v", n.Err())
 		}
+	}
+}
+
+func TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 3, Replicas: 1, Secure: true})
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
+	// A drain parts the directory from the partition.
+	if _, err := admin.SetDuty(t.Context(), &api.SetDuty{Node: 1, Duty: api.Duty_DUTY_DRAIN}); err != nil {
+		t.Fatal(err)
+	}
+	c.Await("the drain", func() bool { return len(placement.Operations(c.Node(0).Layout(), nil)) == 0 })
+	lost := c.Node(0).Layout().Partition(directory.ID).Nodes[0]
+	c.Stop(int(lost - 1))
+	if _, err := admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{lost}, Confirm: true}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := admin.Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(5000))}); err != nil {
+		t.Fatal(err)
 	}
 }
