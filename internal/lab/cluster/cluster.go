@@ -60,6 +60,7 @@ type Cluster struct {
 	opts      Options
 	program   string
 	http      *http.Client     // the operator's
+	orders    *http.Client     // for faulty nodes' control ports, which have no TLS
 	authority *trust.Authority // nil unless it is secure
 
 	mu     sync.Mutex
@@ -69,7 +70,7 @@ type Cluster struct {
 
 // Start returns once the new cluster is healthy. The caller must Close it.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
-	c := &Cluster{opts: opts, http: new(http.Client)}
+	c := &Cluster{opts: opts, http: new(http.Client), orders: trust.Client{}.HTTP(http.DefaultMaxIdleConnsPerHost)}
 	if err := c.start(ctx, opts); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -180,6 +181,7 @@ func (c *Cluster) AddSpare(zone string) (*Node, error) {
 // Close kills every node. Its error tells of nodes that had crashed.
 func (c *Cluster) Close() error {
 	defer c.http.CloseIdleConnections()
+	defer c.orders.CloseIdleConnections()
 	return errors.Join(c.Crash(), process.Each(c.All(), (*Node).close))
 }
 

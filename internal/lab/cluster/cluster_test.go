@@ -26,14 +26,16 @@ type lab struct {
 	count  int64
 }
 
-func newLab(t *testing.T, faulty bool) *lab {
+func newLab(t *testing.T, faulty bool) *lab { return newLabOf(t, cluster.Options{Faulty: faulty}) }
+
+func newLabOf(t *testing.T, opts cluster.Options) *lab {
 	t.Parallel()
-	l := &lab{Cluster: clustertest.Start(t, cluster.Options{Faulty: faulty}), t: t}
+	l := &lab{Cluster: clustertest.Start(t, opts), t: t}
 	var cancel context.CancelFunc
 	l.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	var err error
-	l.client, err = keelson.Connect(l.ctx, keelson.Options{Addr: strings.Join(l.Addrs(), ",")})
+	l.client, err = keelson.Connect(l.ctx, l.Credentials.Options(strings.Join(l.Addrs(), ","), ""))
 	l.check(err)
 	t.Cleanup(func() { l.client.Close() })
 	l.add()
@@ -152,7 +154,12 @@ func TestALeaderThatCannotWorkIsReplaced(t *testing.T) {
 }
 
 func TestDroppedRepliesLeaveAWriteUnanswered(t *testing.T) {
-	l := newLab(t, true)
+	t.Run("plain", func(t *testing.T) { dropReplies(newLab(t, true)) })
+	t.Run("secure", func(t *testing.T) { dropReplies(newLabOf(t, cluster.Options{Faulty: true, Secure: true})) })
+}
+
+func dropReplies(l *lab) {
+	t := l.t
 	var heals []cluster.Heal
 	for _, n := range l.Nodes {
 		heal, err := n.Impose(l.ctx, fault.Conditions{DropReplies: true})

@@ -194,7 +194,7 @@ func (n *Node) post(ctx context.Context, path string, order any) (io.ReadCloser,
 		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.control.Addr+path, bytes.NewReader(body))
 		if err == nil {
-			response, err = n.cluster.http.Do(request) //nolint:bodyclose // the caller does
+			response, err = n.cluster.orders.Do(request) //nolint:bodyclose // the caller does
 		}
 		return err
 	})
