@@ -39,13 +39,14 @@ func (r *run) requeue() {
 	}
 }
 
-// Uncount takes a row that a split has given away out of its line, or out of the census.
+// Uncount takes a row that a split has given away out of its line, or out of the census and its cohort.
 func Uncount(tx *state.Tx, row state.Key) {
 	if ready.Uncount(tx, readyRuns, row); row.Table() == Runs {
 		tx.Namespace = row.Namespace()
 		parts := row.Parts()
 		r := load(tx, parts.Name())
 		tx.Count(Runs, r.Workflow, r.was.columns, 0)
+		r.enrol(r.was.live(), false)
 	}
 }
 

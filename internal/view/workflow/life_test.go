@@ -223,6 +223,20 @@ func TestRareRunsAreFoundInOneCallAmongMany(t *testing.T) {
 	want(t, "a search of the rest stops early", len(none.Runs) == 0 && len(none.NextPage) > 0, true)
 }
 
+func TestARunIsFoundWhateverBecameOfOthersFromItsSecond(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, longLease)
+	found := func(status api.RunStatus) int { return len(c.ask(&api.ListRuns{Status: status}).GetListRuns().Runs) }
+	w.begin("gone before the others").finish("")
+	c.pass(1)
+	c.control(w.begin("stays").id(), pause)
+	want(t, "completed", found(completed), 1)
+	c.pass(1)
+	w.begin("last").finish("")
+	want(t, "completed", found(completed), 2)
+	want(t, "paused", found(paused), 1)
+}
+
 func TestSchedules(t *testing.T) {
 	c := newCluster(t)
 	name := in(home, "report")

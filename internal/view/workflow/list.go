@@ -11,23 +11,12 @@ import (
 	"keelson.dev/keelson/internal/view/state"
 )
 
-// To load a run may take a read from disk, which costs a hundred times as much as to pass its row in
-// a list. So a search judges what it can from that row: the id, the workflow, and whether the run has
-// ended. And it walks the shortest list that has all that it could find.
-
-// endedMark follows the workflow's name in the listing of a run that has ended.
-const endedMark = "\x00"
+// To load a run may take a read from disk, which costs forty times as much as to pass its row in a list.
+// So a search judges what it can from that row and from the run's cohort. And it walks the shortest list
+// that has all that it could find.
 
 // fewRuns is how many a search will load and sort, in each of its goes, to spare itself the long list.
 const fewRuns = 64
-
-func (r *run) label() []byte {
-	label := append(r.tx.Scratch(len(r.Workflow)+len(endedMark)), r.Workflow...)
-	if r.ended() {
-		label = append(label, endedMark...)
-	}
-	return label
-}
 
 // ListRuns lists the runs of some slots, newest first. A page token is the part of a key
 // in the index that follows the namespace.
@@ -44,12 +33,11 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	}
 
 	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
-	next, text := bytes.Clone(from[prefix:]), []byte(q.IdContains)
-	for key, label := range listings(tx, q.Status, from, to) {
+	next, mayMatch := bytes.Clone(from[prefix:]), sieve(tx, q)
+	for key, workflow := range listings(tx, q.Status, from, to) {
 		var info *api.RunInfo
 		parts := key.Parts()
-		parts.Uint()
-		if slots.Has(key.Slot()) && mayMatch(label, q) && bytes.Contains(parts, text) {
+		if createdAtMs := listedAt(&parts); slots.Has(key.Slot()) && mayMatch(createdAtMs, parts, workflow) {
 			if r := load(tx, parts.Name()); r.matches(q) {
 				info = r.info(w)
 			}
@@ -63,15 +51,31 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	}
 	if page.Cut() {
 		at := state.Parts(next)
-		result.NextPage, result.ReachedMs = next, math.MaxInt64-int64(at.Uint())
+		result.NextPage, result.ReachedMs = next, listedAt(&at)
 	}
 	return result
 }
 
-func mayMatch(label []byte, q *api.ListRuns) bool {
-	workflow, ended := bytes.CutSuffix(label, []byte(endedMark))
-	return (q.Workflow == "" || q.Workflow == string(workflow)) && (!q.Failing || !ended) &&
-		(q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status.Ended() == ended)
+// listedAt takes what listKey added.
+func listedAt(parts *state.Parts) int64 { return math.MaxInt64 - int64(parts.Uint()) }
+
+// sieve gives a function that is false of a listing whose run need not be loaded.
+func sieve(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow []byte) bool {
+	live, completed := q.Failing || q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && !q.Status.Ended(), q.Status == api.RunStatus_RUN_STATUS_COMPLETED
+	text, second := []byte(q.IdContains), int64(-1)
+	var c cohort
+	return func(createdAtMs int64, id, workflow []byte) bool {
+		if q.Workflow != "" && q.Workflow != string(workflow) || !bytes.Contains(id, text) {
+			return false
+		}
+		if !live && !completed {
+			return true
+		}
+		if createdAtMs/cohortMs != second {
+			c, second = loadCohort(tx, cohortKey(tx, createdAtMs)), createdAtMs/cohortMs
+		}
+		return c.mayHave(live, createdAtMs)
+	}
 }
 
 func (r *run) matches(q *api.ListRuns) bool {
@@ -92,7 +96,7 @@ func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[
 		table := from.Table()
 		slices.SortFunc(runs, func(a, b *run) int { return bytes.Compare(a.listing(table), b.listing(table)) })
 		for _, r := range runs {
-			if key := r.listing(table); bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0 && !yield(key, r.label()) {
+			if key := r.listing(table); bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0 && !yield(key, []byte(r.Workflow)) {
 				return
 			}
 		}

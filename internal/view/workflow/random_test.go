@@ -28,10 +28,12 @@ func TestRandomRuns(t *testing.T) {
 				s.disturb()
 				if s.work(); i%20 == 0 {
 					s.checkCensus()
+					s.checkSearches()
 				}
 			}
 			s.drain()
 			s.checkCensus()
+			s.checkSearches()
 			s.audit()
 			s.pass(retention + 1)
 			s.wantNoRows()
@@ -359,6 +361,15 @@ func (s *simulation) runsOf(list *api.ListRuns) (runs []*api.RunInfo) {
 		runs = append(runs, s.ok(reply).GetListRuns().Runs...)
 	}
 	return runs
+}
+
+// checkSearches compares a search for each status with the runs themselves.
+func (s *simulation) checkSearches() {
+	all := s.allRuns()
+	for status := api.RunStatus_RUN_STATUS_READY; status <= api.RunStatus_RUN_STATUS_TERMINATED; status++ {
+		have := slices.DeleteFunc(slices.Clone(all), func(run *api.RunInfo) bool { return run.Status != status })
+		want(s.t, "runs found as "+status.String(), len(s.runsOf(&api.ListRuns{Status: status, Limit: api.MaxPage})), len(have))
+	}
 }
 
 // checkCensus compares the census with the runs themselves.

@@ -35,12 +35,15 @@ type run struct {
 
 // standing is what other rows say about a run.
 type standing struct {
-	stored, started, ended, troubled bool
-	agenda                           state.Table
-	byListing                        bool // its row in the list stands on the agenda in place of its own
-	lease, news                      uint64
-	columns                          state.Columns
+	stored, started, troubled bool
+	agenda                    state.Table
+	byListing                 bool // its row in the list stands on the agenda in place of its own
+	lease, news               uint64
+	columns                   state.Columns
 }
+
+// live is true from a run's start to its end.
+func (s standing) live() bool { return s.columns != 0 }
 
 // load gives an empty run if there is no row.
 func load(tx *state.Tx, id string) *run {
@@ -122,7 +125,7 @@ func (r *run) release(wanted bool) {
 }
 
 func (r *run) standing() standing {
-	s := standing{stored: true, started: r.started(), ended: r.ended(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
 	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED ||
 		r.Lease == 0 && r.hasRemoteStep() // so that an inquest finds it
 	if r.ExpiresAtMs != 0 {
@@ -171,21 +174,19 @@ func (r *run) reindex(now standing) {
 		}
 	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
-	ends := now.ended && !r.was.ended
-	r.relist(Listed, r.was.started, now.started, ends)
-	r.relist(troubled, r.was.troubled, now.troubled, ends)
+	r.enrol(r.was.live(), now.live())
+	r.relist(Listed, r.was.started, now.started)
+	r.relist(troubled, r.was.troubled, now.troubled)
 }
 
 func (r *run) heldKey(lease uint64) state.Key {
 	return r.tx.Key(held).Uint(lease).Name(r.id).In(r.slot)
 }
 
-func (r *run) relist(table state.Table, was, is, ends bool) {
+func (r *run) relist(table state.Table, was, is bool) {
 	switch {
 	case is && !was:
-		r.tx.Insert(r.listing(table), r.label())
-	case is && ends:
-		r.tx.Put(r.listing(table), r.label())
+		r.tx.Insert(r.listing(table), []byte(r.Workflow))
 	case was && !is:
 		r.tx.Delete(r.listing(table))
 	}

@@ -29,6 +29,7 @@ const (
 	Schedules                               // name
 	Visits                                  // run id, branch, number
 	Inquests                                // none: it has one row
+	cohorts                                 // the second of creation
 	readyRuns                               // and the rest of ready.Tables
 )
 
