@@ -54,7 +54,7 @@ type Options struct {
 	// $KEELSON_NAMESPACE, or else "default". In one whose name has braces, such as "{billing}", all
 	// names share one route.
 	Namespace string
-	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN.
+	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN, unless Certs is set.
 	Token string
 	// CA is the path of a secured cluster's ca.crt, and turns TLS on. The default is $KEELSON_CA.
 	CA string

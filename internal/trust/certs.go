@@ -39,6 +39,7 @@ type Certs struct {
 
 	mu        sync.Mutex
 	current   *contents
+	host      string // that a node's certificate must name
 	complaint string // the last that was logged
 }
 
@@ -100,6 +101,11 @@ func (c *Certs) reload() (err error) {
 			return fmt.Errorf("%s: %w", c.paths[1], err)
 		}
 	}
+	if c.host != "" {
+		if err := c.checkHost(next.own.Leaf); err != nil {
+			return err
+		}
+	}
 	c.current = next
 	return nil
 }
@@ -159,14 +165,20 @@ func (c *Certs) Own() *x509.Certificate { return c.fresh().own.Leaf }
 // Expiry is when others will cease to accept that certificate, for its own age or for that of its CA.
 func (c *Certs) Expiry() time.Time { return c.fresh().expiry }
 
-// CheckNode says why these cannot be the certificates of the node at addr, if they cannot.
+// CheckNode says why these cannot be the certificates of the node at addr, if they cannot. Later ones are held to that too.
 func (c *Certs) CheckNode(addr string) error {
 	leaf := c.Own()
 	if role := roleIn(leaf); role != Node {
 		return fmt.Errorf("%s is for a %s: give the node a folder of its own from `keelson certs add`", c.paths[1], role)
 	}
-	host, _, _ := net.SplitHostPort(addr)
-	if err := leaf.VerifyHostname(host); err != nil {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.host, _, _ = net.SplitHostPort(addr)
+	return c.checkHost(leaf)
+}
+
+func (c *Certs) checkHost(leaf *x509.Certificate) error {
+	if err := leaf.VerifyHostname(c.host); err != nil {
 		return fmt.Errorf("%s does not name the address that the node advertises: %w", c.paths[1], err)
 	}
 	return nil

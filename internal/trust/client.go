@@ -31,10 +31,13 @@ type Client struct {
 	Network transport.Network
 }
 
-// NewClient takes what a user gives, and the environment's word for what is empty. An operator's folder
-// has its own CA file. With a token, only that is used, so that the token alone says what is allowed.
+// NewClient takes what a user gives, and the environment's word for what that leaves open. An operator's
+// folder has its own CA file. With a token, only that is used, so that the token alone says what is allowed.
 func NewClient(token, caFile, certsDir string) (c Client, err error) {
-	if token = cmp.Or(token, os.Getenv("KEELSON_TOKEN")); caFile == "" && certsDir == "" {
+	if certsDir == "" {
+		token = cmp.Or(token, os.Getenv("KEELSON_TOKEN"))
+	}
+	if caFile == "" && certsDir == "" {
 		caFile, certsDir = os.Getenv("KEELSON_CA"), os.Getenv("KEELSON_CERTS")
 	}
 	if c.Token = strings.TrimSpace(token); strings.ContainsFunc(c.Token, unicode.IsControl) {

@@ -123,6 +123,18 @@ func TestWhoIsLetInAsWhatAndWhatTheOthersAreTold(t *testing.T) {
 	}
 }
 
+func TestWhatIsGivenOutranksTheEnvironment(t *testing.T) {
+	dir := issue(must(NewAuthority(t.TempDir())), Operator, "alice")
+	t.Setenv("KEELSON_TOKEN", "secret")
+	t.Setenv("KEELSON_CERTS", "/nowhere")
+	if c := must(NewClient("", "", dir)); c.Token != "" || c.Certs.Own() == nil {
+		t.Errorf("with a folder: %+v", c)
+	}
+	if c := must(NewClient("", filepath.Join(dir, CAFile), "")); c.Token != "secret" || c.Certs.Own() != nil {
+		t.Errorf("with a CA: %+v", c)
+	}
+}
+
 type logBook struct {
 	sync.Mutex
 	text strings.Builder
@@ -152,9 +164,12 @@ func read(path ...string) []byte { return must(os.ReadFile(filepath.Join(path...
 
 func TestFilesThatCannotBeUsedChangeNothingAndAreLoggedOnce(t *testing.T) {
 	ours, theirs := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
-	dir, next, book := issue(ours, Node, "db1"), issue(ours, Node, "next"), new(logBook)
+	dir, next, book := issue(ours, Node, "db1"), must(ours.Issue(Holder{Node, []string{"next", "db1"}}, time.Hour)), new(logBook)
 	certs := must(Load(dir, slog.New(slog.NewTextHandler(book, nil))))
 	addr, client := serve(t, certs), must(NewClient("", "", issue(ours, Operator, "alice")))
+	if err := certs.CheckNode("db1:7420"); err != nil {
+		t.Fatal(err)
+	}
 	pair := func(from string) map[string][]byte {
 		return map[string][]byte{CertFile: read(from, CertFile), KeyFile: read(from, KeyFile)}
 	}
@@ -167,6 +182,7 @@ func TestFilesThatCannotBeUsedChangeNothingAndAreLoggedOnce(t *testing.T) {
 		"does not match":              {CertFile: read(next, CertFile)},
 		"does not vouch":              {CAFile: theirs.bundle},
 		"unknown authority":           pair(issue(theirs, Node, "db1")),
+		"does not name the address":   pair(issue(ours, Node, "db2")),
 		"it expired at":               pair(must(ours.Issue(Holder{Node, []string{"old"}}, -time.Minute))),
 		"is for a keelson-operator":   pair(issue(ours, Operator, "bob")),
 	} {
