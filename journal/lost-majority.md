@@ -71,10 +71,11 @@ Six nodes, two partitions, 3,000 bookings a second, on a shared machine. Two nod
 
 | the survivor | runs | the command | all replicas back after | paused runs | audit |
 |---|---|---|---|---|---|
-| was up to date | 3 | 0.54 to 0.55 s | 2.1 s | 0 | passed in the two where we looked |
-| had been dead for a second | 2 | 0.54 s | 2.2 s | 9, 7 | never ends: it waits for bookings that were lost |
+| was up to date | 4 | 0.54 to 0.56 s | 2.1 to 2.2 s | 0 | passed in the three where we looked |
+| had been dead for a second | 3 | 0.54 to 0.55 s | 2.1 to 2.2 s | 9, 7, 8 | never ends: it waits for bookings that were lost |
 
-Half a second of the command is its wait before it looks. In the second kind, no run was left waiting once the paused ones were resumed.
+Half a second of the command is its wait before it looks. In the second kind we looked twice for runs that were still open once the paused ones were resumed, and found none.
+Only the last run of each kind had the change to leases.
 
 The simulator kills one node, lets the others commit, and kills a second. Nothing is then lost, so all six promises must hold: 600 seeds passed. It plays the
 operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `inquest_test.go`, and in `trials/majority_test.go` with processes.
