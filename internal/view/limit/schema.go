@@ -8,8 +8,10 @@ import (
 
 // Schemas describes the view's tables.
 var Schemas = ready.WithLines(lines, "gate", state.Schemas{
-	rules:    {Name: "limits", Parts: "nnn", Value: new(viewpb.Rule)},
-	versions: {Name: "limit-versions", Parts: "n"},
-	Gates:    {Name: "gates", Parts: "nnn", Value: new(viewpb.Gate)},
-	Reviews:  {Name: "reviews", Parts: "nu"},
+	rules:     {Name: "limits", Parts: "nnn", Value: new(viewpb.Rule)},
+	versions:  {Name: "limit-versions", Parts: "n"},
+	Gates:     {Name: "gates", Parts: "nnn", Value: new(viewpb.Gate)},
+	asks:      {Name: "asks", Parts: "nu", Value: new(viewpb.LimitMessage_Ask)},
+	Reviews:   {Name: "reviews", Parts: "nu"},
+	Reminders: {Name: "reminders", Parts: "nuu"},
 })

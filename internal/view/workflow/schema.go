@@ -19,4 +19,5 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Schedules: {Name: "schedules", Parts: "nn", Value: new(pb.Schedule)},
 	Visits:    {Name: "visits", Parts: "nnnu", Value: new(pb.Visit)},
 	Inquests:  {Name: "inquest", Parts: "n", Value: new(pb.Inquest)},
+	cohorts:   {Name: "cohorts", Parts: "nu"},
 })
