@@ -20,6 +20,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [joining, leaving and restarting](joining.md) ·
 [how a layout spreads](layouts.md) ·
 [placement](placement.md) ·
+[backups](backups.md) ·
 [many partitions](many-partitions.md) ·
 [10,000 nodes](ten-thousand-nodes.md), on paper
 
