@@ -13,6 +13,8 @@ type Conditions struct {
 	// DropTo and DropFrom are peers' addresses. On the connections that this node opens to them,
 	// what it sends, or what it would receive, is lost.
 	DropTo, DropFrom []string
+	// SlowTo are more such addresses. Each write to them takes slowWriteTime.
+	SlowTo []string
 	// DropReplies loses all that the node sends to clients. Their requests still arrive and apply.
 	DropReplies bool
 
@@ -28,6 +30,7 @@ func (c Conditions) And(d Conditions) Conditions {
 	return Conditions{
 		DropTo:      slices.Concat(c.DropTo, d.DropTo),
 		DropFrom:    slices.Concat(c.DropFrom, d.DropFrom),
+		SlowTo:      slices.Concat(c.SlowTo, d.SlowTo),
 		DropReplies: c.DropReplies || d.DropReplies,
 		SyncDelay:   c.SyncDelay + d.SyncDelay,
 		DiskFull:    c.DiskFull || d.DiskFull,
@@ -41,6 +44,7 @@ type kind int
 
 const (
 	droppedMessage kind = iota
+	slowWrite
 	droppedReply
 	slowSync
 	refusedWrite
@@ -64,6 +68,7 @@ func (h Hits) Plus(more Hits) Hits {
 func (h Hits) Of(c Conditions) (sum int64) {
 	causes := [kinds]bool{
 		droppedMessage: len(c.DropTo)+len(c.DropFrom) > 0,
+		slowWrite:      len(c.SlowTo) > 0,
 		droppedReply:   c.DropReplies,
 		slowSync:       c.SyncDelay > 0,
 		refusedWrite:   c.DiskFull,

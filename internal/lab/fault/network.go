@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
@@ -54,7 +55,12 @@ type peerConn struct {
 	sent, received gap
 }
 
+const slowWriteTime = 30 * time.Millisecond
+
 func (c *peerConn) Write(b []byte) (int, error) {
+	if c.in.hit(slowWrite, slices.Contains(c.in.present().SlowTo, c.addr)) {
+		time.Sleep(slowWriteTime)
+	}
 	return c.sent.write(c.Conn, b, c.in.hit(droppedMessage, slices.Contains(c.in.present().DropTo, c.addr)))
 }
 

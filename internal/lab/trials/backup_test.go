@@ -31,6 +31,7 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/fault"
 	"keelson.dev/keelson/internal/lab/process"
 	"keelson.dev/keelson/internal/lab/workload"
 )
@@ -156,13 +157,21 @@ func (t *trial) keelson(args ...string) []byte {
 }
 
 func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice(tt *testing.T) {
-	t := newTrialOf(tt, cluster.Options{Partitions: 4})
+	t := newTrialOf(tt, cluster.Options{Partitions: 4, Faulty: true})
+	// On one machine, orders arrive so close together that any cut would be consistent by luck. So the
+	// node that makes it has no replicas, and is far from one that has.
+	cutter, err := t.AddNode(t.ctx, "")
+	t.check(err)
+	far, _, _ := t.roles()
+	heal, err := cutter.Impose(t.ctx, fault.Conditions{SlowTo: []string{far.Addr}})
+	t.check(err)
 	w, err := workload.Parse([]byte(backedUpBookings))
 	t.check(err)
 	client, payments := t.connect(t.Nodes[0]), t.startGateway()
 	for truck := range w.Trucks {
 		t.check(tidewell.Capacity.Create(client.With(t.ctx), tidewell.Truck(workload.TruckName(truck)), w.TruckPallets))
 	}
+	t.keelson("help") // It may have to be built, and the bookings will not wait for that.
 	b := &business{trial: t, Schedule: w.Schedule(), start: time.Now().Truncate(time.Millisecond)}
 
 	// An order that the backup lacks is placed anew, with new keys. So the old cluster may charge only for those that it surely has.
@@ -176,9 +185,9 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	})
 	t.await("half of the orders are placed", func() bool { return placed.Load() >= half })
 	dir, manifest := filepath.Join(t.TempDir(), "backup"), new(api.Manifest)
-	t.check(protojson.Unmarshal(t.keelson("backup", dir, "--json", "--addr", t.Nodes[0].Addr), manifest))
+	t.check(protojson.Unmarshal(t.keelson("backup", dir, "--json", "--addr", cutter.Addr), manifest), heal(t.ctx))
 	t.await("the old cluster has gone on", func() bool { return placed.Load() >= half*3/2 })
-	t.check(process.Each(t.Nodes, (*cluster.Node).Kill))
+	t.check(process.Each(t.All(), (*cluster.Node).Kill))
 	closeDown()
 	// All that was acknowledged before the backup's time must hold. Whatever came later may happen again.
 	b.timeline(time.UnixMilli(manifest.TimeMs))
