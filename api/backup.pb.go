@@ -24,7 +24,7 @@ const (
 // Manifest describes a backup.
 type Manifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the backup's folder and of this message. A program refuses any above its own.
+	// The cluster's. It covers the backup's folder and this message too.
 	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// Random.
 	Backup uint64 `protobuf:"fixed64,2,opt,name=backup,proto3" json:"backup,omitempty"`

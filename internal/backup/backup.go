@@ -24,9 +24,10 @@ import (
 const (
 	// copiesAtOnce bounds the copies that are being read, sent or checked.
 	copiesAtOnce = 8
-	// callTime bounds a call that moves one chunk or none, and longCallTime one for which a node asks others.
-	callTime     = 15 * time.Second
-	longCallTime = 2 * time.Minute
+	// These bound a question, a call that moves a chunk, and one for which a node asks others.
+	questionTime = 3 * time.Second
+	chunkTime    = 30 * time.Second
+	longCallTime = 90 * time.Second
 )
 
 // Job is a backup's folder, and the cluster that it comes from or goes to.
@@ -140,10 +141,10 @@ func call[Request, Response any](ctx context.Context, j Job, addr string, patien
 }
 
 // callAny is for a call that is safe to repeat, and that any node can answer.
-func callAny[Request, Response any](ctx context.Context, j Job, m method[Request, Response], request Request) (response Response, err error) {
+func callAny[Request, Response any](ctx context.Context, j Job, patience time.Duration, m method[Request, Response], request Request) (response Response, err error) {
 	err = errors.New("there is no address to connect to")
 	for _, addr := range j.Addrs {
-		if response, err = call(ctx, j, addr, longCallTime, m, request); !mayPass(err) {
+		if response, err = call(ctx, j, addr, patience, m, request); !mayPass(err) {
 			break
 		}
 	}

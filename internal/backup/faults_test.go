@@ -88,7 +88,7 @@ func TestADamagedBackupIsRefusedBeforeAnyNodeIsCalled(t *testing.T) {
 		"the manifest is cut short": {func(dir string) error { return os.Truncate(in(dir, "manifest.json"), 100) }, "does not match"},
 		"a setting is changed":      {func(dir string) error { return editManifest(dir, false, "600000", "600001") }, "does not match"},
 		"a name leads outside":      {func(dir string) error { return editManifest(dir, true, `"name": "`, `"name": "../`) }, "does not list"},
-		"the format is newer":       {func(dir string) error { return editManifest(dir, true, `"format": 1`, `"format": 2, "more": 1`) }, "has format 2"},
+		"the format is newer":       {func(dir string) error { return editManifest(dir, true, `"format": `, `"more": 1, "format": 99`) }, "has format 99"},
 	}
 	old.check(fs.WalkDir(os.DirFS(sound), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -200,28 +200,29 @@ func TestABackupThatFailsLeavesNothingAtEitherEnd(t *testing.T) {
 func TestABackupIsWholeWhilePartitionsSplitAndMove(t *testing.T) {
 	t.Parallel()
 	old := start(t, nodetest.Options{Nodes: 3}).putParcels()
-	changed := make(chan struct{})
+	// Of those with the same partitions, the first is the nearest to its split.
+	job, byPartitions := old.job(""), map[int]string{}
+	backups := make(chan error, 1)
 	go func() {
-		defer close(changed)
-		old.Split(1)
-		old.AddNode()
-		_, err := old.admin().SetDuty(t.Context(), &api.SetDuty{Node: 2, Duty: api.Duty_DUTY_DRAIN})
-		old.check(err)
-		old.Split(2)
-	}()
-	defer func() { <-changed }()
-	job, byPartitions := site{t, &nodetest.Cluster{Addrs: []string{old.Layout.Nodes[0].Addr}}}.job, map[int]string{}
-	for byPartitions[3] == "" {
-		dir := newFolder(t)
-		manifest, err := job(dir).Take(t.Context(), unpaced)
-		old.check(err)
-		// The first with a new partition is the nearest to its split.
-		if n := len(manifest.Layout.DataPartitions()); byPartitions[n] == "" {
-			byPartitions[n] = dir
-		} else {
-			old.check(os.RemoveAll(dir))
+		var err error
+		for err == nil && byPartitions[3] == "" {
+			var manifest *api.Manifest
+			job.Dir = newFolder(t)
+			manifest, err = job.Take(t.Context(), unpaced)
+			if n := len(manifest.GetLayout().DataPartitions()); byPartitions[n] == "" {
+				byPartitions[n] = job.Dir
+			} else {
+				err = os.RemoveAll(job.Dir)
+			}
 		}
-	}
+		backups <- err
+	}()
+	old.Split(1)
+	old.AddNode()
+	_, err := old.admin().SetDuty(t.Context(), &api.SetDuty{Node: 2, Duty: api.Duty_DUTY_DRAIN})
+	old.check(err)
+	old.Split(2)
+	old.check(<-backups)
 	for _, dir := range byPartitions {
 		startEmpty(t, 1).restore(dir).requireParcels()
 	}

@@ -25,14 +25,14 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 	wish := &api.Restore{
 		Manifest: &api.Manifest{Backup: manifest.Backup, TimeMs: manifest.TimeMs, Layout: manifest.Layout}, Addrs: nodes, Replicas: replicas,
 	}
-	restoration, err := callAny(ctx, j, apiconnect.BackupsClient.Restore, wish)
+	restoration, err := callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish)
 	if err != nil || restoration.Founded {
 		return restoration, err
 	}
 	if err := j.stageAll(ctx, manifest, restoration.Layout); err != nil {
 		return nil, err
 	}
-	if restoration, err = callAny(ctx, j, apiconnect.BackupsClient.Restore, wish); err == nil && !restoration.Founded {
+	if restoration, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish); err == nil && !restoration.Founded {
 		return nil, errors.New("a node has lost what it was sent, or another restore is under way: try again")
 	}
 	return restoration, err
@@ -101,7 +101,7 @@ func (d delivery) send(ctx context.Context, file *api.CopyFile) error {
 		if _, err := io.ReadFull(in, chunk.Data); err != nil {
 			return err
 		}
-		if _, err := call(ctx, d.Job, d.addr, callTime, apiconnect.BackupsClient.WriteCopy, chunk); err != nil {
+		if _, err := call(ctx, d.Job, d.addr, chunkTime, apiconnect.BackupsClient.WriteCopy, chunk); err != nil {
 			return err
 		}
 		chunk.Offset += int64(len(chunk.Data))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -52,7 +54,10 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, j.FS.RemoveAll(t.draft)) }()
-	if t.manifest, err = callAny(ctx, j, apiconnect.BackupsClient.Cut, &api.Empty{}); err != nil {
+	if t.manifest, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Cut, &api.Empty{}); err != nil {
+		return nil, err
+	}
+	if err := format.Check("the cluster", t.manifest.Format); err != nil {
 		return nil, err
 	}
 	for _, node := range t.manifest.Layout.Nodes {
@@ -64,7 +69,7 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 	if err := t.finish(); err != nil {
 		return nil, err
 	}
-	if _, err := callAny(ctx, j, apiconnect.BackupsClient.Record, &api.Manifest{TimeMs: t.manifest.TimeMs}); err != nil {
+	if _, err := callAny(ctx, j, questionTime, apiconnect.BackupsClient.Record, &api.Manifest{TimeMs: t.manifest.TimeMs}); err != nil {
 		t.copied.warn(fmt.Errorf("the backup is whole, but the cluster has not noted its time: %w", err))
 	}
 	return t.manifest, nil
@@ -94,6 +99,7 @@ func (t *taking) fetchAll(ctx context.Context) error {
 		for _, node := range t.manifest.Layout.Partitions[i].Hosts() {
 			f.hosts = append(f.hosts, t.manifest.Layout.Addr(node))
 		}
+		rand.Shuffle(len(f.hosts), reflect.Swapper(f.hosts))
 		fetches = append(fetches, f)
 	}
 	// All are found first, so that the total is known.
@@ -111,7 +117,7 @@ func (t *taking) keep(ctx context.Context, addr string) {
 		case <-ctx.Done():
 			keep.Release = true
 		}
-		_, _ = call(context.WithoutCancel(ctx), t.Job, addr, keepEvery/2, apiconnect.BackupsClient.KeepCopies, keep)
+		_, _ = call(context.WithoutCancel(ctx), t.Job, addr, questionTime, apiconnect.BackupsClient.KeepCopies, keep)
 	}
 }
 
@@ -135,12 +141,13 @@ func (f *fetch) ruleOut(addr string, reason error) {
 	f.reasons = errors.Join(f.reasons, reason)
 }
 
-// find chooses the source.
+// find asks the hosts in turn, until one can be the source.
 func (f *fetch) find(ctx context.Context) error {
 	var pause driver.Backoff
 	for began := time.Now(); len(f.hosts) > 0; {
-		addr := f.hosts[rand.N(len(f.hosts))]
-		listed, err := call(ctx, f.Job, addr, callTime, apiconnect.BackupsClient.ListCopy, f.copy)
+		addr := f.hosts[0]
+		f.hosts = append(f.hosts[1:], addr)
+		listed, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
 		if err == nil {
 			f.source, f.files = addr, listed.Files
 			f.copied.add(0, archive.Size(listed))
@@ -205,7 +212,7 @@ func (f *fetch) transferFile(ctx context.Context, file *api.CopyFile) (err error
 		if err := f.paces[f.source].WaitN(ctx, int(min(file.Size-ask.Offset, api.ChunkBytes))); err != nil {
 			return err
 		}
-		chunk, err := call(ctx, f.Job, f.source, callTime, apiconnect.BackupsClient.ReadCopy, ask)
+		chunk, err := call(ctx, f.Job, f.source, chunkTime, apiconnect.BackupsClient.ReadCopy, ask)
 		if err != nil {
 			return err
 		}

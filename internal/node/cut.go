@@ -80,6 +80,7 @@ func (m *member) attemptCut(ctx context.Context, pause time.Duration) (*api.Mani
 	if len(manifest.Layout.Partitions) != len(before.Partitions) {
 		return nil, errors.New("a partition was split during the cut")
 	}
+	manifest.Format = manifest.Layout.Format
 	for _, answer := range cut {
 		manifest.Copies = append(manifest.Copies, &api.Copy{Backup: manifest.Backup, Partition: answer.Partition, Index: answer.Index})
 	}

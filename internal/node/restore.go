@@ -88,6 +88,9 @@ func (s backupService) StageCopy(_ context.Context, c *api.Copy) (*api.Copy, err
 	if err := errors.Join(s.checkEmpty(), archive.CheckNames(c)); err != nil {
 		return nil, err
 	}
+	if c.Backup == 0 {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "the copy names no backup")
+	}
 	disk, whole := s.cfg.FS, s.stagedDir(c.Backup, c.Partition)
 	if _, err := disk.Stat(whole); err == nil {
 		return &api.Copy{}, nil

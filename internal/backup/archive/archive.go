@@ -3,10 +3,13 @@
 //	partition-N/     a store, with the partition's state at the cut
 //	manifest.json    an api.Manifest: the layout, and every such file with its size and SHA-256
 //	manifest.sha256  the manifest's own, as sha256sum prints it; written last
+//
+// Whatever a later format changes, it keeps these two names, the sum, and the manifest's "format".
 package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -20,11 +23,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 )
-
-// Format is raised with any change that an older program must not read past. The manifest's
-// field of that name, and the way that its sum is kept, never change.
-const Format = 1
 
 const (
 	manifestFile = "manifest.json"
@@ -55,7 +55,6 @@ func Size(copies ...*api.Copy) (bytes int64) {
 
 // Seal makes a backup whole, once its copies are there and Described.
 func Seal(disk vfs.FS, dir string, manifest *api.Manifest) error {
-	manifest.Format = Format
 	line, err := api.EncodeJSON(manifest)
 	if err != nil {
 		return err
@@ -111,8 +110,8 @@ func readManifest(disk vfs.FS, dir string) (*api.Manifest, error) {
 		return nil, damaged("%s does not match %s", path, sumFile)
 	}
 	var head struct{ Format uint32 }
-	if json.Unmarshal(text, &head) == nil && head.Format > Format {
-		return nil, fmt.Errorf("%s has format %d, and this program knows only up to %d: use a newer keelson", dir, head.Format, Format)
+	if err := cmp.Or(json.Unmarshal(text, &head), format.Check(dir, head.Format)); err != nil {
+		return nil, err
 	}
 	manifest := new(api.Manifest)
 	if err := protojson.Unmarshal(text, manifest); err != nil {
