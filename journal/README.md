@@ -27,7 +27,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 **The views**
 [their storage](view-storage.md) ·
 [duplicate detection](duplicate-detection.md) ·
-[ready work](ready-work.md)
+[ready work](ready-work.md) ·
+[limits across partitions](limits.md)
 
 **Clients**
 [the wire protocol](wire-protocol.md) ·

@@ -38,6 +38,7 @@ When the faults are over, all work must end within two minutes, and the relay fa
 | 4, steps | Each execution of a step's code appends a token of its own: the recorded one is found once, and the others never. The recorded execution was the last. A result's effects can be read as soon as it is seen. A former holder is refused. |
 | 5, jobs | In true time, no two holders could both count on a lease. No lease follows an ack, and every job is acknowledged. |
 | 6, old disks | A replica answers only with a log at least as long as it ever answered from. Votes are judged by what they lead to: check 1, and one leader a term. |
+| limits | Three runs in four have some. In true time, no more leases or runs overlap than one allows, and no more begin in any span. At the end every permit is back. |
 | agreement | All digests of one index are equal. At the end each replica is read by itself, and they match. |
 | the rest | No timer fires early, a kept signal wins, no request applies twice, no unexpected refusal comes, and new leaders find their outboxes empty. |
 
