@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -53,9 +52,13 @@ func TestThePackageServesAnEmptyProject(t *testing.T) {
 	packages, _ := filepath.Glob(filepath.Join(project.dir, "*.tgz"))
 	check(t, os.WriteFile(filepath.Join(project.dir, "package.json"), []byte(`{"type": "module"}`), 0o600))
 	project.run("npm", append([]string{"install", "--offline", "--no-audit"}, packages...)...)
-	project.run("cp", filepath.Join(sdk.dir, "examples", "hello.ts"), filepath.Join(sdk.dir, "test", "types.ts"), ".")
-	project.run(filepath.Join(sdk.dir, "node_modules", ".bin", "tsc"), "--strict", "--module", "nodenext", "--target", "es2022", "hello.ts", "types.ts")
-	if said := project.run("node", "hello.js"); strings.TrimSpace(said) != "Hello, world! This is visit 1." {
-		t.Errorf("hello said %q", said)
+	sdk.run("cp", "examples/hello.ts", "examples/data.ts", "test/types.ts", project.dir)
+	project.run(filepath.Join(sdk.dir, "node_modules", ".bin", "tsc"), "--strict", "--module", "nodenext", "--target", "es2022", "hello.ts", "data.ts", "types.ts")
+	for example, want := range map[string]string{
+		"hello.js": "Hello, world! This is visit 1.\n", "data.js": "{anvil} is down to 7\n0 { sold: 3 }\n",
+	} {
+		if said := project.run("node", example); said != want {
+			t.Errorf("%s said %q, want %q", example, said, want)
+		}
 	}
 }

@@ -1,8 +1,10 @@
 // A worker for `tidewell bench --worker-command`. It does what internal/lab/bench/part does in Go, in lines of JSON.
 
 import { once } from "node:events";
+import { Session } from "node:inspector/promises";
 import { createConnection } from "node:net";
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { connect, runWorker, type StepEvent } from "keelson";
 import { book } from "../examples/tidewell/booking.js";
@@ -61,18 +63,33 @@ socket.write(JSON.stringify({ Role: "worker", Name: name }) + "\n");
 
 const orders = createInterface({ input: socket });
 const finish = new AbortController();
-orders.on("line", (line) => JSON.parse(line).Finish && finish.abort());
+orders.on("line", (line) => {
+  const order = JSON.parse(line) as { Finish: boolean; Profile: number };
+  if (order.Finish) finish.abort();
+  if (order.Profile) void profile(order.Profile / 1e6);
+});
 const [first] = (await once(orders, "line")) as [string];
 const assignment = JSON.parse(first) as Assignment;
 const seed = BigInt(/"seed":(\d+)/.exec(first)![1]!); // which may be too large for a number
 
 let stage = PREPARING;
 const observations: string[] = [];
-function report(): void {
+function report(profile?: string): void {
   const { user, system } = process.cpuUsage();
-  socket.write(`{"Stage":${stage},"CPU":${(user + system) * 1000},"Observations":[${observations.splice(0).join()}]}\n`);
+  const head = JSON.stringify({ Stage: stage, CPU: (user + system) * 1000, Profile: profile });
+  socket.write(`${head.slice(0, -1)},"Observations":[${observations.splice(0).join()}]}\n`);
 }
 const reporting = setInterval(report, REPORT_EVERY_MS);
+
+/** It is in the format of Chrome's developer tools. */
+async function profile(ms: number): Promise<void> {
+  const inspector = new Session();
+  inspector.connect();
+  await inspector.post("Profiler.enable");
+  await inspector.post("Profiler.start");
+  await setTimeout(ms);
+  report(Buffer.from(JSON.stringify((await inspector.post("Profiler.stop")).profile)).toString("base64"));
+}
 
 function observe({ phase, name, runId, failure, leaseCheckedMs }: StepEvent): void {
   if (phase === "replayed") return;
