@@ -3,8 +3,9 @@ package conformance
 import (
 	"fmt"
 	"runtime"
-	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -130,7 +131,8 @@ func TestAFrozenWorkerIsFenced(t *testing.T) {
 				first.stop()
 				for _, l := range first.told()[before:] {
 					// It may have checked its lease for the other branch just before it froze.
-					if strings.HasPrefix(l.Event, "starting") && !slices.Contains([]string{"starting away", "starting charge"}, l.Event) {
+					sibling := map[string]string{"starting away": "starting charge", "called charge": "starting away"}[point]
+					if strings.HasPrefix(l.Event, "starting") && l.Event != sibling {
 						t.Errorf("after it had lost its lease: %s", l.Event)
 					}
 				}
@@ -189,6 +191,31 @@ func split(t *testing.T, c *cluster.Cluster, dead *cluster.Node) {
 	_, err := dead.Admin.Split(t.Context(), &api.Split{Partition: 1})
 	check(t, err)
 	eventually(t, "the split", func() bool { return len(c.NewestLayout(t.Context()).DataPartitions()) == 3 })
+}
+
+// Otherwise the worker would count on a lease that the new half has let run out.
+func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c := clustertest.Start(t, cluster.Options{Nodes: 1})
+		var renewals sync.Map // of lease and slot
+		var latest atomic.Uint64
+		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
+			if len(cmd.Effects) == 1 && cmd.Effects[0].GetRenew().GetLease() != 0 && !cmd.Effects[0].GetRenew().GiveUp {
+				lease := cmd.Effects[0].GetRenew().Lease
+				renewals.Store([2]uint64{lease, uint64(cmd.Slot)}, nil)
+				latest.Store(lease)
+			}
+			return false
+		})
+		client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}.begin("work")
+		eventually(t, "a renewal", func() bool { return latest.Load() != 0 })
+		const middle = api.Slots / 2
+		wanted := [2]uint64{latest.Load(), middle}
+		_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: middle})
+		check(t, err)
+		eventually(t, "a renewal in the new half", func() bool { _, ok := renewals.Load(wanted); return ok })
+	})
 }
 
 func TestTokensAndTLS(t *testing.T) {

@@ -11,21 +11,30 @@ import (
 	"keelson.dev/keelson/internal/transport"
 )
 
-// lossyProxy stands before a node. In place of the first answer to each command, it cuts the connection, which also loses all else
-// that is under way. Layouts name only its own address, so that no client finds a way around it.
-type lossyProxy struct {
+// proxy stands before a node. Layouts name only its own address, so that no client finds a way around it.
+type proxy struct {
 	addr string
+	// lose is told of each command that is answered. It can have the connection cut in place of that
+	// answer, which also loses all else that is under way.
+	lose func(*api.Command) bool
+}
+
+// firstReplies is for losing the first reply to every command.
+type firstReplies struct {
+	seen sync.Map
 	lost atomic.Int64
-	seen sync.Map // of requestID
 }
 
-type requestID struct {
-	session string
-	number  uint64
+func (f *firstReplies) lose(cmd *api.Command) bool {
+	_, again := f.seen.LoadOrStore([2]any{string(cmd.Id.Session), cmd.Id.Number}, nil)
+	if !again {
+		f.lost.Add(1)
+	}
+	return !again
 }
 
-func startLossyProxy(t *testing.T, node string) *lossyProxy {
-	p := new(lossyProxy)
+func startProxy(t *testing.T, node string, lose func(*api.Command) bool) *proxy {
+	p := &proxy{lose: lose}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		behind, err := transport.Dial(r.Context(), node, api.CallsPath, nil)
 		if err != nil {
@@ -37,7 +46,7 @@ func startLossyProxy(t *testing.T, node string) *lossyProxy {
 			return
 		}
 		defer client.Close()
-		var commands sync.Map // their ids, by tag
+		var commands sync.Map // by tag
 		go p.forwardCalls(client, behind, &commands)
 		p.forwardAnswers(behind, client, &commands)
 	}))
@@ -47,7 +56,7 @@ func startLossyProxy(t *testing.T, node string) *lossyProxy {
 	return p
 }
 
-func (p *lossyProxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
+func (p *proxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
 	defer node.Close()
 	for messages, err := client.Receive(); err == nil; messages, err = client.Receive() {
 		for _, message := range messages {
@@ -56,25 +65,22 @@ func (p *lossyProxy) forwardCalls(client, node *transport.Conn, commands *sync.M
 				return
 			}
 			if cmd.Id != nil {
-				commands.Store(call.Tag, requestID{string(cmd.Id.Session), cmd.Id.Number})
+				commands.Store(call.Tag, cmd)
 			}
 			_ = node.Send(call) // the other direction notices a break
 		}
 	}
 }
 
-func (p *lossyProxy) forwardAnswers(node, client *transport.Conn, commands *sync.Map) {
+func (p *proxy) forwardAnswers(node, client *transport.Conn, commands *sync.Map) {
 	for messages, err := node.Receive(); err == nil; messages, err = node.Receive() {
 		for _, message := range messages {
 			answer := new(api.Answer)
 			if answer.UnmarshalVT(message) != nil {
 				return
 			}
-			if id, ok := commands.Load(answer.Tag); ok {
-				if _, again := p.seen.LoadOrStore(id, nil); !again {
-					p.lost.Add(1)
-					return
-				}
+			if cmd, ok := commands.Load(answer.Tag); ok && p.lose(cmd.(*api.Command)) {
+				return
 			}
 			for _, n := range answer.Layout.GetNodes() {
 				n.Addr = p.addr

@@ -49,9 +49,9 @@ func TestStories(t *testing.T) {
 				})
 			}
 			plays.run(t, fmt.Sprintf("%s/%s/lossy", filepath.Base(story), sdk), func(t *testing.T) {
-				proxy := startLossyProxy(t, c.Nodes[0].Addr)
-				place := with(newPlace(c), "addr", proxy.addr)
-				if play(t, story, client{own, t, place}, client{own, t, place}); proxy.lost.Load() == 0 {
+				var replies firstReplies
+				place := with(newPlace(c), "addr", startProxy(t, c.Nodes[0].Addr, replies.lose).addr)
+				if play(t, story, client{own, t, place}, client{own, t, place}); replies.lost.Load() == 0 {
 					t.Error("no reply was lost")
 				}
 			})

@@ -20,6 +20,9 @@ export function onAbort(signal: AbortSignal | undefined, listener: () => void): 
 
 export function ignore(): void {}
 
+/** The reason for aborting what has ended anyway. Without one, each abort would make an error with a stack. */
+export const OVER = new Error("it is over");
+
 /** A controller that also aborts with its parents. Its owner must abort it in the end, so that they let go of it. */
 export function childOf(...parents: (AbortSignal | undefined)[]): AbortController {
   const child = new AbortController();
@@ -49,7 +52,7 @@ export async function within<T>(ms: number, parent: AbortSignal | undefined, wor
     return await work(limit.signal);
   } finally {
     clearTimeout(timer);
-    limit.abort();
+    limit.abort(OVER);
   }
 }
 

@@ -121,7 +121,10 @@ export class Client {
     }, options);
   }
 
-  /** Stops this client's workers and consumers, waits for them, and ends the connection. Other requests that are under way fail. */
+  /**
+   * Stops this client's workers and consumers, waits for them, and ends the connection. So a consumer's handler must not await it.
+   * Other requests that are under way fail.
+   */
   async close(): Promise<void> {
     this.#closing.abort(new Error("the client is closed"));
     await Promise.all(this.#services);

@@ -1,4 +1,4 @@
-import { Bell, childOf, MAX_TIMER_MS, sleep, within } from "./async.js";
+import { Bell, childOf, MAX_TIMER_MS, OVER, sleep, within } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -84,8 +84,8 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
     report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
   }
   clearTimeout(timer);
-  holding.abort();
-  handling.abort();
+  holding.abort(OVER);
+  handling.abort(OVER);
   try {
     await within(leaseMs, undefined, report);
   } catch (error) {

@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { fromJson } from "@bufbuild/protobuf";
-import { frame, FrameReader } from "../src/driver/frames.js";
+import { create, fromBinary, fromJson } from "@bufbuild/protobuf";
+import { frameCalls, FrameReader, SLOW_PING, type Call } from "../src/driver/frames.js";
 import { addressCommand, nameSlot, routeOf } from "../src/driver/route.js";
 import { idempotencyKey } from "../src/engine/attempt.js";
 import { Failure } from "../src/failure.js";
-import { CommandSchema } from "../src/gen/api/command_pb.js";
+import { CallSchema, CommandSchema } from "../src/gen/api/command_pb.js";
 import { FailureSchema } from "../src/gen/api/runs_pb.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../conformance/testdata/vectors.json", import.meta.url), "utf8"));
@@ -35,12 +35,20 @@ test("failures", () => {
   }
 });
 
-test("frames come out whole, wherever the stream is cut", () => {
-  const messages = [1, 127, 128, 20_000].map((size) => new Uint8Array(size).fill(size));
-  const stream = Buffer.concat([frame(messages.slice(0, 2)), Uint8Array.of(0), frame(messages.slice(2)), Uint8Array.of(0x80, 0x80, 0)]);
+test("calls come out whole, wherever the stream is cut", () => {
+  const calls = [1, 118, 119, 20_000].map((size, i): [number, Call] => [
+    2 ** (17 * i),
+    { kind: (["command", "query", "stale query"] as const)[i % 3]!, slot: size % 16384, body: new Uint8Array(size).fill(size) },
+  ]);
+  const messages = calls.map(([tag, { kind, slot, body }]) =>
+    create(CallSchema, { tag: BigInt(tag), slot, [kind === "command" ? "command" : "query"]: body, stale: kind === "stale query" }),
+  );
+  const stream = Buffer.concat([frameCalls(calls.slice(0, 2)), Uint8Array.of(0), frameCalls(calls.slice(2)), SLOW_PING]);
   for (const size of [1, 2, 3, 130, 131, 5000, stream.length]) {
-    const [reader, read] = [new FrameReader(), [] as Uint8Array[]];
-    for (let at = 0; at < stream.length; at += size) read.push(...reader.read(stream.subarray(at, at + size)));
+    const [reader, read] = [new FrameReader(), [] as unknown[]];
+    for (let at = 0; at < stream.length; at += size) {
+      read.push(...reader.read(stream.subarray(at, at + size)).map((message) => fromBinary(CallSchema, message)));
+    }
     assert.deepEqual([read, reader.slow], [messages, true]);
   }
   assert.throws(() => new FrameReader().read(Uint8Array.of(0xff, 0xff, 0xff, 0x7f)), /malformed/);

@@ -1,10 +1,10 @@
-import { toBinary } from "@bufbuild/protobuf";
 import { Backoff, Bell, ignore, onAbort, within } from "../async.js";
 import { KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
-import { CallSchema, type Answer, type Call } from "../gen/api/command_pb.js";
+import type { Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { candidates, race } from "./dial.js";
+import type { Call } from "./frames.js";
 import { BadToken, type Credentials, type Link } from "./link.js";
 
 /** Bounds the first dialing, if its caller gives no signal. */
@@ -21,7 +21,7 @@ const PARTITION_PATIENCE_MS = 10_000;
 
 /** One sending of a call. */
 interface Attempt {
-  message: Uint8Array;
+  call: Call;
   sent: boolean;
   /** A leader should answer it at once. */
   prompt: boolean;
@@ -43,9 +43,9 @@ export class Connection {
   readonly #addrs: string[];
   readonly #credentials: Credentials;
   readonly #life = new AbortController();
-  readonly #attempts = new Map<bigint, Attempt>();
+  readonly #attempts = new Map<number, Attempt>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
-  #lastTag = 0n;
+  #lastTag = 0;
   #link?: Link;
   #dialing = false;
   /** For how long nothing has worked, and for how long each failing partition has not. */
@@ -91,17 +91,17 @@ export class Connection {
   /** Sends a call once, as soon as there is a link. It is given up when `patienceMs` have passed after that. */
   attempt(call: Call, waitMs: number, patienceMs: number, signal?: AbortSignal): Promise<Answer | Unanswered> {
     return new Promise((resolve) => {
-      const tag = (call.tag = ++this.#lastTag);
+      const tag = ++this.#lastTag;
       let forget = ignore;
       const attempt: Attempt = {
-        message: toBinary(CallSchema, call),
+        call,
         sent: this.#link !== undefined,
-        prompt: waitMs === 0 && !call.stale,
+        prompt: waitMs === 0 && call.kind !== "stale query",
         patienceMs: waitMs + patienceMs + SWEEP_MS,
         end: (outcome) => (this.#attempts.delete(tag), forget(), resolve(outcome)),
       };
       this.#attempts.set(tag, attempt);
-      this.#link?.send(attempt.message);
+      this.#link?.send(tag, call);
       if (signal) forget = onAbort(signal, () => attempt.end(attempt.sent ? "cut" : "unsent"));
     });
   }
@@ -126,9 +126,9 @@ export class Connection {
       (answer) => this.#receive(answer),
       () => (this.#dropLink(), void this.#replace(link.addr)),
     );
-    for (const attempt of this.#attempts.values()) {
+    for (const [tag, attempt] of this.#attempts) {
       attempt.sent = true;
-      link.send(attempt.message);
+      link.send(tag, attempt.call);
     }
   }
 
@@ -139,7 +139,7 @@ export class Connection {
   }
 
   #receive(answer: Answer): void {
-    if (!answer.layout) return this.#attempts.get(answer.tag)?.end(answer);
+    if (!answer.layout) return this.#attempts.get(Number(answer.tag))?.end(answer);
     if (answer.layout.version <= this.layout.version) return;
     this.layout = answer.layout;
     this.layoutChanged.ring();

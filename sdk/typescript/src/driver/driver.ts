@@ -2,10 +2,11 @@ import { create, fromBinary, toBinary, type DescMessage, type MessageInitShape, 
 import { Backoff } from "../async.js";
 import { codeOf, giveUp, invalid, isRetryable, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
-import { CallSchema, CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
-import type { Call, Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
+import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
+import type { Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Connection } from "./connection.js";
+import type { Call } from "./frames.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
 import { MAX_COMMAND_BYTES } from "./limits.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
@@ -88,7 +89,7 @@ export class Driver {
       try {
         const [doneBelow, firstSentMs] = [BigInt(session.doneBelow), BigInt(Date.now() + this.#clockMs)];
         command.id = create(RequestIdSchema, { session: session.id, number: BigInt(number), doneBelow, firstSentMs });
-        const call = create(CallSchema, { slot: command.slot, command: encode(CommandSchema, command) });
+        const call: Call = { kind: "command", slot: command.slot, body: encode(CommandSchema, command) };
         request = { call, lane, waitMs: command.waitMs, doubt: false };
         return await this.#settle(request, signal);
       } catch (error) {
@@ -146,7 +147,8 @@ export class Driver {
   /** Makes attempts until one gets a reply other than "try again". */
   async #settle(request: Request, signal?: AbortSignal): Promise<Reply> {
     const { call, lane, waitMs } = request;
-    const [isCommand, weight, room] = [call.command.length > 0, call.command.length + REQUEST_BYTES, waitMs ? lane.waitingRoom : lane.room];
+    const [isCommand, weight] = [call.kind === "command", call.body.length + REQUEST_BYTES];
+    const room = waitMs ? lane.waitingRoom : lane.room;
     const entering = room.enter(weight, signal);
     if (entering !== true && !(await entering)) throw giveUp(signal?.reason, false);
     try {
@@ -182,12 +184,12 @@ export class Driver {
     if (reply.kind.case === "step" && reply.kind.value.event?.effects.length) this.#hearsay++;
     // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
     if (reply.error?.code === Code.UNAVAILABLE) this.connection.note(lane.partition, false);
-    else if (reply.error?.code !== Code.OVERLOADED && !call.stale) this.connection.note(lane.partition, true);
+    else if (reply.error?.code !== Code.OVERLOADED && call.kind !== "stale query") this.connection.note(lane.partition, true);
   }
 }
 
 function callOf(query: Query): Call {
-  return create(CallSchema, { slot: query.slot, query: encode(QuerySchema, query), stale: query.consistency === Consistency.STALE });
+  return { kind: query.consistency === Consistency.STALE ? "stale query" : "query", slot: query.slot, body: encode(QuerySchema, query) };
 }
 
 /** The cluster checks all else. It cannot check what it is never sent. */

@@ -6,19 +6,37 @@ import { MAX_MESSAGE_BYTES } from "./limits.js";
 export const SLOW_PING = Uint8Array.of(0x80, 0x80, 0);
 
 const MAX_LENGTH_BYTES = 5;
+/** Is more than the varints of one framed call can take. */
+const MAX_HEAD_BYTES = 32;
 
-/** Joins messages into the bytes of one write. */
-export function frame(messages: Uint8Array[]): Uint8Array {
-  const out = Buffer.allocUnsafe(messages.reduce((sum, message) => sum + MAX_LENGTH_BYTES + message.length, 0));
+/** An encoded command or query, and where it goes. */
+export interface Call {
+  kind: "command" | "query" | "stale query";
+  slot: number;
+  body: Uint8Array;
+}
+
+/** The keys of a Call's fields on the wire. */
+const [TAG, SLOT, COMMAND, QUERY, STALE] = [1 << 3, 2 << 3, (3 << 3) | 2, (4 << 3) | 2, 5 << 3];
+
+/** Gives the bytes of one write. The generated code would allocate twice for each call, and copy each body twice more. */
+export function frameCalls(calls: [tag: number, call: Call][]): Uint8Array {
+  const out = Buffer.allocUnsafe(calls.reduce((sum, [, { body }]) => sum + MAX_HEAD_BYTES + body.length, 0));
   let at = 0;
-  for (const message of messages) {
-    let length = message.length;
-    for (; length >= 0x80; length >>>= 7) out[at++] = length | 0x80;
-    out[at++] = length;
-    out.set(message, at);
-    at += message.length;
+  for (const [tag, { kind, slot, body }] of calls) {
+    const head = [TAG, tag, SLOT, slot, STALE, kind === "stale query" ? 1 : 0, kind === "command" ? COMMAND : QUERY, body.length];
+    for (let number of [head.reduce((sum, each) => sum + varintBytes(each), body.length), ...head]) {
+      for (; number >= 0x80; number = Math.floor(number / 0x80)) out[at++] = 0x80 + (number % 0x80);
+      out[at++] = number;
+    }
+    out.set(body, at);
+    at += body.length;
   }
   return out.subarray(0, at);
+}
+
+function varintBytes(number: number): number {
+  return number < 0x80 ? 1 : 1 + varintBytes(Math.floor(number / 0x80));
 }
 
 /** Cuts a stream of bytes into messages. */

@@ -8,7 +8,7 @@ import { ignore, onAbort, within } from "../async.js";
 import { invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import { AnswerSchema, type Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
-import { frame, FrameReader, SLOW_PING } from "./frames.js";
+import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
 
 const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
@@ -50,7 +50,7 @@ export class Link {
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
   #early: Answer[] = [];
-  #out: Uint8Array[] = [];
+  #out: [tag: number, call: Call][] = [];
   #beats = 0;
   #silentBeats = 0;
 
@@ -104,8 +104,8 @@ export class Link {
     if (this.#socket.closed) queueMicrotask(onBroken);
   }
 
-  send(message: Uint8Array): void {
-    if (this.#out.push(message) === 1) setImmediate(() => this.#socket.write(frame(this.#out.splice(0))));
+  send(tag: number, call: Call): void {
+    if (this.#out.push([tag, call]) === 1) setImmediate(() => this.#socket.write(frameCalls(this.#out.splice(0))));
   }
 
   close(): void {
