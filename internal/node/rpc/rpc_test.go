@@ -238,7 +238,7 @@ func TestFirstMistakesWithCurlAreExplained(t *testing.T) {
 		want       string
 		status     int
 	}{
-		{"/", "", nil, "/keelson.v1.SERVICE/METHOD", http.StatusNotFound},
+		{"/keys", "", nil, "/keelson.v1.SERVICE/METHOD", http.StatusNotFound},
 		{"/keelson.v1.Keys/Get", "application/x-www-form-urlencoded", strings.NewReader("{}"), "application/json", http.StatusBadRequest},
 		{"/keelson.v1.Keys/Put", "application/json", strings.NewReader(huge), "too_large", http.StatusBadRequest},
 		{"/keelson.v1.Keys/Put", "application/json", io.MultiReader(strings.NewReader(huge)), "larger than", http.StatusTooManyRequests}, // of unknown length
