@@ -201,6 +201,12 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.press("Redrive all")
 	s.press("Redrive")
 	s.see("1 job redriven.", "Ready 1", "No job has used up its attempts.")
+	emails := keelson.NewQueue[string]("emails")
+	s.check(emails.SetLimit(t.Context(), s.client, keelson.Limit{Key: "acme", Concurrency: 1}))
+	for range 3 {
+		s.check(emails.Push(s.now, "hello", keelson.PushOptions{FairnessKey: "acme"}).Err())
+	}
+	s.see("Held by a limit 2", "acme 1 at once 1 2")
 
 	events := keelson.NewStreams[string]("")
 	s.check(events.Append(s.now, "events", "one", "two", "three").Err())
@@ -216,6 +222,8 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.see("four")
 	s.press("billing")
 	s.see("events m1 1 4 3")
+	s.open("stream", "name", "events", "offset", "2")
+	s.see("Records from offset 2", "three", "four", "no:two")
 
 	for i := range 60 {
 		s.check(keelson.NewKeys[int]("k").Put(s.now, fmt.Sprint(100+i), i))

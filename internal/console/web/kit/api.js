@@ -3,6 +3,8 @@
 import { word } from "./format.js";
 
 const rights = ["monitor", "read", "write", "worker", "admin"];
+// A node gives up on a call after 10 s. One that is silent for longer than this is frozen or cut off.
+const patienceMs = 15_000;
 
 export const session = {
   get token() {
@@ -40,7 +42,8 @@ export const latin1 = (text) => Array.from(new TextEncoder().encode(text), (byte
 const sentence = (message) => `${message[0].toUpperCase()}${message.slice(1).replace(/ \(\w+, (not applied|outcome unknown)\)$/, "")}.`;
 
 // call throws an Error with the stable code, and with whether the request may have been applied all the same.
-export async function call(method, request, namespace, signal) {
+export async function call(method, request, namespace, leaving) {
+  const signal = AbortSignal.any([leaving, AbortSignal.timeout(patienceMs + (request.waitMs ?? 0))]);
   const headers = { "Content-Type": "application/json", "Keelson-Namespace": latin1(namespace) };
   if (session.token) headers.Authorization = `Bearer ${latin1(session.token)}`;
   let response, body;

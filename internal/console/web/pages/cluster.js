@@ -14,11 +14,12 @@ export function cluster(page) {
   const samples = new Samples();
   let before, nodeCount = 0;
   const draw = async () => {
+    const at = performance.now(); // The nodes that answer do so at once, however long a silent one holds the rest up.
     const { layout = {}, nodes = [], operations } = await page.call("Cluster/Status", {});
     const replicas = nodes.flatMap(({ node, replicas = [] }) => replicas.map((replica) => ({ ...replica, node: node.id })));
     const byPartition = Map.groupBy(replicas, (replica) => num(replica.partition));
     const partitions = (layout.partitions ?? []).map((partition) => survey(partition, byPartition.get(num(partition.id)) ?? []));
-    const now = { at: performance.now(), work: new Map(replicas.map((r) => [`${r.node}/${r.partition}`, r.led ?? {}])) };
+    const now = { at, work: new Map(replicas.map((r) => [`${r.node}/${r.partition}`, r.led ?? {}])) };
     if (before) samples.add(between(before, now));
     [before, nodeCount] = [now, nodes.length];
     return [
@@ -112,8 +113,8 @@ const nodeColumns = [
   ["Address", ({ node }) => h("code", node.addr)],
   ["Zone", ({ node }) => node.zone ?? "–"],
   ["State", nodeState, "wide"],
-  ["Replicas", ({ replicas = [] }) => replicas.length, "number"],
-  ["Leads", ({ replicas = [] }) => replicas.filter((r) => r.role === "leader").length, "number"],
+  ["Replicas", ({ replicas = [], error }) => (error ? "–" : replicas.length), "number"],
+  ["Leads", ({ replicas = [], error }) => (error ? "–" : replicas.filter((r) => r.role === "leader").length), "number"],
 ];
 
 const operationColumns = [
