@@ -43,10 +43,11 @@ lint: ## Run the linters
 vuln: ## Look for known vulnerabilities in the code that is called; it fetches their database
 	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
 
-generate: ## Rebuild the code that comes from .proto files
+generate: ## Rebuild what comes from .proto files, and the references in docs/
 	go tool -modfile=tools/buf/go.mod buf generate
 	tools/typescript install
 	go tool -modfile=tools/buf/go.mod buf generate --template sdk/typescript/buf.gen.yaml
+	go test ./internal/cli -run Reference -update
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*##' Makefile | sed 's/:.*## /\t/' | expand -t 12

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"go/ast"
 	"go/constant"
@@ -12,6 +13,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
 func readDoc(t *testing.T, name string) string {
@@ -74,4 +78,33 @@ func spell(limit *types.Const) string {
 		}
 	}
 	return fmt.Sprint(value)
+}
+
+func TestTheOpenAPIFileHasEveryMethodAndField(t *testing.T) {
+	var doc struct {
+		Paths      map[string]any
+		Components struct {
+			Schemas map[protoreflect.FullName]struct{ Properties map[string]any }
+		}
+	}
+	if err := json.Unmarshal([]byte(readDoc(t, "openapi.json")), &doc); err != nil {
+		t.Fatal(err)
+	}
+	protoregistry.GlobalFiles.RangeFilesByPackage("keelson.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				method := service.Methods().Get(j)
+				if path := fmt.Sprintf("/%s/%s", service.FullName(), method.Name()); doc.Paths[path] == nil && !method.IsStreamingServer() && !method.IsStreamingClient() {
+					t.Errorf("docs/openapi.json lacks %s: run `make generate`", path)
+				}
+			}
+		}
+		return true
+	})
+	for name, schema := range doc.Components.Schemas {
+		if message, err := protoregistry.GlobalTypes.FindMessageByName(name); err == nil && message.Descriptor().Fields().Len() != len(schema.Properties) {
+			t.Errorf("docs/openapi.json has other fields in %s: run `make generate`", name)
+		}
+	}
 }
