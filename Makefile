@@ -1,4 +1,4 @@
-.PHONY: build chaos demo sim sim-replay mutants test lint vuln generate typescript help
+.PHONY: build chaos demo sim sim-replay mutants save-format test lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -34,6 +34,9 @@ mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 
 typescript: ## Install what sdk/typescript needs, and compile it
 	tools/typescript
+
+save-format: ## Save logs and snapshots of the newest format for the tests: once, when it is released
+	go test ./internal/format -count=1 -run='^TestTheScript' -save
 
 lint: ## Run the linters
 	go tool -modfile=tools/lint/go.mod golangci-lint run
