@@ -5,12 +5,13 @@
 //
 //	var Capacity = keelson.NewKeys[int]("capacity/")
 //
-//	client, err := keelson.Connect(ctx, keelson.Options{})
+//	client, err := keelson.Connect(ctx)
 //	...
 //	err = Capacity.Put(client.With(ctx), "truck-7", 24)
 //
 // Every call is retried, through any node, until its context ends, and applies at most once. See
-// [Error] for what a failure tells you.
+// [Error] for what a failure tells you. A struct of options that comes last may be left out. If
+// there are several, only the last counts.
 //
 // # Data
 //
@@ -66,6 +67,14 @@ type Options struct {
 	Tracing trace.TracerProvider
 }
 
+// lastOf is the options that count, of those that a call was given.
+func lastOf[T any](options []T) (last T) {
+	if len(options) > 0 {
+		last = options[len(options)-1]
+	}
+	return last
+}
+
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	driver    *driver.Driver
@@ -76,7 +85,8 @@ type Client struct {
 
 // Connect returns once it has reached a node. It keeps trying until ctx ends, or for ten seconds
 // if ctx has no deadline, but not with the wrong certificates. The Client outlives ctx.
-func Connect(ctx context.Context, opts Options) (*Client, error) {
+func Connect(ctx context.Context, options ...Options) (*Client, error) {
+	opts := lastOf(options)
 	addrs := driver.ParseAddrs(cmp.Or(opts.Addr, os.Getenv("KEELSON_ADDR"), api.DefaultAddr))
 	harness := worker.HarnessOf(ctx)
 	reach, err := trust.NewClient(opts.Token, opts.CA, opts.Certs)

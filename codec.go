@@ -10,10 +10,10 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// Encoder is a type that brings its own stored form in place of JSON, for speed or size. It is
+// Codec is a type that brings its own stored form in place of JSON, for speed or size. It is
 // used wherever the SDK stores a value, so DecodeKeelson must go on reading what older code wrote.
 // Its methods are looked for on the pointer to the type.
-type Encoder interface {
+type Codec interface {
 	EncodeKeelson() ([]byte, error)
 	// DecodeKeelson must copy whatever it keeps of data.
 	DecodeKeelson(data []byte) error
@@ -22,7 +22,7 @@ type Encoder interface {
 // nothing is the JSON of struct{}, the result of most steps.
 const nothing = "{}"
 
-// encode stores []byte and string as they are, an Encoder as it likes, and everything else as JSON.
+// encode stores []byte and string as they are, a Codec as it likes, and everything else as JSON.
 // The commonest JSON, a counter or nothing, it writes without reflection.
 func encode[T any](value T) ([]byte, error) {
 	switch raw := any(&value).(type) {
@@ -34,7 +34,7 @@ func encode[T any](value T) ([]byte, error) {
 		return []byte(nothing), nil
 	case *int64:
 		return strconv.AppendInt(nil, *raw, 10), nil
-	case Encoder:
+	case Codec:
 		data, err := raw.EncodeKeelson()
 		if err != nil {
 			return nil, invalidf("a %T cannot be stored: %v", value, err)
@@ -57,7 +57,7 @@ func decode[T any](data []byte) (value T, err error) {
 		*raw = bytes.Clone(data)
 	case *string:
 		*raw = string(data)
-	case Encoder:
+	case Codec:
 		err = raw.DecodeKeelson(data)
 	case *struct{}:
 		if len(data) > 0 && string(data) != nothing { // in TypeScript, nothing is no bytes

@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"errors"
+	"math"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
@@ -90,4 +91,12 @@ func (e *Error) outcome() error {
 
 func invalidf(format string, args ...any) error {
 	return publicError(api.Errorf(api.Code_CODE_INVALID, format, args...))
+}
+
+// checkCount refuses a number that the wire would turn into another.
+func checkCount(what string, n int) error {
+	if n < 0 || n > math.MaxInt32 {
+		return invalidf("%s is %d, and must be from 0 to %d", what, n, math.MaxInt32)
+	}
+	return nil
 }

@@ -47,7 +47,7 @@ func ExampleKeys() {
 	err := capacity.AddWithin(client.With(ctx), "truck-9", -3, 0, 24).Err()
 	fmt.Println(errors.Is(err, keelson.ErrOutOfBounds), errors.Is(err, keelson.ErrNotApplied))
 
-	for truck, err := range capacity.Scan(ctx, client, keelson.ScanOptions{}) {
+	for truck, err := range capacity.Scan(ctx, client) {
 		exitOn(err)
 		fmt.Println(truck.Key, truck.Value)
 	}
@@ -63,7 +63,7 @@ func ExampleKeys_Watch() {
 	defer stop()
 	ports := keelson.NewKeys[string]("ports/")
 
-	watch, err := ports.Watch(ctx, client, keelson.WatchOptions{})
+	watch, err := ports.Watch(ctx, client)
 	exitOn(err)
 	exitOn(ports.Put(client.With(ctx), "bergen", "closed"))
 
@@ -84,7 +84,7 @@ func ExampleStreams() {
 
 	exitOn(events.Append(client.With(ctx), "acme", Event{"b1", "reserved"}, Event{"b1", "paid"}).Err())
 
-	for record, err := range events.Read(ctx, client, "acme", keelson.ReadOptions{}) {
+	for record, err := range events.Read(ctx, client, "acme") {
 		exitOn(err)
 		fmt.Println(record.Offset, record.Value.What)
 	}
@@ -115,7 +115,7 @@ func ExampleQueue_Consume() {
 	client, stop := exampleClient()
 	defer stop()
 	emails := keelson.NewQueue[string]("emails")
-	exitOn(emails.Push(client.With(ctx), "ada@example.com", keelson.PushOptions{}).Err())
+	exitOn(emails.Push(client.With(ctx), "ada@example.com").Err())
 
 	exitOn(emails.Consume(ctx, client, keelson.ConsumeOptions{}, func(_ context.Context, job keelson.Job[string]) error {
 		fmt.Println("attempt", job.Attempt, "to write to", job.Payload)
@@ -134,7 +134,7 @@ func ExampleClient_Transact() {
 	exitOn(capacity.Put(client.With(ctx), "{truck-7}", 24))
 	exitOn(loads.Push(client.With(ctx), 4, keelson.PushOptions{Route: "truck-7"}).Err())
 
-	job, err := loads.Pop(ctx, client, keelson.PopOptions{})
+	job, err := loads.Pop(ctx, client)
 	exitOn(err)
 	exitOn(client.Transact(ctx, func(tx *keelson.Tx) error {
 		free, err := capacity.Get(tx, "{truck-7}")

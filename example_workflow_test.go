@@ -12,7 +12,7 @@ import (
 // exampleWorker is a client and a running worker, to which handle has given its workflows.
 func exampleWorker(handle func(*keelson.Worker)) (ctx context.Context, client *keelson.Client, stop func()) {
 	client, closeClient := exampleClient()
-	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(client)
 	handle(worker)
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
@@ -40,7 +40,7 @@ func ExampleCommit() {
 	defer stop()
 
 	fmt.Println(load.Execute(ctx, client, "load-1", 4))
-	for notice, err := range notices.Follow(ctx, client, "{acme}", keelson.ReadOptions{}) {
+	for notice, err := range notices.Follow(ctx, client, "{acme}") {
 		fmt.Println(notice.Value, err)
 		break
 	}
@@ -97,8 +97,8 @@ func ExampleSignal_Wait() {
 	})
 	defer stop()
 
-	exitOn(offer.Start(client.With(ctx), "offer-1", time.Hour, keelson.StartOptions{}).Err())
-	exitOn(accepted.Send(client.With(ctx), "offer-1", "Northway", keelson.SignalOptions{}).Err())
+	exitOn(offer.Start(client.With(ctx), "offer-1", time.Hour).Err())
+	exitOn(accepted.Send(client.With(ctx), "offer-1", "Northway").Err())
 	fmt.Println(offer.Await(ctx, client, "offer-1"))
 	fmt.Println(offer.Execute(ctx, client, "offer-2", time.Millisecond))
 	// Output:
@@ -132,7 +132,7 @@ func ExampleWorkflow_StartChild() {
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		leg.Handle(w, func(_ *keelson.Run, town string) (string, error) { return "arrived in " + town, nil })
 		trip.Handle(w, func(run *keelson.Run, town string) (string, error) {
-			child, err := leg.StartChild(run, "first leg", run.ID()+"/1", town, keelson.StartOptions{})
+			child, err := leg.StartChild(run, "first leg", run.ID()+"/1", town)
 			if err != nil {
 				return "", err
 			}

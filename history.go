@@ -47,8 +47,8 @@ type EffectRecord struct {
 	JobIDs []string
 }
 
-// History fails with ErrNotFound as DescribeRun does.
-func (c *Client) History(ctx context.Context, id string) (*History, error) {
+// RunHistory fetches all that a run has recorded. It fails with ErrNotFound as [Client.DescribeRun] does.
+func (c *Client) RunHistory(ctx context.Context, id string) (*History, error) {
 	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id}}})
 	if err != nil {
 		return nil, err

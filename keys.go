@@ -133,7 +133,8 @@ type ScanOptions struct {
 
 // Scan yields keys in name order, from all partitions, fetching a page at a time. It is not a
 // snapshot: each key is as it was when its page was read. An error is the last thing yielded.
-func (k Keys[T]) Scan(ctx context.Context, c *Client, opts ScanOptions) iter.Seq2[Entry[T], error] {
+func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) iter.Seq2[Entry[T], error] {
+	opts := lastOf(options)
 	return func(yield func(Entry[T], error) bool) {
 		scan := &api.Scan{Prefix: k.prefix + opts.Prefix, Limit: api.MaxPage}
 		if opts.After != "" {
@@ -175,7 +176,8 @@ type Watch[T any] struct {
 
 // Watch returns a Watch that will see every change made after this call has returned. To keep a
 // copy of some keys, call Watch, then Scan, then apply the changes whose versions are newer.
-func (k Keys[T]) Watch(ctx context.Context, c *Client, opts WatchOptions) (*Watch[T], error) {
+func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) (*Watch[T], error) {
+	opts := lastOf(options)
 	key, prefix := k.prefix+opts.Prefix, true
 	if opts.Key != "" {
 		key, prefix = k.prefix+opts.Key, false

@@ -101,18 +101,6 @@ func TestAWatchSeesPutsDeletesAndExpiriesAndResumes(t *testing.T) {
 	f.fails(errorOf(gathered(watch.Changes(ended), func(keelson.Change[int]) int { return 0 })), context.Canceled)
 }
 
-func TestStatusAndSettings(t *testing.T) {
-	f := newFixture(t, nodetest.Options{Nodes: 3, Partitions: 2})
-	f.fails(errorOf(f.client.Configure(f.ctx, keelson.Settings{WatchWindow: time.Millisecond})), keelson.ErrInvalid, keelson.ErrNotApplied)
-	f.cluster.Stop(0)
-	want := keelson.Settings{WatchWindow: time.Hour, IdempotencyRetention: 24 * time.Hour, RunRetention: 24 * time.Hour, StreamRetention: -1}
-	f.gives(want)(f.client.Configure(f.ctx, keelson.Settings{WatchWindow: time.Hour}))
-	status, err := f.client.Status(f.ctx)
-	if f.ok(err); status.Partitions != 2 || len(status.Nodes) != 3 || status.Nodes[0].Problem == "" {
-		t.Errorf("with node 1 down, the status is %+v", status)
-	}
-}
-
 func TestAMinorityRefusesWritesUntilTheMajorityIsBack(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Nodes: 3})
 	visits := keelson.NewKeys[int]("")

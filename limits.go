@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -17,11 +18,11 @@ type Limit struct {
 	EachKey bool
 	// Concurrency is how many jobs may be leased, or runs may have begun and not ended, at once. A job
 	// that becomes a run counts until that run ends. 0 is any number.
-	Concurrency uint32
+	Concurrency int
 	// Rate is how many may be leased, or may begin, in a second. 0 is any number.
 	Rate float64
 	// Burst is how many may go at once in spite of Rate. The default is one, plus what Rate allows in 100 ms.
-	Burst uint32
+	Burst int
 }
 
 // SetLimit replaces the queue's limit with the same Key and EachKey, or with neither Concurrency nor Rate
@@ -36,9 +37,12 @@ func (wf Workflow[In, Out]) SetLimit(ctx context.Context, c *Client, limit Limit
 }
 
 func (c *Client) setLimit(ctx context.Context, l LimitInfo) error {
+	if err := cmp.Or(checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst)); err != nil {
+		return err
+	}
 	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.Limit{
 		Scope:       &api.LimitScope{Queue: l.Queue, Workflow: l.Workflow, Key: l.Key, EachKey: l.EachKey},
-		Concurrency: l.Concurrency, Rate: l.Rate, Burst: l.Burst,
+		Concurrency: uint32(l.Concurrency), Rate: l.Rate, Burst: uint32(l.Burst),
 	}))
 }
 
@@ -50,7 +54,7 @@ type LimitInfo struct {
 
 func limitInfoOf(l *api.Limit) LimitInfo {
 	s := l.GetScope()
-	return LimitInfo{s.GetQueue(), s.GetWorkflow(), Limit{s.GetKey(), s.GetEachKey(), l.GetConcurrency(), l.GetRate(), l.GetBurst()}}
+	return LimitInfo{s.GetQueue(), s.GetWorkflow(), Limit{s.GetKey(), s.GetEachKey(), int(l.GetConcurrency()), l.GetRate(), int(l.GetBurst())}}
 }
 
 // Limits yields the namespace's limits, by name and key. An error is the last thing yielded.
@@ -64,8 +68,8 @@ func (c *Client) Limits(ctx context.Context) iter.Seq2[LimitInfo, error] {
 	}
 }
 
-// Usage counts the work under one limit, or for a limit on each key that of one Key.
-type Usage struct {
+// LimitUsage counts the work under one limit, or for a limit on each key that of one Key.
+type LimitUsage struct {
 	LimitInfo
 	// Active work has been let through and has not ended. Held work waits to be let through.
 	Active, Held uint64
@@ -73,19 +77,21 @@ type Usage struct {
 	AtConcurrency, AtRate bool
 }
 
-// UsageFilter chooses one queue or workflow, and whether only limits that hold work back are wanted.
+// LimitUsageFilter chooses one queue or workflow, and whether only limits that hold work back are wanted.
 // The zero value is all that have work.
-type UsageFilter struct {
+type LimitUsageFilter struct {
 	Queue, Workflow string
 	Held            bool
 }
 
-// Usage yields in the order of [Client.Limits]. An error is the last thing yielded.
-func (c *Client) Usage(ctx context.Context, filter UsageFilter) iter.Seq2[Usage, error] {
-	return func(yield func(Usage, error) bool) {
+// LimitUsage yields how much work each limit has let through and holds back, in the order of
+// [Client.Limits]. An error is the last thing yielded.
+func (c *Client) LimitUsage(ctx context.Context, filters ...LimitUsageFilter) iter.Seq2[LimitUsage, error] {
+	filter := lastOf(filters)
+	return func(yield func(LimitUsage, error) bool) {
 		list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
 		for u, err := range c.driver.Usages(ctx, c.namespace, list) {
-			usage := Usage{LimitInfo: limitInfoOf(u.GetLimit()), Active: u.GetActive(), Held: u.GetHeld(),
+			usage := LimitUsage{LimitInfo: limitInfoOf(u.GetLimit()), Active: u.GetActive(), Held: u.GetHeld(),
 				AtConcurrency: u.GetCause() == api.Usage_CAUSE_CONCURRENCY, AtRate: u.GetCause() == api.Usage_CAUSE_RATE}
 			if !yield(usage, publicError(err)) {
 				return

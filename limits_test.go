@@ -11,10 +11,10 @@ import (
 )
 
 // awaitUsage returns once these are the limits that hold work back.
-func (f fixture) awaitUsage(want ...keelson.Usage) {
+func (f fixture) awaitUsage(want ...keelson.LimitUsage) {
 	f.Helper()
 	for {
-		got, err := gathered(f.client.Usage(f.ctx, keelson.UsageFilter{Held: true}), func(u keelson.Usage) keelson.Usage { return u })
+		got, err := gathered(f.client.LimitUsage(f.ctx, keelson.LimitUsageFilter{Held: true}), func(u keelson.LimitUsage) keelson.LimitUsage { return u })
 		if f.ok(err); reflect.DeepEqual(got, want) {
 			return
 		}
@@ -44,7 +44,7 @@ func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testin
 	for left := uint64(jobs); left > jobs-3; left-- {
 		job := received(f, popped)
 		f.awaitCounts(keelson.QueueInfo{Leased: 1, Held: left - 1})
-		f.awaitUsage(keelson.Usage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
+		f.awaitUsage(keelson.LimitUsage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
 		f.ok(job.Ack(f.now))
 	}
 	f.ok(chores.SetLimit(f.ctx, f.client, keelson.Limit{}))
@@ -67,7 +67,7 @@ func TestARunSaysWhichLimitHoldsItAndOtherKeysGoAhead(t *testing.T) {
 	start("other", "zenith")
 	f.gives(7)(errand.Await(f.ctx, f.client, "other"))
 	limit := keelson.LimitInfo{Workflow: "errand", Limit: keelson.Limit{Key: "acme", Rate: 0.0001}}
-	f.awaitUsage(keelson.Usage{LimitInfo: limit, Held: 1, AtRate: true})
+	f.awaitUsage(keelson.LimitUsage{LimitInfo: limit, Held: 1, AtRate: true})
 	info, err := f.client.DescribeRun(f.ctx, "second")
 	f.gives([]any{keelson.RunWaiting, &limit})([]any{info.Status, info.HeldBy}, err)
 

@@ -106,7 +106,8 @@ type RunFilter struct {
 }
 
 // Runs yields runs from all partitions, the newest first. An error is the last thing yielded.
-func (c *Client) Runs(ctx context.Context, filter RunFilter) iter.Seq2[RunInfo, error] {
+func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunInfo, error] {
+	filter := lastOf(filters)
 	return func(yield func(RunInfo, error) bool) {
 		status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
 		if !known && filter.Status != "" {
@@ -159,22 +160,23 @@ func (c *Client) control(ctx context.Context, control *api.Control) error {
 //
 // The fork takes over the effects of the steps that it copies, and their compensations. If there
 // are any, a paused source is terminated, which undoes nothing, and no other fork of it may copy one.
-func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep uint32) error {
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: &api.Fork{RunId: id, NewRunId: newID, FromStep: fromStep}}}, nil).err
+func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep int) error {
+	fork := &api.Fork{RunId: id, NewRunId: newID, FromStep: uint32(fromStep)}
+	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: fork}}, checkCount("fromStep", fromStep)).err
 }
 
-// Schedule is what [Workflow.Schedule] has set up.
-type Schedule struct {
+// ScheduleInfo is what [Workflow.Schedule] has set up.
+type ScheduleInfo struct {
 	Name, Cron, Workflow string
 	NextAt               time.Time
 }
 
 // Schedules yields all schedules in name order. An error is the last thing yielded.
-func (c *Client) Schedules(ctx context.Context) iter.Seq2[Schedule, error] {
-	return func(yield func(Schedule, error) bool) {
+func (c *Client) Schedules(ctx context.Context) iter.Seq2[ScheduleInfo, error] {
+	return func(yield func(ScheduleInfo, error) bool) {
 		for entry, err := range c.driver.Schedules(ctx, c.namespace, &api.ListSchedules{}) {
 			s := entry.GetSchedule()
-			if !yield(Schedule{s.GetName(), s.GetCron(), s.GetWorkflow(), timeOf(entry.GetNextAtMs())}, publicError(err)) {
+			if !yield(ScheduleInfo{s.GetName(), s.GetCron(), s.GetWorkflow(), timeOf(entry.GetNextAtMs())}, publicError(err)) {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,16 +59,18 @@ type PushOptions struct {
 	// Ready jobs of one priority take turns by FairnessKey, so that one tenant cannot starve the rest.
 	FairnessKey string
 	// MaxAttempts is how many leases may end without an ack before the job is a dead letter. The default is 10.
-	MaxAttempts uint32
+	MaxAttempts int
 	// RunID names the run that the job becomes, if a worker starts workflows from this queue.
 	RunID string
 }
 
 // Push adds a job. The result is its id.
-func (q Queue[T]) Push(s Scope, payload T, opts PushOptions) Result[string] {
+func (q Queue[T]) Push(s Scope, payload T, options ...PushOptions) Result[string] {
+	opts := lastOf(options)
 	data, err := encode(payload)
+	err = cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))
 	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: millis(opts.Delay), Priority: uint32(opts.Priority),
-		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: opts.MaxAttempts, RunId: opts.RunID}
+		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: uint32(opts.MaxAttempts), RunId: opts.RunID}
 	return Result[string]{s.apply(&api.Effect{Kind: &api.Effect_Push{Push: push}}, err)}
 }
 
@@ -82,8 +85,8 @@ type PopOptions struct {
 // Pop waits until a job is ready in any partition, and leases it. Most programs want [Queue.Consume].
 // It passes over a job whose lease ran out on its way here, so ask for far more than a round trip.
 // If the payload is not a T, the job comes with the error, so that it can be released.
-func (q Queue[T]) Pop(ctx context.Context, c *Client, opts PopOptions) (job Job[T], err error) {
-	jobs, err := q.pop(ctx, c, opts, 1)
+func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (job Job[T], err error) {
+	jobs, err := q.pop(ctx, c, lastOf(options), 1)
 	if err == nil {
 		err = job.fill(jobs[0])
 	}
@@ -98,7 +101,8 @@ func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int
 
 // PopFrom leases a ready job of one route, without waiting: the result is ErrNoJob if there is
 // none. In a Tx the route may be left out, and is then that of the other names.
-func (q Queue[T]) PopFrom(s Scope, opts PopOptions) Result[Job[T]] {
+func (q Queue[T]) PopFrom(s Scope, options ...PopOptions) Result[Job[T]] {
+	opts := lastOf(options)
 	var err error
 	if _, direct := s.(Direct); direct && opts.Route == "" {
 		err = invalidf("PopFrom needs a route outside a Tx: use Pop to take a job from anywhere")
@@ -146,7 +150,7 @@ type QueueInfo struct {
 	Waiting uint64
 	Leased  uint64
 	Dead    uint64
-	// Held jobs wait for a [Limit]. [Client.Usage] says whose they are.
+	// Held jobs wait for a [Limit]. [Client.LimitUsage] says whose they are.
 	Held uint64
 }
 
@@ -156,9 +160,9 @@ func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 	return QueueInfo{info.GetReady(), info.GetWaiting(), info.GetLeased(), info.GetDead(), info.GetHeld()}, publicError(err)
 }
 
-// Dead yields the jobs that have used up their attempts. They have no lease. One whose payload is
+// DeadLetters yields the jobs that have used up their attempts. They have no lease. One whose payload is
 // not a T comes with an error, and the loop may go on. Any other error is the last thing yielded.
-func (q Queue[T]) Dead(ctx context.Context, c *Client) iter.Seq2[Job[T], error] {
+func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], error] {
 	return func(yield func(Job[T], error) bool) {
 		for raw, err := range c.driver.DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
 			var job Job[T]

@@ -43,7 +43,7 @@ func TestAJobsLifeFromPushThroughDeadLetterToAck(t *testing.T) {
 	f.fails(first.Ack(f.now), keelson.ErrLeaseLost)
 	f.fails(first.Extend(f.now, time.Hour), keelson.ErrLeaseLost)
 	f.ok(second.Release(f.now, nil))
-	f.gives([]string{id})(gathered(chores.Dead(f.ctx, f.client), func(job keelson.Job[int]) string { return job.ID }))
+	f.gives([]string{id})(gathered(chores.DeadLetters(f.ctx, f.client), func(job keelson.Job[int]) string { return job.ID }))
 	f.gives(1)(chores.Redrive(f.ctx, f.client, id))
 	f.ok(pop().Ack(f.now))
 	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))
@@ -117,7 +117,7 @@ func TestConsumeMakesDeadLettersOfErrorsPanicsAndBadPayloads(t *testing.T) {
 		})
 	})
 	f.awaitCounts(keelson.QueueInfo{Dead: 3})
-	causes, err := gathered(keelson.NewQueue[string]("chores").Dead(f.ctx, f.client), func(job keelson.Job[string]) string { return job.LastError })
+	causes, err := gathered(keelson.NewQueue[string]("chores").DeadLetters(f.ctx, f.client), func(job keelson.Job[string]) string { return job.LastError })
 	if f.ok(err); causes[0] != "one" || causes[1] != "panic: two" || !strings.Contains(causes[2], `"four" is not a int`) {
 		t.Errorf("the causes are %q", causes)
 	}

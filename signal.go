@@ -28,7 +28,8 @@ type SignalOptions struct {
 }
 
 // Send gives a run the signal. The result is false if it was a duplicate, or if the run had ended.
-func (sig Signal[T]) Send(s Scope, runID string, payload T, opts SignalOptions) Result[bool] {
+func (sig Signal[T]) Send(s Scope, runID string, payload T, options ...SignalOptions) Result[bool] {
+	opts := lastOf(options)
 	data, err := encode(payload)
 	signal := &api.Signal{RunId: runID, Name: sig.name, Payload: data, Key: opts.Key, BeforeStart: opts.BeforeStart}
 	return Result[bool]{s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: signal}}, err)}

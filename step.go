@@ -24,10 +24,7 @@ type StepOptions struct {
 }
 
 func policyOf(options []StepOptions) worker.Policy {
-	var opts StepOptions
-	if len(options) > 0 {
-		opts = options[len(options)-1]
-	}
+	opts := lastOf(options)
 	first := cmp.Or(max(opts.FirstDelay, 0), 100*time.Millisecond)
 	return worker.Policy{
 		Timeout:     cmp.Or(max(opts.Timeout, 0), 30*time.Second),
@@ -43,14 +40,14 @@ func policyOf(options []StepOptions) worker.Policy {
 // fn runs again after a conflict or a crash, or if it has read a busy key, and not at all at a replay.
 // So it must do nothing but use tx, and hand everything back through its result. That may be the
 // [Result] of one of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
-func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...StepOptions) (T, error) {
+func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ...StepOptions) (T, error) {
 	var tx *Tx
 	defer func() {
 		if tx != nil {
 			tx.seat.Leave()
 		}
 	}()
-	event := run.branch.Commit(name, policyOf(opts), func(ctx context.Context, slot uint32) worker.Attempt {
+	event := run.branch.Commit(name, policyOf(options), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
 			tx = newTx(ctx, run.client, true)
 		}
@@ -81,8 +78,8 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), opts ...St
 //
 // ctx ends at the attempt's time-out, and about a second after the worker has lost the run, as to a
 // terminate or a pause. A cancel lets the attempt finish, so that its result can be compensated.
-func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), opts ...StepOptions) (T, error) {
-	return outcomeOf[T](run, run.branch.Call(name, policyOf(opts), func(ctx context.Context, key string) worker.Attempt {
+func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
+	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
 		return attemptOf(encoded(fn(ctx, key)))
 	}))
 }

@@ -62,14 +62,14 @@ type ReadOptions struct {
 }
 
 // Read yields a stream's records in order, until it has caught up. An error is the last thing yielded.
-func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, opts ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, opts, false)
+func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
+	return st.records(ctx, c, stream, lastOf(options), false)
 }
 
 // Follow is Read, but then waits for new records until ctx ends. It fetches more only when the loop
 // asks for more, so a slow reader piles nothing up.
-func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, opts ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, opts, true)
+func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
+	return st.records(ctx, c, stream, lastOf(options), true)
 }
 
 func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opts ReadOptions, follow bool) iter.Seq2[Record[T], error] {

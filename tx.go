@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"strconv"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
@@ -84,7 +85,7 @@ var onceKeys = NewKeys[string]("keelson.once/")
 // under "keelson.once/", for as long as those of [Direct.Once].
 func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn func(tx *Tx) error) (applied bool, err error) {
 	// Direct.Once would not do: it answers only the very same command, and keeps a conflict as its answer.
-	keep := settingsOf(c.driver.Layout().GetSettings()).IdempotencyRetention
+	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
 	err = c.Transact(ctx, func(tx *Tx) error {
 		if applied = onceKeys.WithTTL(keep).Create(tx, idempotencyKey, "") == nil; !applied {
 			return nil // any error but a conflict has already failed tx
@@ -146,7 +147,7 @@ func (tx *Tx) Context() context.Context { return tx.hints.ctx }
 func (tx *Tx) Outbox() Scope { return outbox{tx} }
 
 // Undelivered has a dead letter for each write from an outbox that failed when it arrived, such as
-// an add to a key that holds no number. List them with [Queue.Dead]: LastError says what went
+// an add to a key that holds no number. List them with [Queue.DeadLetters]: LastError says what went
 // wrong, and the payload is the write as an encoded [api.Effect]. Nothing applies it later. Once it
 // is dealt with, redrive, pop and ack it.
 var Undelivered = NewQueue[[]byte](api.UndeliveredQueue)

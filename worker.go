@@ -41,7 +41,8 @@ type Worker struct {
 
 // NewWorker makes a worker that uses the client's connection and namespace. One that is only for
 // [Worker.Replay] needs no client.
-func NewWorker(client *Client, opts WorkerOptions) *Worker {
+func NewWorker(client *Client, options ...WorkerOptions) *Worker {
+	opts := lastOf(options)
 	host, _ := os.Hostname()
 	return &Worker{client: client, config: worker.Config{
 		Name:     cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
@@ -90,7 +91,7 @@ func (w *Worker) Run(ctx context.Context) error {
 // against live runs before deploying it. It starts no step's code, and needs no cluster.
 func (w *Worker) Replay(history *History) error {
 	if history.record == nil {
-		return errors.New("the history is empty: get one from Client.History, or decode one from JSON")
+		return errors.New("the history is empty: get one from Client.RunHistory, or decode one from JSON")
 	}
 	return worker.Replay(w.config.Handlers, history.record)
 }

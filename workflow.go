@@ -85,8 +85,8 @@ type StartOptions struct {
 
 // Start begins a run, unless one with this id exists, so it is safe to repeat. The result tells
 // whether it did.
-func (wf Workflow[In, Out]) Start(s Scope, id string, input In, opts StartOptions) Result[bool] {
-	return Result[bool]{s.apply(wf.start(id, input, opts))}
+func (wf Workflow[In, Out]) Start(s Scope, id string, input In, options ...StartOptions) Result[bool] {
+	return Result[bool]{s.apply(wf.start(id, input, lastOf(options)))}
 }
 
 func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.Effect, error) {
@@ -96,8 +96,8 @@ func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.
 }
 
 // Execute is Start and then Await.
-func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In) (out Out, err error) {
-	if err := wf.Start(c.With(ctx), id, input, StartOptions{}).Err(); err != nil {
+func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (out Out, err error) {
+	if err := wf.Start(c.With(ctx), id, input, options...).Err(); err != nil {
 		return out, err
 	}
 	return wf.Await(ctx, c, id)
@@ -152,8 +152,8 @@ type Child[Out any] struct {
 
 // StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
 // parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
-func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, opts StartOptions) (Child[Out], error) {
-	start, err := wf.start(id, input, opts)
+func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
+	start, err := wf.start(id, input, lastOf(options))
 	if err == nil {
 		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start).Failure)
 	}

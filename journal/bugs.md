@@ -246,7 +246,7 @@ larger than the first, and jobs that a step pops are not counted in advance.
 
 **Found by** reading the code that lets a workflow go on before its call is recorded.
 
-**Cause.** An `Encoder` may return its own memory. That used to be sent before the workflow went on. Now the workflow could write to it first, and
+**Cause.** A `Codec` may return its own memory. That used to be sent before the workflow went on. Now the workflow could write to it first, and
 the replay saw what it had written.
 
 **Fix.** A result whose record is put off is copied. `TestCallIsRecordedAsItReturnedThoughItsBufferIsUsedAgain`.

@@ -45,7 +45,7 @@ func (c *clock) skipTo(t time.Time) {
 // scene is all that decides whether the clock may skip, and how far.
 type scene struct {
 	runs      []keelson.RunInfo
-	schedules []keelson.Schedule
+	schedules []keelson.ScheduleInfo
 	delayed   uint64
 	busy      bool
 }
@@ -97,7 +97,7 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 		s.busy, s.delayed = s.busy || jobs.Ready > 0, s.delayed+jobs.Waiting
 		held += jobs.Held
 	}
-	for run, err := range e.Client.Runs(ctx, keelson.RunFilter{}) {
+	for run, err := range e.Client.Runs(ctx) {
 		if err != nil {
 			return s, err
 		}
@@ -124,7 +124,7 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 // stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
 // run's end a moment later, so one that counts more runs than there are has not.
 func (e *Env) stoppedByLimits(ctx context.Context, runs []keelson.RunInfo, queues map[string]string) (stopped uint64, err error) {
-	for usage, err := range e.Client.Usage(ctx, keelson.UsageFilter{Held: true}) {
+	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
 		if err != nil {
 			return 0, err
 		}

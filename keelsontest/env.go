@@ -58,8 +58,12 @@ type Env struct {
 }
 
 // New starts an Env with no data.
-func New(t testing.TB, opts Options) *Env {
+func New(t testing.TB, options ...Options) *Env {
 	t.Helper()
+	var opts Options
+	if len(options) > 0 {
+		opts = options[len(options)-1]
+	}
 	env := &Env{t: t, queues: map[string]string{}}
 	addr, err := env.startNode()
 	if err != nil {

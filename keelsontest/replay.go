@@ -12,7 +12,7 @@ import (
 // Replay fails the test unless the worker's code matches each exported history whose file matches a
 // pattern, such as "testdata/*.json". It needs no node, and starts no step's code.
 //
-//	worker := keelson.NewWorker(nil, keelson.WorkerOptions{})
+//	worker := keelson.NewWorker(nil)
 //	Booking.Handle(worker, service.book)
 //	keelsontest.Replay(t, worker, "testdata/*.json")
 func Replay(t testing.TB, worker *keelson.Worker, pattern string) {

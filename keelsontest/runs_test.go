@@ -170,7 +170,7 @@ func TestForkKeepsTheTimeAndRandomnessOfItsPrefixAndGetsNewKeys(t *testing.T) {
 		})
 		check(t, err)
 		env.Sleep(time.Hour)
-		for from, distinct := range map[uint32]int{2: 1, 3: 0} {
+		for from, distinct := range map[int]int{2: 1, 3: 0} {
 			before, id := len(keys.distinct()), fmt.Sprint("{r}from ", from)
 			check(t, env.Client.ForkRun(t.Context(), "r", id, from))
 			fork, err := flow.Await(t.Context(), env.Client, id)

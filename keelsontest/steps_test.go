@@ -73,7 +73,7 @@ func describe(t *testing.T, env *keelsontest.Env, id string) keelson.RunInfo {
 
 func history(t *testing.T, env *keelsontest.Env, id string) *keelson.History {
 	t.Helper()
-	h, err := env.Client.History(t.Context(), id)
+	h, err := env.Client.RunHistory(t.Context(), id)
 	check(t, err)
 	return h
 }

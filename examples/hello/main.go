@@ -32,11 +32,11 @@ func hello(run *keelson.Run, name string) (string, error) {
 
 func main() {
 	ctx := context.Background()
-	client, err := keelson.Connect(ctx, keelson.Options{})
+	client, err := keelson.Connect(ctx)
 	if err != nil {
 		log.Fatal(err)
 	}
-	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(client)
 	Hello.Handle(worker, hello)
 	go func() { log.Fatal(worker.Run(ctx)) }()
 	fmt.Println(Hello.Execute(ctx, client, "hello-1", "world"))

@@ -64,11 +64,11 @@ func changeStock(run *keelson.Run, step, item string, change int) error {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	client, err := keelson.Connect(ctx, keelson.Options{})
+	client, err := keelson.Connect(ctx)
 	if err != nil {
 		log.Fatal(err)
 	}
-	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(client)
 	Order.Handle(worker, order)
 	if err := worker.Run(ctx); err != nil {
 		log.Fatal(err)

@@ -27,7 +27,7 @@ func TestAnUnpaidOrderGivesItsStockBack(t *testing.T) {
 }
 
 func TestTheCodeStillMatchesSavedRuns(t *testing.T) {
-	worker := keelson.NewWorker(nil, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(nil)
 	Order.Handle(worker, order)
 	keelsontest.Replay(t, worker, "testdata/*.json")
 }

@@ -46,7 +46,7 @@ func shop(ctx context.Context, addr string, spans io.Writer) error {
 		return err
 	}
 	defer client.Close()
-	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(client)
 	Order.Handle(worker, order)
 	working, stop := context.WithCancel(ctx)
 	stopped := make(chan error)
@@ -54,12 +54,12 @@ func shop(ctx context.Context, addr string, spans io.Writer) error {
 
 	id, tracer := fmt.Sprint("order-", rand.Uint32()), provider.Tracer("shop")
 	checkout, span := tracer.Start(ctx, "checkout")
-	err = Order.Start(client.With(checkout), id, "anchor", keelson.StartOptions{}).Err()
+	err = Order.Start(client.With(checkout), id, "anchor").Err()
 	span.End()
 	if err == nil {
 		time.Sleep(200 * time.Millisecond)
 		dispatch, span := tracer.Start(ctx, "dispatch")
-		err = Shipped.Send(client.With(dispatch), id, "truck-7", keelson.SignalOptions{}).Err()
+		err = Shipped.Send(client.With(dispatch), id, "truck-7").Err()
 		span.End()
 	}
 	if err == nil {

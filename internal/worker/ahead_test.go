@@ -23,7 +23,7 @@ func charge(run *keelson.Run, calls *atomic.Int32, result string) (string, error
 }
 
 func (s site) steps(id string) int {
-	history, err := s.client.History(s.t.Context(), id)
+	history, err := s.client.RunHistory(s.t.Context(), id)
 	check(s.t, err)
 	return len(history.Steps)
 }

@@ -158,7 +158,7 @@ func (s site) newTrial(t *testing.T, namespace string) *trial {
 }
 
 func (tr *trial) history() []keelson.StepRecord {
-	history, err := tr.client.History(tr.t.Context(), tr.id)
+	history, err := tr.client.RunHistory(tr.t.Context(), tr.id)
 	check(tr.t, err)
 	return history.Steps
 }

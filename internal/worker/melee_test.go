@@ -66,7 +66,7 @@ func (s site) brawl(ctx context.Context, id string) error {
 	if ending != nil && (action > 1 || !errors.Is(ending, keelson.ErrCanceled) && !errors.Is(ending, keelson.ErrTerminated)) {
 		return ending
 	}
-	history, err := c.History(ctx, id)
+	history, err := c.RunHistory(ctx, id)
 	if err != nil {
 		return err
 	}

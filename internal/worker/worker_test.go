@@ -346,7 +346,7 @@ func TestControlsRaceAStepInAnotherPartition(t *testing.T) {
 				check(t, errors.Join(c.PauseRun(ctx, id, ""), answer.Send(c.With(ctx), id, "", keelson.SignalOptions{}).Err(), c.ResumeRun(ctx, id)))
 			}
 			_, _ = flow.Await(ctx, c, id)
-			history, err := c.History(ctx, id)
+			history, err := c.RunHistory(ctx, id)
 			check(t, err)
 			want(t, "status of "+id, history.Run.Status, status)
 			held := 0

@@ -112,7 +112,7 @@ func setLimits(ctx context.Context, c *keelson.Client) error {
 		set = haul.SetLimit
 	}
 	for _, l := range []keelson.Limit{
-		{Concurrency: uint32(*concurrency), Rate: *rate}, {EachKey: true, Concurrency: uint32(*keyConcurrency), Rate: *keyRate},
+		{Concurrency: int(*concurrency), Rate: *rate}, {EachKey: true, Concurrency: int(*keyConcurrency), Rate: *keyRate},
 	} {
 		if err := set(ctx, c, l); err != nil {
 			return err

@@ -135,7 +135,7 @@ func (a *actor) auditErrand(ctx context.Context, t *trip) error {
 func (a *actor) awaitEnd(ctx context.Context, id string) (*keelson.History, error) {
 	_, _ = keelson.NewWorkflow[struct{}, []byte]("").Await(ctx, a.client, id) // the history tells how it ended
 	if ctx.Err() == nil {
-		return a.client.History(ctx, id)
+		return a.client.RunHistory(ctx, id)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()

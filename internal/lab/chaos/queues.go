@@ -47,7 +47,7 @@ func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
 		if err := all(ctx, consumers); err != nil {
 			return err
 		}
-		for job, err := range tasks.Dead(ctx, l.sessions[0]) {
+		for job, err := range tasks.DeadLetters(ctx, l.sessions[0]) {
 			if err != nil {
 				return err
 			}

@@ -10,7 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -21,7 +24,7 @@ const (
 
 // killLeaders strikes while every partition is being written to. Then it reads back all that was acknowledged.
 func (r *run) killLeaders(ctx context.Context) error {
-	status, err := r.client.Status(ctx)
+	status, err := apiconnect.NewClusterClient(trust.Client{}.At(driver.ParseAddrs(r.cluster.seeds())[0])).Status(ctx, &api.Empty{})
 	if err != nil {
 		return err
 	}
@@ -79,13 +82,13 @@ func (r *run) writeThrough(ctx context.Context, route string, struck *atomic.Boo
 }
 
 // chooseLeaders gives up to n nodes that lead a data partition, of which no two share a group.
-func chooseLeaders(status keelson.Status, n int) (nodes []int) {
-	hit := map[int]bool{}
+func chooseLeaders(status *api.ClusterStatus, n int) (nodes []int) {
+	hit := map[uint32]bool{}
 	for _, node := range status.Nodes {
-		leads := slices.ContainsFunc(node.Replicas, func(r keelson.ReplicaStatus) bool { return r.Role == "leader" && r.Partition != 0 })
-		shares := slices.ContainsFunc(node.Replicas, func(r keelson.ReplicaStatus) bool { return hit[r.Partition] })
+		leads := slices.ContainsFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return r.Role == "leader" && r.Partition != 0 })
+		shares := slices.ContainsFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return hit[r.Partition] })
 		if leads && !shares && len(nodes) < n {
-			nodes = append(nodes, node.ID)
+			nodes = append(nodes, int(node.Node.GetId()))
 			for _, r := range node.Replicas {
 				hit[r.Partition] = true
 			}

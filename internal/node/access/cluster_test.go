@@ -246,12 +246,12 @@ func TestTooLowARightIsNotRetried(t *testing.T) {
 	c := start(t, nodetest.Options{Partitions: 2})
 	reader, writer := c.sdk(c.token("reader", api.Right_RIGHT_READ), 0), c.sdk(c.token("writer", api.Right_RIGHT_WRITE), 0)
 	_, popped := jobs.Pop(c.ctx, reader, keelson.PopOptions{})
-	_, status := writer.Status(c.ctx)
+	limited := jobs.SetLimit(c.ctx, writer, keelson.Limit{Concurrency: 1})
 	for what, err := range map[string]error{
-		"a put":                 counters.Put(reader.With(c.ctx), "k", 1),
-		"a pop, without a job":  popped,
-		"a worker":              countingWorker(writer, nil).Run(c.ctx),
-		"a look at the cluster": status,
+		"a put":                counters.Put(reader.With(c.ctx), "k", 1),
+		"a pop, without a job": popped,
+		"a worker":             countingWorker(writer, nil).Run(c.ctx),
+		"a limit":              limited,
 	} {
 		if !errors.Is(err, keelson.ErrDenied) || !errors.Is(err, keelson.ErrNotApplied) {
 			t.Errorf("%s: %v", what, err)
@@ -356,7 +356,7 @@ func TestASecretIsInNoLogNoErrorAndNoFile(t *testing.T) {
 		c.want("it has failed", err != nil, true)
 		logger.Error(err.Error())
 	}
-	fail(client.Status(c.ctx))
+	fail(apiconnect.NewClusterClient(holder.At(c.Addrs[0])).Status(c.ctx, &api.Empty{}))
 	fail(apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: holder.Token}))
 	c.revoke("app")
 	fail(nil, counters.Put(client.With(c.ctx), "k", 2))

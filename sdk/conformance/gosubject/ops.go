@@ -62,15 +62,15 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		info, err := jobs.Describe(ctx, c)
 		return object{"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held}, err
 	case "dead":
-		return collect(jobs.Dead(ctx, c), 0, showJob)
+		return collect(jobs.DeadLetters(ctx, c), 0, showJob)
 	case "redrive":
 		return jobs.Redrive(ctx, c, "")
 	case "limit":
-		return nil, jobs.SetLimit(ctx, c, keelson.Limit{Key: r.FairnessKey, Concurrency: uint32(r.Count)})
+		return nil, jobs.SetLimit(ctx, c, keelson.Limit{Key: r.FairnessKey, Concurrency: r.Count})
 	case "limits":
 		return collect(c.Limits(ctx), 0, func(l keelson.LimitInfo) any { return []any{l.Queue, l.Key, l.Concurrency} })
 	case "usage":
-		return collect(c.Usage(ctx, keelson.UsageFilter{}), 0, func(u keelson.Usage) any { return []any{u.Key, u.Active, u.Held} })
+		return collect(c.LimitUsage(ctx, keelson.LimitUsageFilter{}), 0, func(u keelson.LimitUsage) any { return []any{u.Key, u.Active, u.Held} })
 	}
 	return operate(ctx, c, r)
 }
@@ -92,7 +92,7 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		}
 		return object{"status": info.Status, "open": open, "generation": info.Generation, "is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
-		history, err := c.History(ctx, r.Run)
+		history, err := c.RunHistory(ctx, r.Run)
 		if err != nil {
 			return nil, err
 		}
@@ -112,13 +112,13 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "resume":
 		return nil, c.ResumeRun(ctx, r.Run)
 	case "fork":
-		return nil, c.ForkRun(ctx, r.Run, r.Name, uint32(r.Count))
+		return nil, c.ForkRun(ctx, r.Run, r.Name, r.Count)
 	case "schedule":
 		return nil, script.Schedule(ctx, c, r.Name, r.Cron, r.Steps)
 	case "unschedule":
 		return nil, c.Unschedule(ctx, r.Name)
 	case "schedules":
-		return collect(c.Schedules(ctx), 0, func(s keelson.Schedule) any { return s.Name + " " + s.Cron })
+		return collect(c.Schedules(ctx), 0, func(s keelson.ScheduleInfo) any { return s.Name + " " + s.Cron })
 	}
 	scope := c.With(ctx).Once(r.Once)
 	if r.Stale {
@@ -180,7 +180,7 @@ func apply(s keelson.Scope, r request) (answer, error) {
 		return now(streams.End(s, r.Name))
 	case "push":
 		return later(jobs.Push(s, r.Value, keelson.PushOptions{Route: r.Route, Delay: r.Ms.duration(), Priority: uint8(r.Priority),
-			OrderKey: r.OrderKey, FairnessKey: r.FairnessKey, MaxAttempts: uint32(r.MaxAttempts)}))
+			OrderKey: r.OrderKey, FairnessKey: r.FairnessKey, MaxAttempts: r.MaxAttempts}))
 	case "ack":
 		return now(nil, keelson.Lease(r.Lease).Ack(s))
 	case "extend":
