@@ -1133,7 +1133,9 @@ type RunInfo struct {
 	Trace       *Trace `protobuf:"bytes,20,opt,name=trace,proto3" json:"trace,omitempty"`
 	FairnessKey string `protobuf:"bytes,16,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	// The limit that keeps it from beginning. The scope names the key, also where the numbers are those for each key.
-	HeldBy        *Limit `protobuf:"bytes,17,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	HeldBy *Limit `protobuf:"bytes,17,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	// The names of the first few signals that it has been sent and has not waited for. Lists leave them out.
+	UnreadSignals []string `protobuf:"bytes,18,rep,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1296,13 @@ func (x *RunInfo) GetHeldBy() *Limit {
 	return nil
 }
 
+func (x *RunInfo) GetUnreadSignals() []string {
+	if x != nil {
+		return x.UnreadSignals
+	}
+	return nil
+}
+
 // DescribeRun can wait until the run has ended, also for a run that has not started yet.
 type DescribeRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1350,6 +1359,8 @@ type ListRuns struct {
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only runs that are backing off after a panic, or repeating a step that has failed.
 	Failing bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
+	// Only those of the failing runs that have failed five times in a row.
+	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Only runs whose ids have this text in them.
 	IdContains    string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1431,6 +1442,13 @@ func (x *ListRuns) GetLimit() uint32 {
 func (x *ListRuns) GetFailing() bool {
 	if x != nil {
 		return x.Failing
+	}
+	return false
+}
+
+func (x *ListRuns) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
 	}
 	return false
 }
@@ -1671,7 +1689,6 @@ func (x *ListSchedulesResult_Entry) GetNextAtMs() int64 {
 	return 0
 }
 
-// For a while around a split, its counts may include runs of other slots.
 type CountRunsResult_Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -1682,7 +1699,11 @@ type CountRunsResult_Entry struct {
 	// Those of the others that are backing off after a panic, or repeating a step that has failed.
 	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Whether any live worker serves it.
-	Served        bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
+	Served bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
+	// Those of the failing ones that have failed five times in a row.
+	Stuck uint64 `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The counts may include runs of other slots, as they do for a while around a split.
+	Overcounted   bool `protobuf:"varint,9,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1762,6 +1783,20 @@ func (x *CountRunsResult_Entry) GetFailing() uint64 {
 func (x *CountRunsResult_Entry) GetServed() bool {
 	if x != nil {
 		return x.Served
+	}
+	return false
+}
+
+func (x *CountRunsResult_Entry) GetStuck() uint64 {
+	if x != nil {
+		return x.Stuck
+	}
+	return 0
+}
+
+func (x *CountRunsResult_Entry) GetOvercounted() bool {
+	if x != nil {
+		return x.Overcounted
 	}
 	return false
 }
@@ -1851,7 +1886,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\battempts\x18\a \x01(\rR\battempts\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
-	"\x06remote\x18\t \x01(\bR\x06remote\"\xf6\x04\n" +
+	"\x06remote\x18\t \x01(\bR\x06remote\"\x9d\x05\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1875,9 +1910,10 @@ const file_api_runs_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x05trace\x18\x14 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12!\n" +
 	"\ffairness_key\x18\x10 \x01(\tR\vfairnessKey\x12*\n" +
-	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\"$\n" +
+	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\x12%\n" +
+	"\x0eunread_signals\x18\x12 \x03(\tR\runreadSignals\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\x90\x02\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xa6\x02\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
@@ -1885,7 +1921,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x11created_before_ms\x18\x04 \x01(\x03R\x0fcreatedBeforeMs\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
-	"\afailing\x18\a \x01(\bR\afailing\x12\x1f\n" +
+	"\afailing\x18\a \x01(\bR\afailing\x12\x14\n" +
+	"\x05stuck\x18\b \x01(\bR\x05stuck\x12\x1f\n" +
 	"\vid_contains\x18\x14 \x01(\tR\n" +
 	"idContains\"u\n" +
 	"\x0eListRunsResult\x12'\n" +
@@ -1895,11 +1932,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"reached_ms\x18\x03 \x01(\x03R\treachedMs\"7\n" +
 	"\tCountRuns\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xb6\x02\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xee\x02\n" +
 	"\x0fCountRunsResult\x12?\n" +
 	"\tworkflows\x18\x01 \x03(\v2!.keelson.v1.CountRunsResult.EntryR\tworkflows\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\x1a\xb7\x01\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x1a\xef\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\x04R\x05ready\x12\x18\n" +
@@ -1907,7 +1944,9 @@ const file_api_runs_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\x04R\x06paused\x12\x18\n" +
 	"\afailing\x18\x06 \x01(\x04R\afailing\x12\x16\n" +
-	"\x06served\x18\a \x01(\bR\x06served*\xe9\x01\n" +
+	"\x06served\x18\a \x01(\bR\x06served\x12\x14\n" +
+	"\x05stuck\x18\b \x01(\x04R\x05stuck\x12 \n" +
+	"\vovercounted\x18\t \x01(\bR\vovercounted*\xe9\x01\n" +
 	"\tRunStatus\x12\x1a\n" +
 	"\x16RUN_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10RUN_STATUS_READY\x10\x01\x12\x16\n" +

@@ -27,6 +27,7 @@ func (g *globals) workflowDescribe() *cobra.Command {
 			}
 			err = s.printFields(run, append(fields,
 				field{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
+				field{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
 				field{"held by", heldText(run)}, field{"fairness key", run.FairnessKey},
 				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
 				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
@@ -143,6 +144,7 @@ func (g *globals) workflowList() *cobra.Command {
 	cmd.Flags().StringVar(&status, "status", "", "only runs with this status: "+strings.Join(statusNames(), ", "))
 	cmd.Flags().StringVar(&list.IdContains, "id", "", "only runs whose ids have this text in them")
 	cmd.Flags().BoolVar(&list.Failing, "failing", false, "only runs that are repeating a failed step, or backing off after a panic")
+	cmd.Flags().BoolVar(&list.Stuck, "stuck", false, "only failing runs that have failed five times in a row")
 	cmd.Flags().StringVar(&since, "since", "", "only runs created after a time (2027-01-04T16:00:00Z) or an age (10m)")
 	cmd.Flags().StringVar(&before, "before", "", "only runs created before a time or an age")
 	_ = cmd.RegisterFlagCompletionFunc("status", cobra.FixedCompletions(statusNames(), cobra.ShellCompDirectiveNoFileComp)) // fails only for an unknown flag

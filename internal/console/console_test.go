@@ -100,16 +100,24 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 		must(tidewell.Place(t.Context(), s.client, order))(t)
 	}
 	s.do(chromedp.Navigate(s.site)) // which leads to the console
-	s.see("booking 0 0 0 0 3")
+	s.see("booking 0 0 0 0 0 3")
 	s.do(chromedp.KeyEvent("der-1" + kb.Enter))
 	s.see("Waiting for the signal accepted until", "no:order-2")
 	s.press("{truck-1}/order-1")
 	s.see("Timeline", "reserve commit", "put free/{truck-1} version", "announce commit", "append shipper/acme at offset", "binary")
 
 	s.press("Signal")
+	s.submit("Name", "acepted")
+	s.see("It has been sent acepted, which it has not waited for.")
+	s.press("Signal")
 	s.fill("Payload", "Swift Haulage")
 	s.press("Send signal")
 	s.see("Signal sent.", "accepted wait Swift Haulage", "Step charge has failed", "down for repairs", "will be tried again at")
+	s.press("Runs")
+	s.see("booking 1 1")
+	s.press("Stuck")
+	s.see("five times or more", "no:order-2")
+	s.press("{truck-1}/order-1")
 	s.press("Pause")
 	s.submit("Reason (optional)", "the gateway is down")
 	s.see("Paused, because the gateway is down.")
@@ -149,6 +157,7 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 					_, _ = keelson.Commit(run, fmt.Sprint("step", i), func(*keelson.Tx) (int, error) { return i, nil })
 				}
 			case "call":
+				_, _ = keelson.Commit(run, "prepare", func(*keelson.Tx) (int, error) { return 0, nil })
 				return keelson.Call(run, "hang", func(context.Context, string) (string, error) {
 					<-t.Context().Done()
 					return "", nil
@@ -169,7 +178,7 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 		"fail":      {"Failed", ": no such truck."},
 		"child":     {"Waiting for the child the child, with no deadline.", "start the child"},
 		"the child": {"Sleeping until", "Parent child"},
-		"call":      {"Running on the worker w1."},
+		"call":      {"Running on the worker w1. Its last step, prepare, was recorded"},
 		"later":     {"Waiting to start at"},
 		"lonely":    {"No worker serves unserved, so nothing can run it."},
 		"second":    {"Held back by the limit of 1 at once on limited."},

@@ -125,4 +125,8 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	s.see("Timeline")
 	must(tokens.Revoke(t.Context(), &api.RevokeToken{Name: "night shift"}))(t)
 	s.see("Sign in", "revoked", "no:Timeline")
+
+	s.open("")
+	s.submit("Token", must(tokens.Create(t.Context(), &api.CreateToken{Name: "screen", Right: api.Right_RIGHT_MONITOR, Namespace: "*"}))(t).Secret)
+	s.see("Nodes answering 1 of 1")
 }

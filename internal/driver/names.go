@@ -134,7 +134,8 @@ func (d *Driver) CountRuns(ctx context.Context, namespace string, count *api.Cou
 		})
 	l.add = func(sum, share workflowEntry) {
 		sum.Ready, sum.Running, sum.Waiting = sum.Ready+share.Ready, sum.Running+share.Running, sum.Waiting+share.Waiting
-		sum.Paused, sum.Failing, sum.Served = sum.Paused+share.Paused, sum.Failing+share.Failing, sum.Served || share.Served
+		sum.Paused, sum.Failing, sum.Stuck = sum.Paused+share.Paused, sum.Failing+share.Failing, sum.Stuck+share.Stuck
+		sum.Served, sum.Overcounted = sum.Served || share.Served, sum.Overcounted || share.Overcounted
 	}
 	p, err := l.first(ctx, d)
 	return &api.CountRunsResult{Workflows: p.items, More: p.more, After: p.next.GetWorkflow()}, err

@@ -188,7 +188,7 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_ListRuns:
 		return &api.Reply{Kind: &api.Reply_ListRuns{ListRuns: workflow.ListRuns(tx, slots, kind.ListRuns)}}, 0, nil
 	case *api.Query_CountRuns:
-		return &api.Reply{Kind: &api.Reply_CountRuns{CountRuns: workflow.CountRuns(tx, kind.CountRuns)}}, 0, nil
+		return &api.Reply{Kind: &api.Reply_CountRuns{CountRuns: workflow.CountRuns(tx, slots, kind.CountRuns)}}, 0, nil
 	case *api.Query_ListSchedules:
 		return &api.Reply{Kind: &api.Reply_ListSchedules{ListSchedules: workflow.ListSchedules(tx, slots, kind.ListSchedules)}}, 0, nil
 	case *api.Query_ListLimits:

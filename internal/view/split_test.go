@@ -245,6 +245,42 @@ func TestAClaimWhoseAnswerIsLostInASplitEndsItsLease(t *testing.T) {
 	}
 }
 
+func TestRunsAreListedOnceInASplitAndCountsSayWhenTheyAreTooHigh(t *testing.T) {
+	whole := wholePartition(t)
+	for i := range manyNames {
+		whole.at.Now++
+		whole.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: nameOf(i), Workflow: "w"}}})
+	}
+	for _, h := range whole.split() {
+		ask := func(q *api.Query) *api.Reply {
+			q.Namespace, q.Slot, q.SlotEnd = api.DefaultNamespace, h.slots.From, h.slots.End
+			reply, _ := h.machine.Query(q)
+			return reply
+		}
+		var own int
+		for i := range manyNames {
+			if h.owns(nameOf(i)) {
+				own++
+			}
+		}
+		for sweeping := true; sweeping; h.apply(new(viewpb.Entry)) {
+			sweeping = h.machine.Sweeping()
+			counts := ask(&api.Query{Kind: &api.Query_CountRuns{CountRuns: &api.CountRuns{}}}).GetCountRuns().Workflows[0]
+			if counts.Overcounted && !sweeping || !counts.Overcounted && int(counts.Ready) != own {
+				t.Fatalf("the half from %d has %d runs, and counts %v", h.slots.From, own, counts)
+			}
+			var listed int
+			for list, more := (&api.ListRuns{Status: api.RunStatus_RUN_STATUS_READY, Limit: api.MaxPage}), true; more; more = len(list.Page) > 0 {
+				page := ask(&api.Query{Kind: &api.Query_ListRuns{ListRuns: list}}).GetListRuns()
+				listed, list.Page = listed+len(page.Runs), page.NextPage
+			}
+			if listed != own {
+				t.Fatalf("the half from %d has %d runs, and lists %d", h.slots.From, own, listed)
+			}
+		}
+	}
+}
+
 func TestEachHalfEndsUpCountingOnlyItsOwn(t *testing.T) {
 	whole := wholePartition(t)
 	for i := range 100 {

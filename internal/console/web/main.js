@@ -52,7 +52,7 @@ async function show() {
 // draw keeps the keyboard where it was if the new page has the same control, and else puts it at the page's start.
 function draw(controls, content) {
   const focused = document.activeElement?.id;
-  const brand = h("a.brand", { href: href("runs") }, h("img", { src: "icon.svg", alt: "" }), "Keelson");
+  const brand = h("a.brand", { href: href("") }, h("img", { src: "icon.svg", alt: "" }), "Keelson");
   bar.replaceChildren(brand, ...controls);
   main.replaceChildren(h("div", content));
   const title = main.querySelector("h1");

@@ -265,11 +265,8 @@ func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.
 	tx.Load(countsKey(tx, q.Queue), &counts)
 	info = &api.QueueInfo{
 		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
-		Held: uint64(counts.Held),
+		Held: uint64(counts.Held), Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),
 	}
-	// All of a single-route namespace lies in any slots that it is asked about.
-	own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}
-	info.Overcounted = !tx.QueuesSwept() || slots != own && !api.SingleRoute(tx.Namespace)
 	if info.Ready == 0 {
 		wait = Topic(tx.Namespace, q.Queue)
 	}

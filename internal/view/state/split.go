@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -61,13 +62,16 @@ func (tx *Tx) saveConfig(config *viewpb.Config) {
 // Sweeping tells whether there may be foreign rows.
 func (tx *Tx) Sweeping() bool { return len(tx.head.SweepFrom) > 0 }
 
-// QueuesSwept tells whether the queues' tables have no foreign rows.
-func (tx *Tx) QueuesSwept() bool {
-	if !tx.Sweeping() {
-		return true
+// Overcounts tells whether the partition's counts may include rows outside some slots. They are counts
+// of the tables from the queues' up to last.
+func (tx *Tx) Overcounts(last Table, slots Slots) bool {
+	if tx.Sweeping() {
+		if at := Key(tx.head.SweepFrom).Table(); firstSwept <= at && at <= last {
+			return true
+		}
 	}
-	table := Key(tx.head.SweepFrom).Table()
-	return table < firstSwept || table >= WorkflowTables
+	// All of a single-route namespace lies in any slots that it is asked about.
+	return slots != Slots{tx.config.Slot, tx.config.SlotEnd} && !api.SingleRoute(tx.Namespace)
 }
 
 func (tx *Tx) foreign(row Key) bool {

@@ -17,6 +17,10 @@ const (
 // stuckAfter is how many failures in a row are more than bad luck. A busy workflow always has runs with fewer.
 const stuckAfter = 5
 
+func (r *run) stuck() bool {
+	return r.Panics >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter })
+}
+
 func (r *run) columns() state.Columns {
 	if !r.started() || r.ended() {
 		return 0
@@ -24,7 +28,7 @@ func (r *run) columns() state.Columns {
 	columns := state.Columns(1) << r.status()
 	if r.failing() {
 		columns |= 1 << failingColumn
-		if r.Panics >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter }) {
+		if r.stuck() {
 			columns |= 1 << stuckColumn
 		}
 	}
@@ -53,13 +57,13 @@ func PopulationOf(c state.Counts) Population {
 }
 
 // CountRuns counts the runs that have not ended, by workflow.
-func CountRuns(tx *state.Tx, q *api.CountRuns) *api.CountRunsResult {
+func CountRuns(tx *state.Tx, slots state.Slots, q *api.CountRuns) *api.CountRunsResult {
 	result, page, w := &api.CountRunsResult{After: q.After}, tx.Page(q.Limit), liveWorkers(tx)
 	for name, counts := range tx.Counted(Runs, "", q.After) {
 		p := PopulationOf(counts)
 		result.After, result.Workflows = name, append(result.Workflows, &api.CountRunsResult_Entry{
 			Workflow: name, Ready: uint64(p.Ready), Running: uint64(p.Running), Waiting: uint64(p.Waiting), Paused: uint64(p.Paused),
-			Failing: uint64(p.Failing), Served: w.served[name],
+			Failing: uint64(p.Failing), Stuck: uint64(p.Stuck), Served: w.served[name], Overcounted: tx.Overcounts(Runs, slots),
 		})
 	}
 	result.More, result.After = page.End(result.After)

@@ -14,11 +14,27 @@ func DescribeRun(tx *state.Tx, q *api.DescribeRun) (*api.Reply, state.Topic) {
 	if err != nil {
 		return &api.Reply{Error: err}, endTopic(tx, q.RunId)
 	}
-	reply := &api.Reply{Kind: &api.Reply_Run{Run: r.info(liveWorkers(tx))}}
+	reply := &api.Reply{Kind: &api.Reply_Run{Run: r.describe()}}
 	if r.ended() {
 		return reply, 0
 	}
 	return reply, endTopic(tx, r.id)
+}
+
+// signalsNamed is how many of a run's unread signals its description names.
+const signalsNamed = 8
+
+// describe is info, and what cannot be read in the middle of a list.
+func (r *run) describe() *api.RunInfo {
+	info := r.info(liveWorkers(r.tx))
+	if r.UnreadSignals > 0 {
+		for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id), signalsNamed) {
+			parts := key.Parts()
+			parts.Name()
+			info.UnreadSignals = append(info.UnreadSignals, parts.Name())
+		}
+	}
+	return info
 }
 
 func (r *run) info(w workers) *api.RunInfo {
@@ -55,5 +71,5 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	if size := r.activationBytes(); size > maxActivationBytes {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
-	return &api.HistoryResult{Run: r.info(liveWorkers(tx)), Incarnation: r.Incarnation, Input: r.read(r.Input), Events: r.events()}, nil
+	return &api.HistoryResult{Run: r.describe(), Incarnation: r.Incarnation, Input: r.read(r.Input), Events: r.events()}, nil
 }

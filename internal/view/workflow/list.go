@@ -22,7 +22,7 @@ const fewRuns = 64
 // in the index that follows the namespace.
 func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
 	table := Listed
-	if q.Failing || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
+	if q.Failing || q.Stuck || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
 		table = troubled
 	}
 	from, to, prefix := listKey(tx, table, math.MaxInt64), listKey(tx, table, q.CreatedAfterMs), len(tx.Key(table))
@@ -61,7 +61,8 @@ func listedAt(parts *state.Parts) int64 { return math.MaxInt64 - int64(parts.Uin
 
 // sieve gives a function that is false of a listing whose run need not be loaded.
 func sieve(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow []byte) bool {
-	live, completed := q.Failing || q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && !q.Status.Ended(), q.Status == api.RunStatus_RUN_STATUS_COMPLETED
+	live := q.Failing || q.Stuck || q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && !q.Status.Ended()
+	completed := q.Status == api.RunStatus_RUN_STATUS_COMPLETED
 	text, second := []byte(q.IdContains), int64(-1)
 	var c cohort
 	return func(createdAtMs int64, id, workflow []byte) bool {
@@ -79,7 +80,7 @@ func sieve(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow [
 }
 
 func (r *run) matches(q *api.ListRuns) bool {
-	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing())
+	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing()) && (!q.Stuck || r.stuck())
 }
 
 // listings yields the rows of a list in [from, to), or at least those whose runs have the status.

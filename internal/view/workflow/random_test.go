@@ -393,7 +393,7 @@ func (s *simulation) checkCensus() {
 		}
 	}
 	listed.Failing = int64(len(s.runsOf(&api.ListRuns{Limit: api.MaxPage, Failing: true})))
-	listed.Stuck = min(counted.Stuck, listed.Failing)
+	listed.Stuck = int64(len(s.runsOf(&api.ListRuns{Limit: api.MaxPage, Stuck: true})))
 	want(s.t, "the census", counted, listed)
 }
 

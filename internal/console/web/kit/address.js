@@ -1,13 +1,14 @@
 // All that says which page is shown is in the address, after the #, so that any page can be linked to.
 
-import { session } from "./api.js";
+import { lacks, session } from "./api.js";
 import { h } from "./dom.js";
 
 export function here() {
   const [path, query] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/s);
   const params = Object.fromEntries(new URLSearchParams(query));
   const own = session.rights?.namespace;
-  return { path: path || "runs", params, namespace: params.ns || (own && own !== "*" ? own : "default") };
+  const home = session.rights && lacks("read") ? "cluster" : "runs";
+  return { path: path || home, params, namespace: params.ns || (own && own !== "*" ? own : "default") };
 }
 
 // href stays in the present namespace, unless params name another. It leaves out the empty ones.

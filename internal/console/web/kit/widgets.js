@@ -21,6 +21,8 @@ export const loading = (text = "Loading…") => h("p.empty.loading", { role: "st
 
 export const problem = (error, ...more) => h("p.problem", { role: "alert" }, error.message, more);
 
+export const overcounted = () => h("p.foot.quiet", "A partition has just been split, so these counts may be too high for a while.");
+
 export const field = (label, input) => h("div.field", h("label", { for: input.id }, label), input);
 
 // facts and tiles take [label, value] pairs, and leave out the falsy ones. A tile may have a tone as well.

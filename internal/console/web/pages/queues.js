@@ -6,7 +6,7 @@ import { ago, clip, count, duration, num, plural } from "../kit/format.js";
 import { plot, Samples } from "../kit/plot.js";
 import { byName, live, paged, pageSize } from "../kit/regions.js";
 import { expandable } from "../kit/value.js";
-import { action, badge, card, confirmed, empty, heading, prefixSearch, table, tiles } from "../kit/widgets.js";
+import { action, badge, card, confirmed, empty, heading, overcounted, prefixSearch, table, tiles } from "../kit/widgets.js";
 import { bounds } from "./verdict.js";
 
 const listed = 200;
@@ -34,6 +34,7 @@ export function queues(page) {
     if (seen.length === 0) return card(null, empty("No queue here has a job now.", prefix && [" You can watch ", link("queue", prefix), " all the same."]));
     return card(null,
       h("div.rows", table(columns, seen.map((queue) => now.get(queue) ?? { queue, jobs: {} }))),
+      queues.some((queue) => queue.jobs.overcounted) && overcounted(),
       h("p.foot.quiet", more ? `These are the first ${listed}. Search by name for the others.` : "A queue shows here once it has a job."));
   };
   return [heading("Queues"), prefixSearch("queues", page.params), live(page, draw, () => 2000)];
@@ -54,6 +55,7 @@ export function queue(page) {
       ]),
       h("div.pair", plot("Jobs", samples, [["ready", "ready"], ["leased", "leased"]], count), plot("Oldest ready job", samples, [["age", "age"]], duration)),
       held && (await heldBack(page, name)),
+      found.jobs.overcounted && overcounted(),
     ];
   };
   return [heading(name, ["Queues", "queues"]), live(page, draw), deadLetters(page, name)];

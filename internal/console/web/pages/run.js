@@ -8,7 +8,7 @@ import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
 import { timeline } from "./timeline.js";
-import { gist, hasEnded, statusBadge, verdict } from "./verdict.js";
+import { gist, hasEnded, statusBadge, unread, verdict } from "./verdict.js";
 
 export function run(page) {
   const runId = page.params.name;
@@ -24,7 +24,7 @@ export function run(page) {
       history = await page.call("Workflows/History", { runId }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
       [run, fetchedSteps] = [history.run, num(history.run.steps)];
     }
-    return [banner(page, run), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
+    return [banner(page, run, history), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
   };
   return [heading(runId ?? "", ["Runs", "runs"]), live(page, draw, () => 1000 + fetchedSteps)];
 }
@@ -35,11 +35,12 @@ function absent(id) {
     h("a", { href: href("queues") }, "a queue"), ". Or ", h("a", { href: href("runs", { id }) }, "search for it as part of an id"), "."));
 }
 
-function banner(page, run) {
-  const { tone, sentence, advice } = verdict(run);
+function banner(page, run, { events }) {
+  const { tone, sentence, advice } = verdict(run, events?.at(-1));
   return h(`section.verdict.${tone}`,
     h("div", statusBadge(run), h("p#verdict", sentence),
       advice && h("p.quiet", advice),
+      run.unreadSignals && h("p.quiet", unread(run)),
       run.cancelRequested && !hasEnded(run) && h("p.quiet", "It has been canceled, and ends when its compensations are done.")),
     !hasEnded(run) && h("div.actions", actions(page, run)));
 }

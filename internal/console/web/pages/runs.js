@@ -5,10 +5,16 @@ import { unlessAbsent } from "../kit/api.js";
 import { h } from "../kit/dom.js";
 import { absolute, ago, count } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
-import { badge, card, choices, field, heading, table } from "../kit/widgets.js";
+import { badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
 import { statusBadge, verdict } from "./verdict.js";
 
-const states = ["", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
+const states = ["", "stuck", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
+
+// These two are not statuses, and a busy workflow always has some of the second.
+const meanings = new Map([
+  ["stuck", "These have failed five times or more in a row, and are still being tried."],
+  ["failing", "These are repeating a step that has failed, or backing off after a crash. Most get over it."],
+]);
 
 // In minutes. Negative ones ask for what is newer.
 const ages = [["", "At any time"], ["-10", "In the last 10 min"], ["10", "Over 10 min ago"], ["60", "Over an hour ago"], ["1440", "Over a day ago"]];
@@ -32,6 +38,7 @@ export function runs(page) {
     form(page.params),
     !filtered && live(page, () => census(page), () => 2000),
     choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
+    meanings.has(state) && h("p.quiet", meanings.get(state)),
     card(null, paged(page, {
       columns,
       load: search(page),
@@ -48,12 +55,14 @@ async function census(page) {
     : h("span.quiet", "0");
   return workflows && card(null, h("div.rows", table([
     [more ? `The first ${counted} workflows` : "Workflow", (entry) => [h("b", entry.workflow), " ", !entry.served && badge("bad", "no worker")], "wide"],
-    ["Failing", cell("failing", "bad"), "number"],
+    ["Stuck", cell("stuck", "bad"), "number"],
+    ["Failing", cell("failing", "warn"), "number"],
     ["Paused", cell("paused", "warn"), "number"],
     ["Ready", cell("ready"), "number"],
     ["Running", cell("running"), "number"],
     ["Waiting", cell("waiting"), "number"],
-  ], workflows)));
+  ], workflows)),
+  workflows.some((entry) => entry.overcounted) && overcounted());
 }
 
 function form(params) {
@@ -69,7 +78,7 @@ function form(params) {
 function search(page) {
   const { id, workflow, state, age } = page.params;
   const request = { idContains: id, workflow, limit: pageSize };
-  if (state === "failing") request.failing = true;
+  if (state === "stuck" || state === "failing") request[state] = true;
   else if (state) request.status = `RUN_STATUS_${state.toUpperCase()}`;
   if (age) request[age < 0 ? "createdAfterMs" : "createdBeforeMs"] = Date.now() - Math.abs(age) * 60_000;
   const lookUp = id && !workflow && !state && !age;

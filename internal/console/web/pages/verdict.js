@@ -25,7 +25,8 @@ export function statusBadge(run) {
 }
 
 // verdict gives a tone, the sentence, and perhaps what to do. The first cause that would hold the run up by itself wins.
-export function verdict(run) {
+// The run's last event may be left out.
+export function verdict(run, last) {
   const [status, steps] = [word(run.status), run.openSteps ?? []];
   const say = (tone, sentence, advice) => ({ tone, sentence, advice });
   const failing = steps.find((step) => step.attempts);
@@ -49,7 +50,15 @@ export function verdict(run) {
   if (status === "ready") return say("idle", "Ready, and in line for a worker.", "If this lasts, the workers are full: add more.");
   if (run.wakeAtMs) return say("idle", ["Waiting to start at ", when(run.wakeAtMs), "."], unserved);
   if (steps.length > 0) return say(unserved ? "warn" : "idle", awaited(steps[0]), unserved || (steps.length > 1 && "Other branches wait too: the timeline has them."));
-  return say("busy", run.worker ? ["Running on the worker ", name(run.worker), "."] : "Its worker has gone, and another is about to take over.");
+  if (!run.worker) return say("busy", "Its worker has gone, and another is about to take over.");
+  return say("busy", ["Running on the worker ", name(run.worker), "."],
+    last && ["Its last step, ", name(last.name), ", was recorded ", ago(last.timeMs), ". A call shows only once it has returned."]);
+}
+
+// unread shows up a signal that was sent under the wrong name.
+export function unread(run) {
+  const names = [...new Set(run.unreadSignals)].map((signal, i) => [i > 0 && ", ", name(signal)]);
+  return ["It has been sent ", names, ", which it has not waited for."];
 }
 
 function ending(run, status) {
