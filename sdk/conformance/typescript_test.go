@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -42,6 +43,16 @@ func TestTypeScriptsOwnTests(t *testing.T) {
 		t.Fatal("there are no tests")
 	}
 	sdk.run("node", append([]string{"--test", "--test-reporter=spec"}, files...)...)
+}
+
+func TestNodesEnvironmentCannotSwitchOffTheCheckOfCertificates(t *testing.T) {
+	sdk := inTypeScript(t, cluster.Options{Nodes: 1, Secure: true})
+	stranger := clustertest.Start(t, cluster.Options{Nodes: 1, Secure: true})
+	said := sdk.run("env", "NODE_TLS_REJECT_UNAUTHORIZED=0", "node", "--input-type=module", "--eval",
+		`import { connect } from "keelson"; await connect({ token: "secret", ca: process.argv[1] }).catch(console.log)`, stranger.Credentials.CA)
+	if !strings.Contains(said, "is not to be trusted") {
+		t.Errorf("the token went to a stranger:\n%s", said)
+	}
 }
 
 // The project gets the SDK's one dependency from the SDK's own copy, so the test needs no network. It has no types for Node.

@@ -17,7 +17,7 @@ void sales.consume(client, (job) =>
   client.transact(async (tx) => {
     const { item, count } = job.payload;
     await stock.add(tx, item, -count, { min: 0 });
-    await ledger.append(tx, item, [{ sold: count }]);
+    await ledger.append(tx, item, { sold: count });
     await sales.ack(tx, job); // so the sale counts exactly once
   }),
 );

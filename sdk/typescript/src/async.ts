@@ -1,24 +1,56 @@
 // Small tools for waiting.
 
-const listeners = new WeakMap<AbortSignal, Set<() => void>>();
+/** Does for the SDK's own requests what an AbortController does, at a small part of the cost. */
+export class Halt {
+  aborted = false;
+  reason: unknown;
+  #listeners?: Set<() => void>;
 
-/**
- * Calls `listener` when a signal aborts, unless the function that it returns is called first. Thousands of requests may
- * share a signal, and Node keeps its listeners in a list that it searches, so each signal gets only one of ours.
- */
-export function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
+  abort(reason: unknown): void {
+    if (this.aborted) return;
+    [this.aborted, this.reason] = [true, reason];
+    this.#listeners?.forEach((listener) => listener());
+  }
+
+  listen(listener: () => void): () => void {
+    const all = (this.#listeners ??= new Set()).add(listener);
+    return () => void all.delete(listener);
+  }
+}
+
+/** What can end a wait. */
+export type Abort = AbortSignal | Halt;
+
+/** Thousands of requests may share a signal, and Node keeps its listeners in a list that it searches. So each gets only one of ours. */
+const halts = new WeakMap<AbortSignal, Halt>();
+
+function haltOf(signal: AbortSignal): Halt {
+  const known = halts.get(signal);
+  if (known) return known;
+  const halt = new Halt();
+  halts.set(signal, halt);
+  signal.addEventListener("abort", () => halt.abort(signal.reason), { once: true });
+  return halt;
+}
+
+/** Calls `listener` when a signal aborts, unless the function that it returns is called first. */
+export function onAbort(signal: Abort | undefined, listener: () => void): () => void {
   if (signal?.aborted) listener();
   if (!signal || signal.aborted) return ignore;
-  const all = listeners.get(signal) ?? new Set();
-  if (!listeners.has(signal)) {
-    listeners.set(signal, all);
-    signal.addEventListener("abort", () => all.forEach((each) => each()), { once: true });
-  }
-  all.add(listener);
-  return () => void all.delete(listener);
+  return (signal instanceof Halt ? signal : haltOf(signal)).listen(listener);
 }
 
 export function ignore(): void {}
+
+/** A promise that never settles. Whatever awaits it goes no further, not even into a `finally`, and is collected as garbage. */
+export function never(): Promise<never> {
+  return new Promise(() => {});
+}
+
+/** Resolves once all promises that can go on without I/O or a timer have done so. By then a missing await has shown. */
+export function drained(): Promise<void> {
+  return new Promise((resolve) => process.nextTick(resolve));
+}
 
 /** The reason for aborting what has ended anyway. Without one, each abort would make an error with a stack. */
 export const OVER = new Error("it is over");
@@ -37,7 +69,7 @@ export function childOf(...parents: (AbortSignal | undefined)[]): AbortControlle
 export const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** Resolves after `ms`, or as soon as the signal aborts. */
-export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+export function sleep(ms: number, signal?: Abort): Promise<void> {
   return new Promise((resolve) => {
     const timer = setTimeout(() => (forget(), resolve()), Math.min(Math.max(ms, 0), MAX_TIMER_MS));
     const forget = onAbort(signal, () => (clearTimeout(timer), resolve()));
@@ -63,7 +95,7 @@ const MAX_BACKOFF_MS = 250;
 export class Backoff {
   #boundMs = 0;
 
-  wait(signal?: AbortSignal): Promise<void> {
+  wait(signal?: Abort): Promise<void> {
     this.#boundMs = Math.min(Math.max(2 * this.#boundMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
     return sleep(this.#boundMs * (0.25 + 0.75 * Math.random()), signal);
   }
@@ -74,7 +106,7 @@ export class Bell {
   readonly #waiting = new Set<() => void>();
 
   /** Resolves at the next ring, or as soon as the signal aborts. */
-  next(signal?: AbortSignal): Promise<void> {
+  next(signal?: Abort): Promise<void> {
     return new Promise((resolve) => {
       const wake = () => (forget(), resolve());
       this.#waiting.add(wake);
@@ -92,38 +124,41 @@ export class Bell {
 /** Lets in up to some weight at a time, and the rest in order. */
 export class Room {
   #free: number;
-  #first?: Entrant;
-  #last?: Entrant;
+  /** The head of a ring of those who wait. One who gives up leaves it at once, however long those inside stay. */
+  readonly #line = { weight: Infinity } as Entrant;
 
   constructor(size: number) {
     this.#free = size;
+    this.#line.before = this.#line.after = this.#line;
   }
 
   /** Is or resolves to true once the weight is in, or to false if the signal aborts first. */
-  enter(weight: number, signal?: AbortSignal): true | Promise<boolean> {
-    if (!this.#first && weight <= this.#free) {
+  enter(weight: number, signal?: Abort): true | Promise<boolean> {
+    const line = this.#line;
+    if (line.after === line && weight <= this.#free) {
       this.#free -= weight;
       return true;
     }
     return new Promise((resolve) => {
-      const entrant: Entrant = { weight, admit: () => (forget(), resolve(true)) };
-      if (this.#first) this.#last!.next = entrant;
-      else this.#first = entrant;
-      this.#last = entrant;
-      const forget = onAbort(signal, () => ((entrant.weight = 0), resolve(false)));
+      const admit = () => (forget(), unlink(entrant), resolve(true));
+      const entrant: Entrant = { weight, admit, before: line.before, after: line };
+      entrant.before.after = line.before = entrant;
+      const forget = onAbort(signal, () => (unlink(entrant), resolve(false), this.leave(0)));
     });
   }
 
   leave(weight: number): void {
-    for (this.#free += weight; this.#first && this.#first.weight <= this.#free; this.#first = this.#first.next) {
-      this.#free -= this.#first.weight;
-      this.#first.admit();
-    }
+    for (this.#free += weight; this.#line.after.weight <= this.#free; this.#line.after.admit()) this.#free -= this.#line.after.weight;
   }
 }
 
 interface Entrant {
   weight: number;
   admit(): void;
-  next?: Entrant;
+  before: Entrant;
+  after: Entrant;
+}
+
+function unlink({ before, after }: Entrant): void {
+  [before.after, after.before] = [after, before];
 }

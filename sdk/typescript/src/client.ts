@@ -1,3 +1,5 @@
+/// <reference lib="esnext.disposable" preserve="true" />
+
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { childOf, ignore } from "./async.js";
@@ -115,7 +117,7 @@ export class Client {
     const [key, ttlMs] = [ONCE_PREFIX + idempotencyKey, this.driver.connection.layout.settings?.idempotencyRetentionMs];
     return this.transact(async (tx) => {
       if ((await tx.readKey(key, false)).version) return false;
-      await tx.write({ case: "put", value: { key, ttlMs } });
+      await tx.write(() => ({ case: "put", value: { key, ttlMs } }));
       await code(tx);
       return true;
     }, options);
@@ -129,6 +131,11 @@ export class Client {
     this.#closing.abort(new Error("the client is closed"));
     await Promise.all(this.#services);
     this.driver.connection.close();
+  }
+
+  /** Is `close`, for `await using`. */
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
   }
 
   /** @internal Runs something that lasts until its signal aborts, or the client is closed. */
@@ -154,8 +161,8 @@ export class Client {
   }
 
   /** @internal */
-  async write(kind: EffectInit, { idempotencyKey, signal }: WriteOptions = {}): Promise<unknown> {
-    return answerOf((await this.apply({ idempotencyKey, effects: [{ kind }] }, signal)).results[0]!);
+  async write(effect: () => EffectInit, { idempotencyKey, signal }: WriteOptions = {}): Promise<unknown> {
+    return answerOf((await this.apply({ idempotencyKey, effects: [{ kind: effect() }] }, signal)).results[0]!);
   }
 
   /** @internal */

@@ -23,17 +23,52 @@ export const bytes: Codec<Uint8Array> = {
   decode: (data) => new Uint8Array(data),
 };
 
-/** @internal The default: JSON, and no bytes at all for undefined. */
+/**
+ * JSON, and no bytes at all for undefined. It refuses what JSON would quietly lose, such as a Map or NaN. It is the default, and
+ * naming it keeps a type as it is, where otherwise that becomes `Stored`.
+ */
 export const json: Codec<any> = {
-  encode: (value) => Buffer.from(JSON.stringify(value) ?? ""),
+  encode(value) {
+    const written = JSON.stringify(value); // first, since it refuses a circle
+    refuseLosses(value);
+    return Buffer.from(written ?? "");
+  },
   decode(data) {
+    if (data.length === 0) return undefined;
+    const written = decoder.decode(data);
+    if (/^-?\d{16,20}$/.test(written) && String(Number(written)) !== written) {
+      throw new Error(`a number cannot hold ${written}: use the codec "text", and BigInt`);
+    }
     try {
-      return data.length > 0 ? JSON.parse(decoder.decode(data)) : undefined;
+      return JSON.parse(written);
     } catch (cause) {
       throw new Error(`${messageOf(cause)}: for a plain string use the codec "text", and for bytes "bytes"`, { cause });
     }
   },
 };
+
+/** What a T is once it has been through JSON: a Date is a string, and an object has no methods. */
+export type Stored<T> = unknown extends T
+  ? T
+  : T extends Plain | void
+    ? T
+    : T extends { toJSON(): infer Form }
+      ? Form
+      : T extends Function
+        ? undefined
+        : { [Key in keyof T]: Stored<T[Key]> };
+
+type Plain = string | number | boolean | null | undefined | readonly Plain[] | { readonly [key: string]: Plain };
+
+function refuseLosses(value: unknown): void {
+  if (typeof value === "number" && !Number.isFinite(value)) throw new Error(`JSON would turn ${value} into null`);
+  if (typeof value !== "object" || value === null || "toJSON" in value) return;
+  if (value instanceof Promise) throw new Error("it holds a promise: await that first");
+  if (value instanceof Map || value instanceof Set || value instanceof ArrayBuffer || ArrayBuffer.isView(value)) {
+    throw new Error(`JSON has no ${value.constructor.name}: use an array or a plain object, or give a codec`);
+  }
+  for (const part of Array.isArray(value) ? value : Object.values(value)) refuseLosses(part);
+}
 
 /** @internal */
 export function encode<T>(codec: Codec<T>, value: T): Uint8Array {

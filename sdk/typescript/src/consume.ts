@@ -4,25 +4,18 @@ import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { rawJobOf, type Job } from "./job.js";
+import { sparingly, type Logger } from "./logger.js";
 import type { PopOptions, Queue } from "./queue.js";
 
 const DEFAULT_CONCURRENCY = 16;
 /** Bounds what one pop asks for. More room than that is filled by pops side by side. */
 const JOBS_PER_POP = 128;
 
-/** Hears of trouble that there is nobody to throw to. `console` will do. */
-export interface Logger {
-  /** Something has failed that will be tried again. */
-  warn(message: string): void;
-  /** Something needs a person. */
-  error(message: string): void;
-}
-
 /** Options of `Queue.consume`. The lease is how long a job stays with a consumer that has died. */
 export interface ConsumeOptions extends PopOptions {
   /** How many jobs are handled at once. The default is 16. */
   concurrency?: number;
-  /** Hears of jobs that could not be acked or released. The default is `console`. */
+  /** Hears, at most once a second, of jobs that have failed, or could not be acked or released. The default is `console`. */
   logger?: Logger;
 }
 
@@ -37,6 +30,7 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   const { client, queue, leaseMs, route, concurrency = DEFAULT_CONCURRENCY } = consumer;
   if (!Number.isSafeInteger(concurrency) || concurrency < 1) throw invalid(`the concurrency is ${concurrency}, and must be 1 or more`);
   const [popping, freed] = [childOf(stop), new Bell()];
+  const warn = sparingly(consumer.logger ?? console);
   let free = concurrency;
   const vacate = (places: number) => ((free += places), freed.ring());
 
@@ -50,7 +44,7 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
       free -= limit;
       try {
         const { jobs, since } = await client.popper.pop({ queue, leaseMs, route, limit }, popping.signal);
-        for (const job of jobs) void work(consumer, rawJobOf(job), since, stop).finally(() => vacate(1));
+        for (const job of jobs) void work(consumer, rawJobOf(job), since, stop, warn).finally(() => vacate(1));
         vacate(limit - jobs.length);
       } catch (error) {
         vacate(limit);
@@ -63,8 +57,8 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   if (!stop.aborted) throw popping.signal.reason;
 }
 
-async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: number, stop: AbortSignal): Promise<void> {
-  const { client, source, logger = console } = consumer;
+async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: number, stop: AbortSignal, warn: Logger["warn"]): Promise<void> {
+  const { client, source } = consumer;
   const leaseMs = Number(consumer.leaseMs);
   // A handler that winds down slowly after the consumer has stopped still needs its lease.
   const [handling, holding] = [childOf(stop), new AbortController()];
@@ -81,6 +75,7 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   try {
     await consumer.handle(source.decode(job), { signal: handling.signal });
   } catch (error) {
+    if (!stop.aborted) warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
     report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
   }
   clearTimeout(timer);
@@ -91,8 +86,6 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;
-    logger.warn(
-      `keelson: the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`,
-    );
+    warn(`the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`);
   }
 }

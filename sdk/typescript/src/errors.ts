@@ -69,6 +69,6 @@ export function giveUp(cause: unknown, outcomeUnknown: boolean, last?: Refusal):
 
 /** @internal */
 export function messageOf(thrown: unknown): string {
-  if (thrown instanceof Error) return thrown.message || thrown.name;
+  if (thrown instanceof Error) return typeof thrown.message === "string" ? thrown.message || String(thrown.name) : inspect(thrown.message);
   return typeof thrown === "string" ? thrown : inspect(thrown, { depth: 1 });
 }

@@ -111,7 +111,7 @@ function marksOf(error: unknown): string[] {
   if (error instanceof KeelsonError) return [CODE_MARK + error.code];
   if (error instanceof Failure) return [clip(error.message), ...error.marks];
   const named = error instanceof Error && error.name !== "Error";
-  return named ? [clip(messageOf(error)), clip(error.name)] : [clip(messageOf(error))];
+  return named ? [clip(messageOf(error)), clip(String(error.name))] : [clip(messageOf(error))];
 }
 
 function clip(mark: string): string {

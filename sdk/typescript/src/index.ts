@@ -8,8 +8,8 @@
  */
 
 export { connect, type Client, type ConnectOptions, type TraceContext } from "./client.js";
-export { bytes, text, type Codec } from "./codec.js";
-export type { ConsumeOptions, Logger } from "./consume.js";
+export { bytes, json, text, type Codec, type Stored } from "./codec.js";
+export type { ConsumeOptions } from "./consume.js";
 export type { StepKind } from "./engine/history.js";
 export { KeelsonError, type ErrorCode } from "./errors.js";
 export { Failure, PermanentError, type FailureKind } from "./failure.js";
@@ -27,8 +27,9 @@ export {
   type WatchOptions,
 } from "./keys.js";
 export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
+export type { Logger } from "./logger.js";
 export { queue, type Leased, type PopOptions, type PushOptions, type Queue, type QueueInfo, type ReleaseOptions } from "./queue.js";
-export { timedOut, type CallContext, type Child, type Deadline, type Run, type StepOptions } from "./run.js";
+export type { CallContext, Child, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
 export type { ControlOptions, History, OpenStep, RunFilter, RunInfo, Runs, RunStatus, Schedule, StepIdentity, StepRecord } from "./runs.js";
 export type { Answer, Committed, Pending, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 export { signal, type Signal, type SignalOptions } from "./signal.js";

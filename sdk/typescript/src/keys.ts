@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { dateOf, decode, encode, json, millis, whole, type Codec } from "./codec.js";
+import { dateOf, decode, encode, json, millis, whole, type Codec, type Stored } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { UNCOMMITTED } from "./driver/turn.js";
@@ -66,6 +66,9 @@ export interface Watch<T> extends AsyncIterable<Change<T>> {
 }
 
 /** Declares the keys whose full names are `prefix` followed by the name that each method is given. Values are JSON by default. */
+export function keys<T>(prefix: string): Keys<Stored<T>>;
+/** Declares keys with a codec. */
+export function keys<T>(prefix: string, codec: Codec<T>): Keys<T>;
 export function keys<T>(prefix: string, codec: Codec<T> = json): Keys<T> {
   return new Keys(prefix, codec);
 }
@@ -94,31 +97,35 @@ export class Keys<T> {
   }
 
   /** Sets a key, and answers with its new version. */
-  async put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
-    const put = {
+  put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
+    const put = () => ({
       key: this.#prefix + key,
       value: encode(this.#codec, value),
       ttlMs: millis("ttlMs", options.ttlMs),
       ifVersion: versionOf(options.ifVersion),
       ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
-    };
-    return write<S, number>(scope, { case: "put", value: put }, options);
+    });
+    return write<S, number>(scope, () => ({ case: "put", value: put() }), options);
   }
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version. */
-  async delete(scope: Scope, key: string, options: WriteOptions & { ifVersion?: number } = {}): Promise<void> {
-    await write(scope, { case: "delete", value: { key: this.#prefix + key, ifVersion: versionOf(options.ifVersion) } }, options);
+  delete<S extends Scope>(scope: S, key: string, options: WriteOptions & { ifVersion?: number } = {}): Promise<Answer<S, void>> {
+    const removal = () => ({ key: this.#prefix + key, ifVersion: versionOf(options.ifVersion) });
+    return write<S, void>(scope, () => ({ case: "delete", value: removal() }), options);
   }
 
-  /** Changes a key that holds a whole number, and answers with the sum. An absent key counts as 0. It never conflicts. */
-  async add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
-    const add = {
+  /**
+   * Changes a key that holds a whole number, and answers with the sum. An absent key counts as 0. It never conflicts. The cluster
+   * counts in 64 bits, so a sum beyond ±(2^53 - 1) is stored, but its answer is an error.
+   */
+  add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
+    const add = () => ({
       key: this.#prefix + key,
       delta: whole("the delta", delta),
       min: whole("min", options.min),
       max: whole("max", options.max),
-    };
-    return write<S, number>(scope, { case: "add", value: add }, options);
+    });
+    return write<S, number>(scope, () => ({ case: "add", value: add() }), options);
   }
 
   /** Yields keys in name order, from all partitions. It is not a snapshot: each key is as it was when its page was read. */

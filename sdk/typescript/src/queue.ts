@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, type Codec } from "./codec.js";
+import { decode, encode, json, millis, type Codec, type Stored } from "./codec.js";
 import { consumeJobs, type ConsumeOptions } from "./consume.js";
 import { Backoff } from "./async.js";
 import { partOf } from "./driver/driver.js";
@@ -67,6 +67,9 @@ export interface QueueInfo {
 export type Leased = Pick<Job<unknown>, "lease">;
 
 /** Declares a queue. It exists from its first push. Payloads are JSON by default. */
+export function queue<T>(name: string): Queue<Stored<T>>;
+/** Declares a queue with a codec. */
+export function queue<T>(name: string, codec: Codec<T>): Queue<T>;
 export function queue<T>(name: string, codec: Codec<T> = json): Queue<T> {
   return new Queue(name, codec);
 }
@@ -85,14 +88,11 @@ export class Queue<T> {
   }
 
   /** Adds a job, and answers with its id. */
-  async push<S extends Scope>(scope: S, payload: T, options: PushOptions = {}): Promise<Answer<S, string>> {
+  push<S extends Scope>(scope: S, payload: T, options: PushOptions = {}): Promise<Answer<S, string>> {
     const { route, priority, orderKey, fairnessKey, maxAttempts, runId } = options;
-    const job = { queue: this.name, payload: encode(this.codec, payload), delayMs: millis("delayMs", options.delayMs) };
-    return write<S, string>(
-      scope,
-      { case: "push", value: { ...job, route, priority, orderKey, fairnessKey, maxAttempts, runId } },
-      options,
-    );
+    const job = () => ({ queue: this.name, payload: encode(this.codec, payload), delayMs: millis("delayMs", options.delayMs) });
+    const push = () => Object.assign(job(), { route, priority, orderKey, fairnessKey, maxAttempts, runId });
+    return write<S, string>(scope, () => ({ case: "push", value: push() }), options);
   }
 
   /**
@@ -108,11 +108,11 @@ export class Queue<T> {
   popFrom(client: Client, options: PopOptions & { route: string }): Promise<Job<T> | undefined>;
   /** In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. */
   popFrom(tx: Tx, options?: PopOptions): Promise<Pending<Job<Uint8Array> | undefined>>;
-  async popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {
-    if (scope instanceof Tx) return scope.write({ case: "pop", value: this.#pop(options) });
-    if (!options.route) throw invalid("popFrom needs a route outside a Tx: use pop to take a job from anywhere");
-    const job = await write<Client, Job<Uint8Array> | undefined>(scope, { case: "pop", value: this.#pop(options) }, options);
-    return job && this.decode(job);
+  popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {
+    const pop = () => ({ case: "pop", value: this.#pop(options) }) as const;
+    if (scope instanceof Tx) return scope.write(pop);
+    if (!options.route) return Promise.reject(invalid("popFrom needs a route outside a Tx: use pop to take a job from anywhere"));
+    return write<Client, Job<Uint8Array> | undefined>(scope, pop, options).then((job) => job && this.decode(job));
   }
 
   /** Decodes the payload of a job that was popped in a Tx. */
@@ -121,20 +121,23 @@ export class Queue<T> {
   }
 
   /** Ends a job for good. */
-  async ack(scope: Client | Tx, { lease }: Leased, options?: WriteOptions): Promise<void> {
-    await write(scope, { case: "ack", value: { lease } }, options);
+  ack<S extends Client | Tx>(scope: S, job: Leased, options?: WriteOptions): Promise<Answer<S, void>> {
+    return write<S, void>(scope, () => ({ case: "ack", value: { lease: job.lease } }), options);
   }
 
   /** Makes a job's lease last at least so long from now. */
-  async extend(scope: Client | Tx, { lease }: Leased, leaseMs: number, options?: WriteOptions): Promise<void> {
-    await write(scope, { case: "extend", value: { lease, leaseMs: millis("leaseMs", leaseMs) } }, options);
+  extend<S extends Client | Tx>(scope: S, job: Leased, leaseMs: number, options?: WriteOptions): Promise<Answer<S, void>> {
+    return write<S, void>(scope, () => ({ case: "extend", value: { lease: job.lease, leaseMs: millis("leaseMs", leaseMs) } }), options);
   }
 
   /** Gives a job back. */
-  async release(scope: Client | Tx, { lease }: Leased, options: ReleaseOptions = {}): Promise<void> {
-    const delayMs = options.delayMs === undefined ? undefined : millis("delayMs", options.delayMs);
-    const error = options.error === undefined ? "" : storable(messageOf(options.error));
-    await write(scope, { case: "release", value: { lease, delayMs, error } }, options);
+  release<S extends Client | Tx>(scope: S, job: Leased, options: ReleaseOptions = {}): Promise<Answer<S, void>> {
+    const release = () => ({
+      lease: job.lease,
+      delayMs: options.delayMs === undefined ? undefined : millis("delayMs", options.delayMs),
+      error: options.error === undefined ? "" : storable(messageOf(options.error)),
+    });
+    return write<S, void>(scope, () => ({ case: "release", value: release() }), options);
   }
 
   /**

@@ -1,6 +1,6 @@
 import { createHash, randomBytes } from "node:crypto";
 import type { Client, TraceContext } from "./client.js";
-import { bytes, decode, encode, json, millis, text, whole, type Codec } from "./codec.js";
+import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_BRANCHES, MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
@@ -10,19 +10,16 @@ import { Failure, isCancellation, recordOf } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
-import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
+import { Pending, recordedAnswerOf } from "./scope.js";
 import type { Signal } from "./signal.js";
 import { Contention, Tx } from "./tx.js";
 import type { StartOptions, Workflow } from "./workflow.js";
-
-/** What `Run.wait` gives if its timer came before the signal. */
-export const timedOut: unique symbol = Symbol("timed out");
 
 /** The result of a step that stands for the answer to one of its writes. */
 const RESULT_OF_EFFECT = /^\{"resultOfEffect":(\d+)\}$/;
 
 /** How a commit or a call is tried. By default a throw leads to another attempt, without end. See `PermanentError`. */
-export interface StepOptions<T = never> {
+export interface StepOptions {
   /** Makes an attempt fail, and aborts its signal. The default is 30 seconds. */
   timeoutMs?: number;
   /** Makes the error of that attempt the step's outcome. Attempts that were cut short by a crash or a conflict are not counted. */
@@ -31,9 +28,16 @@ export interface StepOptions<T = never> {
   firstDelayMs?: number;
   /** It doubles up to this. The default is a minute. During a long one the run is in no worker's memory. */
   maxDelayMs?: number;
-  /** How the result is stored. The default is JSON, so a Date comes back as a string, also the first time. */
-  codec?: Codec<T>;
 }
+
+/** For a step whose result is not stored as JSON. */
+export interface CodedStepOptions<T> extends StepOptions {
+  /** How it is stored. */
+  codec: Codec<T>;
+}
+
+/** What `Run.wait` gives for a signal that carries a T. It is never undefined, which stands for the deadline. */
+export type Received<T> = T extends undefined | void ? object : T;
 
 /** What the code of a call is given. */
 export interface CallContext {
@@ -106,11 +110,18 @@ export class Run<In = never> {
    * `code` runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but use `tx`, and hand
    * everything back through its result. That may be the answer to one of its writes. If it throws, none of the writes applies.
    */
-  async commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: StepOptions<T> = {}): Promise<Committed<T>> {
+  commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: CodedStepOptions<T>): Promise<T>;
+  /** By default the result goes through JSON, also the first time. */
+  commit<T>(
+    name: string,
+    code: (tx: Tx) => T | Promise<T>,
+    options?: StepOptions,
+  ): Promise<T extends Pending<infer Answer> ? Answer : Stored<T>>;
+  async commit(name: string, code: (tx: Tx) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const { codec = json } = options;
     const [policy, contention] = [policyOf(options), new Contention()];
-    const attempt = async (slot: number): Promise<Product> => {
-      const { outcome, ...draft } = await new Tx(this.#client!, contention, undefined, slot).draft(async (tx) => {
+    const attempt = async (slot: number, current: Attempt): Promise<Product> => {
+      const { outcome, ...draft } = await new Tx(this.#client!, contention, current, slot).draft(async (tx) => {
         const value = await code(tx);
         return value instanceof Pending ? json.encode({ resultOfEffect: value.effect }) : encode(codec, value);
       });
@@ -121,14 +132,17 @@ export class Run<In = never> {
     );
     const effect = codec === json && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
     const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
-    return (record ? recordedAnswerOf(record) : this.#outcome(event, codec)) as Committed<T>;
+    return record ? recordedAnswerOf(record) : this.#outcome(event, codec);
   }
 
   /**
    * A step that acts outside of Keelson. `code` may run again until its result is recorded, even after it has succeeded, but always
    * with the same idempotency key.
    */
-  async call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options: StepOptions<T> = {}): Promise<T> {
+  call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options: CodedStepOptions<T>): Promise<T>;
+  /** By default the result goes through JSON, also the first time. */
+  call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options?: StepOptions): Promise<Stored<T>>;
+  async call(name: string, code: (context: CallContext) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const [{ codec = json }, policy] = [options, policyOf(options)];
     const attempt = async (key: string, current: Attempt) => ({ result: encode(codec, await code(new Context(key, current))) });
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
@@ -143,14 +157,15 @@ export class Run<In = never> {
 
   /** A step that ends with the run's next signal of this kind. A payload that cannot be decoded is thrown as an error. */
   wait<T>(signal: Signal<T>): Promise<T>;
-  /** Exactly one of the signal and `timedOut` is recorded. A signal that loses is kept for the next wait. */
-  wait<T>(signal: Signal<T>, deadline: Deadline): Promise<T | typeof timedOut>;
-  async wait<T>({ name, codec }: Signal<T>, deadline?: Deadline): Promise<T | typeof timedOut> {
+  /** It gives undefined if the deadline comes first. Exactly one of the two is recorded, and a signal that loses is kept for the next wait. */
+  wait<T>(signal: Signal<T>, deadline: Deadline): Promise<Received<T> | undefined>;
+  async wait({ name, codec }: Signal<unknown>, deadline?: Deadline): Promise<unknown> {
     const wait = { signal: name, ...(deadline && timerOf(deadline)) };
     const { failure, result } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
-    if (failure?.kind === Failure_Kind.TIMEOUT) return timedOut;
+    if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
     if (failure) throw new Failure(failure);
-    return decode(codec, result, "the signal", name);
+    const payload = decode(codec, result, "the signal", name);
+    return deadline && payload === undefined ? {} : payload;
   }
 
   /**
@@ -302,7 +317,7 @@ function isBug(thrown: unknown): boolean {
   return [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
 }
 
-function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions<any>): Policy {
+function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions): Policy {
   const given = (value: number, otherwise: number) => (value > 0 ? value : otherwise);
   firstDelayMs = given(firstDelayMs, 100);
   maxDelayMs = given(maxDelayMs, Math.max(firstDelayMs, 60_000));

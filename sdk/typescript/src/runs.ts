@@ -200,7 +200,7 @@ export class Runs {
    * their compensations: if there are any, a paused source is terminated, and no other fork of it may copy one.
    */
   async fork(runId: string, newRunId: string, fromStep: number, options?: RequestOptions): Promise<void> {
-    await this.#client.write({ case: "fork", value: { runId, newRunId, fromStep } }, options);
+    await this.#client.write(() => ({ case: "fork", value: { runId, newRunId, fromStep } }), options);
   }
 
   /** Yields all schedules in name order. */
@@ -223,11 +223,11 @@ export class Runs {
 
   /** Removes a schedule, if it is there. The runs that it has started go on. */
   async unschedule(name: string, options?: RequestOptions): Promise<void> {
-    await this.#client.write({ case: "schedule", value: { name } }, options);
+    await this.#client.write(() => ({ case: "schedule", value: { name } }), options);
   }
 
   async #control(runId: string, action: Control_Action, options: ControlOptions = {}): Promise<void> {
-    await this.#client.write({ case: "control", value: { runId, action, reason: options.reason } }, options);
+    await this.#client.write(() => ({ case: "control", value: { runId, action, reason: options.reason } }), options);
   }
 }
 

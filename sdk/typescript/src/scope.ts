@@ -1,7 +1,8 @@
 import type { Client } from "./client.js";
 import type { EffectInit } from "./driver/driver.js";
-import { invalid } from "./errors.js";
+import { invalid, KeelsonError, refuse } from "./errors.js";
 import { Consistency, type Result } from "./gen/api/command_pb.js";
+import { Code } from "./gen/api/errors_pb.js";
 import type { EffectRecord } from "./gen/api/workers_pb.js";
 import { rawJobOf } from "./job.js";
 import type { Outbox, Tx } from "./tx.js";
@@ -34,7 +35,7 @@ export interface ReadOptions extends RequestOptions {
 export interface WriteOptions extends RequestOptions {
   /**
    * Makes the write apply once even if another process, or this one after a restart, makes it again. A repeat gets the first
-   * answer, for a day unless the cluster is set otherwise. Retries within one call are safe without this.
+   * answer, for a day unless the cluster is set otherwise. Retries within one call are safe without this. A `Tx` refuses it.
    */
   idempotencyKey?: string;
 }
@@ -68,8 +69,8 @@ export class Pending<T> {
   }
 }
 
-/** @internal */
-export function write<S extends Scope, T>(scope: S, effect: EffectInit, options?: WriteOptions): Promise<Answer<S, T>> {
+/** @internal The scope makes the effect, and its promise is passed on as it is, so that a Tx knows of a failure that nobody awaits. */
+export function write<S extends Scope, T>(scope: S, effect: () => EffectInit, options?: WriteOptions): Promise<Answer<S, T>> {
   return scope.write(effect, options) as Promise<Answer<S, T>>;
 }
 
@@ -79,7 +80,7 @@ export function answerOf({ kind }: Result): unknown {
     case "put":
       return Number(kind.value.version);
     case "add":
-      return Number(kind.value.number);
+      return sumOf(kind.value.number);
     case "append":
       return Number(kind.value.firstOffset);
     case "push":
@@ -100,7 +101,13 @@ export function recordedAnswerOf({ kind, position, number, jobs }: EffectRecord)
   if (kind === "push") return jobs[0]?.id;
   if (kind === "pop") return jobs[0] && rawJobOf(jobs[0]);
   if (kind === "start" || kind === "signal") return number === 1n;
-  return Number(kind === "add" ? number : position);
+  return kind === "add" ? sumOf(number) : kind === "put" || kind === "append" ? Number(position) : undefined;
+}
+
+function sumOf(sum: bigint): number {
+  if (Number.isSafeInteger(Number(sum))) return Number(sum);
+  const message = `the add has applied, but a number cannot hold its sum of ${sum}: give it a min and a max`;
+  throw new KeelsonError({ ...refuse(Code.OUT_OF_BOUNDS, message).refusal, outcomeUnknown: true });
 }
 
 /** @internal */

@@ -1,4 +1,4 @@
-import { encode, json, type Codec } from "./codec.js";
+import { encode, json, type Codec, type Stored } from "./codec.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 
 /** Make a signal safe to repeat, or to send early. */
@@ -10,6 +10,9 @@ export interface SignalOptions extends WriteOptions {
 }
 
 /** Declares a signal. Its name is also that of the steps that wait for it. Payloads are JSON by default. */
+export function signal<T = void>(name: string): Signal<Stored<T>>;
+/** Declares a signal with a codec. */
+export function signal<T = void>(name: string, codec: Codec<T>): Signal<T>;
 export function signal<T = void>(name: string, codec: Codec<T> = json): Signal<T> {
   return new Signal(name, codec);
 }
@@ -28,9 +31,9 @@ export class Signal<T> {
   }
 
   /** Gives a run the signal. It answers false if that was a duplicate, or if the run had ended. */
-  async send<S extends Scope>(scope: S, runId: string, payload: T, options: SignalOptions = {}): Promise<Answer<S, boolean>> {
+  send<S extends Scope>(scope: S, runId: string, payload: T, options: SignalOptions = {}): Promise<Answer<S, boolean>> {
     const { key, beforeStart } = options;
-    const value = { runId, name: this.name, payload: encode(this.codec, payload), key, beforeStart };
-    return write<S, boolean>(scope, { case: "signal", value }, options);
+    const message = () => ({ runId, name: this.name, payload: encode(this.codec, payload), key, beforeStart });
+    return write<S, boolean>(scope, () => ({ case: "signal", value: message() }), options);
   }
 }

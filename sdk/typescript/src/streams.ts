@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, whole, type Codec } from "./codec.js";
+import { decode, encode, json, millis, whole, type Codec, type Stored } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
@@ -19,7 +19,7 @@ export interface StreamRecord<T> {
   value: T;
 }
 
-/** Options of `Streams.append`. */
+/** Options of `Streams.append` and `appendAll`. */
 export interface AppendOptions extends WriteOptions {
   /** Only if the first value would get this offset. Otherwise the append fails with `"conflict"`. */
   ifEnd?: number;
@@ -62,6 +62,9 @@ export interface GroupStream {
 }
 
 /** Declares the streams whose full names are `prefix` followed by the name that each method is given. Records are JSON by default. */
+export function streams<T>(prefix: string): Streams<Stored<T>>;
+/** Declares streams with a codec. */
+export function streams<T>(prefix: string, codec: Codec<T>): Streams<T>;
 export function streams<T>(prefix: string, codec: Codec<T> = json): Streams<T> {
   return new Streams(prefix, codec);
 }
@@ -77,11 +80,19 @@ export class Streams<T> {
     this.#codec = codec;
   }
 
+  /** Adds a record, and answers with its offset. */
+  append<S extends Scope>(scope: S, stream: string, value: T, options?: AppendOptions): Promise<Answer<S, number>> {
+    return this.appendAll(scope, stream, [value], options);
+  }
+
   /** Adds all of the values or none, and answers with the offset of the first. */
-  async append<S extends Scope>(scope: S, stream: string, values: readonly T[], options: AppendOptions = {}): Promise<Answer<S, number>> {
-    const records = values.map((value) => encode(this.#codec, value));
-    const append = { stream: this.#prefix + stream, records, ifEnd: whole("ifEnd", options.ifEnd) };
-    return write<S, number>(scope, { case: "append", value: append }, options);
+  appendAll<S extends Scope>(scope: S, stream: string, values: readonly T[], options: AppendOptions = {}): Promise<Answer<S, number>> {
+    const append = () => ({
+      stream: this.#prefix + stream,
+      records: values.map((value) => encode(this.#codec, value)),
+      ifEnd: whole("ifEnd", options.ifEnd),
+    });
+    return write<S, number>(scope, () => ({ case: "append", value: append() }), options);
   }
 
   /** Gives the offset that the stream's next record will get. */
@@ -131,7 +142,7 @@ export class Streams<T> {
   /** Sets a stream's retention, in place of the cluster's default. */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
     const keep = { maxAgeMs: millis("maxAgeMs", options.maxAgeMs), maxBytes: whole("maxBytes", options.maxBytes) };
-    await client.write({ case: "retain", value: { stream: this.#prefix + stream, ...keep } }, options);
+    await client.write(() => ({ case: "retain", value: { stream: this.#prefix + stream, ...keep } }), options);
   }
 
   /** Says how much of a stream there is. */

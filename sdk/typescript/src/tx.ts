@@ -1,5 +1,5 @@
 import { create } from "@bufbuild/protobuf";
-import { Backoff, ignore } from "./async.js";
+import { Backoff, drained, ignore, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
@@ -9,10 +9,11 @@ import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/
 import type { Condition, Effect, Result } from "./gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
 import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
-import { Pending, type Committed } from "./scope.js";
+import { Pending, type Committed, type WriteOptions } from "./scope.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
+const USED_LATE = "a Tx was used after its function had returned: await each operation, and use for...of in place of forEach";
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {
@@ -44,12 +45,12 @@ export interface Draft<T> {
  *
  * It takes no locks. Writes are collected, and reads, which see those writes, become conditions of the commit. If another client
  * has changed something that was read, the function runs again from the start, so it must do nothing but use the Tx.
- * Operations take effect in the order in which they were called, awaited or not.
+ * Operations take effect in the order in which they were called, awaited or not. A write that fails and is not awaited fails the Tx.
  */
 export class Tx {
   readonly #client: Client;
   readonly #contention: Contention;
-  readonly #signal?: AbortSignal;
+  readonly #signal?: Abort;
   /** Where a step's command will be sent. A transaction has none. */
   readonly #stepSlot?: number;
 
@@ -63,11 +64,14 @@ export class Tx {
   #turn?: Turn;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
+  /** The writes that could fail on their own. */
+  #risks?: Risk<unknown>[];
   #last: Promise<unknown> = Promise.resolve();
-  #running = true;
+  /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */
+  #stage: "running" | "finishing" | "too late" | "over" = "running";
 
   /** @internal */
-  constructor(client: Client, contention: Contention, signal?: AbortSignal, stepSlot?: number) {
+  constructor(client: Client, contention: Contention, signal?: Abort, stepSlot?: number) {
     this.#client = client;
     this.#contention = contention;
     this.#signal = signal;
@@ -80,7 +84,7 @@ export class Tx {
    */
   get outbox(): Outbox {
     if (this.#stepSlot === undefined) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
-    return new Outbox((effect) => this.#inOrder(() => void this.#sent.push(create(EffectSchema, { kind: effect }))));
+    return new Outbox((make, options) => this.#collect(make, options, (effect) => void this.#sent.push(effect)));
   }
 
   /** @internal */
@@ -110,8 +114,12 @@ export class Tx {
     } catch (thrown) {
       outcome = { thrown };
     }
-    this.#running = false;
+    this.#stage = "finishing";
     await this.#last;
+    await drained();
+    if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: invalid(USED_LATE) };
+    this.#stage = "over";
+    for (const risk of this.#risks ?? []) if ("value" in outcome) outcome = (await risk.unheardFailure()) ?? outcome;
     if (this.#broken) {
       this.#turn?.pass();
       return { outcome: { thrown: this.#broken }, conditions: [], effects: [], sent: [] };
@@ -132,16 +140,31 @@ export class Tx {
   }
 
   /** @internal */
-  write(kind: EffectInit): Promise<Pending<unknown>> {
-    const effect = create(EffectSchema, { kind });
-    return this.#inOrder(async () => {
-      await this.#judge(effect);
-      return new Pending(this.#effects.push(effect) - 1, this.#commit);
-    });
+  write(make: () => EffectInit, options?: WriteOptions): Promise<Pending<unknown>> {
+    const add = (effect: Effect) => new Pending(this.#effects.push(effect) - 1, this.#commit);
+    return this.#collect(make, options, (effect) => (hasCondition(effect) ? this.#judge(effect).then(() => add(effect)) : add(effect)));
+  }
+
+  #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
+    let result: Promise<T>;
+    try {
+      if (options?.idempotencyKey) throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
+      const effect = create(EffectSchema, { kind: make() });
+      result = this.#inOrder(() => keep(effect));
+      if (!hasCondition(effect)) return result;
+    } catch (error) {
+      result = Promise.reject(error);
+    }
+    if (this.#stage === "running") (this.#risks ??= []).push((result = Risk.of(result)) as Risk<T>);
+    return result;
   }
 
   #inOrder<T>(operation: () => T | Promise<T>): Promise<T> {
-    if (!this.#running) return Promise.reject(invalid("a Tx was used after its function had returned: await each operation"));
+    if (this.#stage === "over") return Promise.reject(invalid(USED_LATE));
+    if (this.#stage !== "running") {
+      this.#stage = "too late";
+      return never(); // Nobody awaits it, so a rejection would end the process.
+    }
     const result = this.#last.then(operation);
     this.#last = result.catch(ignore);
     return result;
@@ -151,7 +174,6 @@ export class Tx {
   async #judge({ kind }: Effect): Promise<void> {
     if (kind.case === "put" || kind.case === "delete") {
       const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
-      if (ifVersion === undefined && ifValue === undefined) return;
       this.#contention.needsVersions ||= !!ifVersion;
       const { version, value } = await this.#keyAfter(key, this.#effects.length);
       if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, value) !== 0))) {
@@ -159,7 +181,7 @@ export class Tx {
       }
       kind.value.ifVersion = undefined;
       if (kind.case === "put") kind.value.ifValue = undefined;
-    } else if (kind.case === "append" && kind.value.ifEnd !== undefined) {
+    } else if (kind.case === "append") {
       const [{ stream, ifEnd }, end] = [kind.value, await this.#end(kind.value.stream)];
       if (end !== ifEnd) {
         throw new KeelsonError({ ...refuse(Code.CONFLICT, `the stream "${stream}" ends at ${end}, not ${ifEnd}`).refusal, offset: end });
@@ -228,17 +250,55 @@ export class Tx {
   }
 }
 
+function hasCondition({ kind }: Effect): boolean {
+  if (kind.case === "append") return kind.value.ifEnd !== undefined;
+  if (kind.case === "put" && kind.value.ifValue) return true;
+  return (kind.case === "put" || kind.case === "delete") && kind.value.ifVersion !== undefined;
+}
+
+/** A promise that knows whether anybody has waited for it. */
+class Risk<T> extends Promise<T> {
+  #heard = false;
+
+  static override get [Symbol.species]() {
+    return Promise;
+  }
+
+  static of<T>(result: Promise<T>): Risk<T> {
+    const risk = new Risk<T>((resolve) => resolve(result));
+    void risk.unheardFailure(); // so that Node does not take it for unhandled
+    return risk;
+  }
+
+  override then<A = T, B = never>(
+    fulfilled?: ((value: T) => A | PromiseLike<A>) | null,
+    rejected?: ((reason: unknown) => B | PromiseLike<B>) | null,
+  ): Promise<A | B> {
+    this.#heard = true;
+    return super.then(fulfilled, rejected);
+  }
+
+  unheardFailure(): Promise<{ thrown: unknown } | undefined> {
+    return super.then(
+      () => undefined,
+      (thrown: unknown) => (this.#heard ? undefined : { thrown }),
+    );
+  }
+}
+
+type Write = (make: () => EffectInit, options?: WriteOptions) => Promise<void>;
+
 /** See `Tx.outbox`. */
 export class Outbox {
-  readonly #send: (effect: EffectInit) => Promise<void>;
+  readonly #send: Write;
 
   /** @internal */
-  constructor(send: (effect: EffectInit) => Promise<void>) {
+  constructor(send: Write) {
     this.#send = send;
   }
 
   /** @internal */
-  write(effect: EffectInit): Promise<void> {
-    return this.#send(effect);
+  write(make: () => EffectInit, options?: WriteOptions): Promise<void> {
+    return this.#send(make, options);
   }
 }

@@ -2,7 +2,6 @@ import { hostname } from "node:os";
 import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
-import type { Logger } from "./consume.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, PAUSED_ADVICE, troubleOf, type Parting } from "./engine/execution.js";
 import { kindName, placeName } from "./engine/history.js";
@@ -11,6 +10,7 @@ import { invalid } from "./errors.js";
 import { Failure } from "./failure.js";
 import { RunStatus } from "./gen/api/runs_pb.js";
 import { ActivationSchema, HistoryResultSchema } from "./gen/api/workers_pb.js";
+import { sparingly, type Logger } from "./logger.js";
 import type { StepIdentity } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
 import type { Implementation } from "./workflow.js";
@@ -28,7 +28,7 @@ export interface WorkerOptions extends RequestOptions {
   maxCalls?: number;
   /** Hears of every step, for metrics. If it throws, the run panics. */
   observe?: (event: StepEvent) => void;
-  /** Hears of panics, paused runs and lost leases. The default is `console`. */
+  /** Hears of panics, paused runs, lost leases and steps that keep failing. The default is `console`. */
   logger?: Logger;
 }
 
@@ -76,7 +76,16 @@ export async function runWorker(
     throw invalid(`maxRuns is ${maxRuns} and maxCalls is ${maxCalls}, and each must be 1 or more`);
   }
   const sources = workflows.map((each) => ({ workflow: each.name, queue: each.queue?.name }));
-  const config = { driver: client.driver, name, handlers, sources, maxRuns, calls: new CallSlots(maxCalls), logger };
+  const config = {
+    driver: client.driver,
+    name,
+    handlers,
+    sources,
+    maxRuns,
+    calls: new CallSlots(maxCalls),
+    logger,
+    warn: sparingly(logger),
+  };
   await client.serve(options.signal, async (signal) => {
     const stop = childOf(signal);
     let failure: unknown;

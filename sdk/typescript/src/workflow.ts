@@ -1,9 +1,9 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, type Codec } from "./codec.js";
+import { decode, encode, json, millis, type Codec, type Stored } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
-import { codeOf, invalid } from "./errors.js";
+import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { RunStatus, type RunInfo } from "./gen/api/runs_pb.js";
@@ -42,13 +42,17 @@ export interface StartOptions {
 }
 
 /** Defines a workflow, for those who start it and for `runWorker`. There is nothing to register with the cluster. */
+export function workflow<In = void, Out = void>(name: string, code: WorkflowCode<In, Out>): Implementation<Stored<In>, Stored<Out>>;
+/** Defines a workflow with codecs or a queue. */
 export function workflow<In = void, Out = void>(
   name: string,
   code: WorkflowCode<In, Out>,
-  options?: WorkflowOptions<In, Out>,
+  options: WorkflowOptions<In, Out>,
 ): Implementation<In, Out>;
 /** Declares a workflow whose code is elsewhere, perhaps in another language. */
-export function workflow<In = void, Out = void>(name: string, options?: WorkflowOptions<In, Out>): Workflow<In, Out>;
+export function workflow<In = void, Out = void>(name: string): Workflow<Stored<In>, Stored<Out>>;
+/** Declares a workflow with codecs or a queue. */
+export function workflow<In = void, Out = void>(name: string, options: WorkflowOptions<In, Out>): Workflow<In, Out>;
 export function workflow<In, Out>(
   name: string,
   second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>,
@@ -82,14 +86,18 @@ export class Workflow<In, Out> {
   }
 
   /** Begins a run, unless one with this id exists, so it is safe to repeat. It answers whether it did. */
-  async start<S extends Scope>(scope: S, id: string, input: In, options: StartOptions & RequestOptions = {}): Promise<Answer<S, boolean>> {
-    return write<S, boolean>(scope, this.startEffect(id, input, options), options);
+  start<S extends Scope>(scope: S, id: string, input: In, options: StartOptions & RequestOptions = {}): Promise<Answer<S, boolean>> {
+    return write<S, boolean>(scope, () => this.startEffect(id, input, options), options);
   }
 
-  /** Is `start` and then `result`. */
+  /** Is `start` and then `result`. If it is given up after the start, the run goes on, and the error's outcome is unknown. */
   async execute(client: Client, id: string, input: In, options?: StartOptions & RequestOptions): Promise<Out> {
     await this.start(client, id, input, options);
-    return this.result(client, id, options);
+    return this.result(client, id, options).catch((error: unknown) => {
+      if (!(error instanceof KeelsonError) || error.code === "invalid") throw error;
+      const message = `the run "${id}" has started, but its end was not heard of: ${error.refusal.message}`;
+      throw new KeelsonError({ ...error.refusal, message, outcomeUnknown: true }, { cause: error.cause });
+    });
   }
 
   /** Waits until a run has ended, even one that has not started yet, and gives its result or throws its `Failure`. */
@@ -110,7 +118,7 @@ export class Workflow<In, Out> {
   /** Starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5". It replaces any schedule of that name. */
   async schedule(client: Client, name: string, cron: string, input: In, options?: RequestOptions): Promise<void> {
     if (!cron) throw invalid(`the schedule "${name}" has no cron expression: to remove it, use client.runs.unschedule`);
-    await client.write({ case: "schedule", value: { name, cron, workflow: this.name, input: encode(this.input, input) } }, options);
+    await client.write(() => ({ case: "schedule", value: { name, cron, workflow: this.name, input: encode(this.input, input) } }), options);
   }
 
   /** @internal */

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { bytes, connect, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
 import { eventually, open } from "./fixture.js";
 
@@ -11,6 +12,7 @@ const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 describe("a client", { concurrency: true }, () => {
   test("says why it cannot connect", async () => {
     await assert.rejects(connect({ addr: "http://host" }), { code: "invalid" });
+    await assert.rejects(connect({ addr: "host:74200" }), { code: "invalid" });
     await assert.rejects(connect({ ca: "/no/such/file" }), /read the CA file/);
     await assert.rejects(connect({ addr: "127.0.0.1:1", signal: AbortSignal.timeout(200) }), { code: "unavailable" });
     await assert.rejects(connect({ ca: import.meta.url.slice("file://".length) }), /does not speak TLS/);
@@ -19,8 +21,14 @@ describe("a client", { concurrency: true }, () => {
   test("tells a request that never left from one that may have applied", async (t) => {
     const [client, stop, reason] = [await open(t), new AbortController(), new Error("enough")];
     const sent = counts.add(client, "n", 1, { signal: stop.signal });
+    await setImmediate(); // It is written just before this, and its answer cannot be read before the next turn.
+    const unsent = counts.add(client, "unsent", 1, { signal: stop.signal });
     stop.abort(reason);
-    await assert.rejects(sent, { code: "unavailable", outcomeUnknown: true, cause: reason });
+    await Promise.all([
+      assert.rejects(sent, { code: "unavailable", outcomeUnknown: true, cause: reason }),
+      assert.rejects(unsent, { outcomeUnknown: false, cause: reason }),
+    ]);
+    assert.equal(await counts.get(client, "unsent"), undefined);
     await assert.rejects(counts.add(client, "n", 1, { signal: stop.signal }), { outcomeUnknown: false, cause: reason });
     const waiting = assert.rejects(queue("q").pop(client), /closed/);
     await client.close();
@@ -38,11 +46,11 @@ describe("a client", { concurrency: true }, () => {
   test("refuses what cannot be sent, and goes on", async (t) => {
     const [client, blobs] = [await open(t), streams("", bytes)];
     const large = new Uint8Array(1 << 20).fill(7);
-    await assert.rejects(blobs.append(client, "s", Array(20).fill(large)), { code: "too_large", outcomeUnknown: false });
+    await assert.rejects(blobs.appendAll(client, "s", Array(20).fill(large)), { code: "too_large", outcomeUnknown: false });
     await assert.rejects(counts.add(client, "n", 0.5), { code: "invalid" });
     await assert.rejects(counts.put(client, "n", 1, { ttlMs: NaN }), { code: "invalid" });
     await assert.rejects(queue("q").push(client, 1, { priority: -1 }), { code: "invalid" });
-    await blobs.append(client, "s", [large, large, large]);
+    await blobs.appendAll(client, "s", [large, large, large]);
     let read = 0;
     for await (const { value } of blobs.read(client, "s")) read += Buffer.compare(value, large) === 0 ? 1 : 0;
     assert.equal(read, 3);
@@ -59,6 +67,48 @@ describe("a client", { concurrency: true }, () => {
     });
     assert.deepEqual([read[0].value, read[1], read[2]], [3, 3, undefined]);
     await assert.rejects(counts.put(leaked, "{t}a", 0), /after its function had returned/);
+  });
+
+  const slips: Record<string, [(tx: Tx) => void, RegExp]> = {
+    "a value that cannot be stored": [(tx) => void counts.put(tx, "{t}b", NaN), /NaN/],
+    "a swap that fails": [(tx) => void counts.put(tx, "{t}b", 1, { ifVersion: 7 }), /not as expected/],
+    "an idempotency key": [(tx) => void counts.put(tx, "{t}b", 1, { idempotencyKey: "{t}k" }), /transactOnce/],
+    "a write in forEach": [(tx) => ["{t}b"].forEach(async (key) => counts.put(tx, key, (await counts.get(tx, key)) ?? 1)), /forEach/],
+  };
+  for (const [name, [slip, advice]] of Object.entries(slips)) {
+    test(`commits no part of a transaction that has not awaited ${name}`, async (t) => {
+      const client = await open(t);
+      await assert.rejects(
+        client.transact(async (tx) => (await counts.put(tx, "{t}a", 1), slip(tx))),
+        advice,
+      );
+      assert.equal(await counts.get(client, "{t}a"), undefined);
+    });
+  }
+
+  test("rounds no counter", async (t) => {
+    const client = await open(t);
+    await counts.add(client, "n", Number.MAX_SAFE_INTEGER);
+    await assert.rejects(counts.add(client, "n", 2), { outcomeUnknown: true, message: /sum of 9007199254740993/ });
+    await assert.rejects(counts.get(client, "n"), /cannot hold 9007199254740993/);
+    await counts.put(client, "n", 2 ** 60);
+    assert.equal(await counts.get(client, "n"), 2 ** 60);
+  });
+
+  test("stores no value that JSON would empty", async (t) => {
+    const client = await open(t);
+    for (const lost of [new Map([[1, 2]]), new Set([1]), Infinity, Uint8Array.of(1), Promise.resolve(1)]) {
+      await assert.rejects(keys("").put(client, "k", { deep: [lost] }), { code: "invalid" });
+    }
+  });
+
+  test("logs a job that fails, even with an error whose message is no text", async (t) => {
+    const [client, jobs, said] = [await open(t), queue<number>("q"), [] as string[]];
+    const fail = () => Promise.reject(Object.assign(new Error(), { message: { status: 500 } }));
+    await jobs.push(client, 1, { maxAttempts: 1 });
+    void jobs.consume(client, fail, { logger: { warn: (line) => said.push(line), error() {} } });
+    await eventually(async () => (await jobs.describe(client)).dead === 1);
+    assert.match(said[0]!, /attempt 1 at job .* has failed: { status: 500 }/);
   });
 
   test("gives back a job that comes for a pop whose caller has gone", async (t) => {
@@ -87,7 +137,7 @@ describe("a client", { concurrency: true }, () => {
     const [client, numbers, names] = [await open(t), streams<number>("s/"), ["a", "b", "c", "d"]];
     const seen: string[] = [];
     const join = () => numbers.consume(client, "g", ({ stream, value }) => seen.push(stream + value), { streams: names });
-    const append = (value: number) => Promise.all(names.map((name) => numbers.append(client, name, [value])));
+    const append = (value: number) => Promise.all(names.map((name) => numbers.append(client, name, value)));
     void join();
     await append(1);
     await eventually(() => seen.length === 4);

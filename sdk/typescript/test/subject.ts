@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import { writeSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { connect, Failure, KeelsonError, keys, PermanentError, queue, runWorker, signal, streams, text, timedOut, workflow } from "keelson";
+import { connect, Failure, json, KeelsonError, keys, PermanentError, queue, runWorker, signal, streams, text, workflow } from "keelson";
 import type { CallContext, Client, ConnectOptions, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
@@ -24,10 +24,11 @@ const texts = keys("", text);
 const numbers = keys<number>("");
 const records = streams("", text);
 const jobs = queue("jobs", text);
-const orders = queue<Request[] | undefined>("orders");
+const orders = queue<Request[] | undefined>("orders", json);
 const nudge = signal("nudge", text);
 const script = workflow("script", { queue: orders, output: text });
 
+const logger = { warn() {}, error() {} };
 const boom = () => new Error("it went boom", { cause: new Error("boom") });
 
 /** Does the ops that need a client, and leaves the rest to `apply`. */
@@ -59,7 +60,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
           if (payload === "flaky" && attempt === 1) throw new Error("boom");
           found(payload + lastError);
         };
-        return jobs.consume(client, handle, { leaseMs: r.ms, signal });
+        return jobs.consume(client, handle, { leaseMs: r.ms, signal, logger });
       });
     case "count":
       return jobs.describe(client);
@@ -134,7 +135,7 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
       return sum;
     }
     case "append":
-      return records.append(scope, r.name, r.values, { ...options, ifEnd: r.ifEnd });
+      return records.appendAll(scope, r.name, r.values, { ...options, ifEnd: r.ifEnd });
     case "end":
       return records.end(reader, r.name, options);
     case "push": {
@@ -188,7 +189,7 @@ class Worker {
     const phases = { starting: "starting", waiting: "waiting", acknowledged: "recorded", found: "recorded", replayed: "" };
     return runWorker(client, [script.implement((run, steps) => this.#play(run, steps))], {
       signal,
-      logger: { warn() {}, error() {} },
+      logger,
       observe: ({ phase, name }) => phases[phase] && this.#pass(`${phases[phase]} ${name}`, ""),
     });
   }
@@ -231,7 +232,7 @@ class Worker {
         return run.sleep(name, step.ms);
       case "wait": {
         const payload = await (step.ms ? run.wait(nudge, { timeoutMs: step.ms }) : run.wait(nudge));
-        return payload === timedOut ? "late" : payload;
+        return payload ?? "late";
       }
       case "now":
         return String((await run.now()).getFullYear() > 2000);

@@ -1,10 +1,17 @@
 // It is compiled against the packed SDK, in an empty project. Each line that expects an error must have one.
 
-import { keys, queue, signal, text, timedOut, workflow, type Client, type Pending } from "keelson";
+import { connect, keys, queue, signal, text, workflow, type Codec, type Pending } from "keelson";
 
 const counts = keys<number>("counts/");
 const names = keys("names/", text);
 const approved = signal<{ by: string }>("approved");
+
+const dates: Codec<Date> = { encode: (date) => text.encode(date.toISOString()), decode: (data) => new Date(text.decode(data)) };
+
+interface Tree {
+  label?: "leaf" | null;
+  children: Tree[];
+}
 
 const countdown = workflow("countdown", async (run, n: number) => {
   const sum: number = await run.commit("add", (tx) => counts.add(tx, "a", n));
@@ -12,13 +19,20 @@ const countdown = workflow("countdown", async (run, n: number) => {
   const answer = await run.wait(approved, { timeoutMs: 1 });
   // @ts-expect-error The wait may have timed out.
   void answer.by;
+  const { at, list } = await run.call("date", () => ({ at: new Date(), list: [{ at: new Date(), n }] }));
+  void [at satisfies string, list satisfies { at: string; n: number }[]];
+  void ((await run.call("tree", (): Tree => ({ children: [] }))) satisfies Tree);
+  void ((await run.call("coded", () => new Date(), { codec: dates })) satisfies Date);
   // @ts-expect-error The next input must be a number.
   void run.continueAsNew("1");
   if (n > 0) return run.continueAsNew(n - 1);
-  return { sum, word: word.toUpperCase(), flag: flag satisfies boolean, by: answer === timedOut ? "nobody" : answer.by };
+  return { sum, word: word.toUpperCase(), flag: flag satisfies boolean, by: answer?.by ?? "nobody" };
 });
 
-export async function use(client: Client): Promise<string> {
+export async function use(): Promise<string> {
+  await using client = await connect();
+  // @ts-expect-error It would come back as a string.
+  await keys<{ at: Date }>("times/").put(client, "a", { at: new Date() });
   const version: number = await names.put(client, "a", "Ada");
   await client.transact(async (tx) => (await counts.add(tx, "a", version)) satisfies Pending<number>);
   // @ts-expect-error The key holds text.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { describe, test } from "node:test";
-import { checkHistory, type Failure, keys, PermanentError, queue, runWorker, signal, timedOut, workflow, type Run } from "keelson";
+import { checkHistory, type Failure, keys, PermanentError, queue, runWorker, signal, streams, workflow, type Run } from "keelson";
 import { eventually, open, serve, until } from "./fixture.js";
 
 const counts = keys<number>("");
@@ -108,7 +108,7 @@ describe("a workflow", { concurrency: true }, () => {
         await run.call("decline", () => Promise.reject(new Declined("no"))).catch((error: Failure) => error.is("Declined")),
         await run.commit("push", (tx) => jobs.push(tx, { n: 7 }, { route: "t" })),
         jobs.decode((await run.commit("pop", (tx) => jobs.popFrom(tx, { route: "t" })))!).payload,
-        (await run.wait(go, { until: new Date(0) })) === timedOut,
+        (await run.wait(go, { until: new Date(0) })) === undefined,
       ]);
       await run.sleep("leave", 300);
     });
@@ -131,6 +131,44 @@ describe("a workflow", { concurrency: true }, () => {
       await assert.rejects(odd.execute(client, what, what), { name: "Failure", code });
     }
     assert.equal(await counts.get(client, "n"), undefined);
+  });
+
+  test("cannot mistake a deadline for a signal", async (t) => {
+    const asks = workflow("asks", async (run) => [!!(await run.wait(go, { timeoutMs: 60_000 })), !!(await run.wait(go, { timeoutMs: 1 }))]);
+    const client = await serve(t, [asks]);
+    await go.send(client, "r", undefined, { beforeStart: true });
+    assert.deepEqual(await asks.execute(client, "r"), [true, false]);
+  });
+
+  test("gets nothing from a commit that ends with a delete", async (t) => {
+    const clears = workflow("clears", async (run) => String(await run.commit("c", (tx) => counts.delete(tx, "n"))));
+    assert.equal(await clears.execute(await serve(t, [clears]), "r"), "undefined");
+  });
+
+  test("records no step under a name that it could not match at a replay", async (t) => {
+    const cut = workflow("cut", (run) => run.sleep("😀".slice(0, 1), 300));
+    const client = await serve(t, [cut]);
+    await cut.start(client, "r");
+    assert.equal((await until(client, "r", (run) => run.failure)).failure!.code, "invalid");
+  });
+
+  test("is logged if a step keeps failing, even with an error whose message is no text", async (t) => {
+    const said: string[] = [];
+    const fail = () => Promise.reject(Object.assign(new Error(), { message: { status: 500 } }));
+    const stuck = workflow("stuck", (run) => run.call("c", fail, { firstDelayMs: 1, maxAttempts: 4 }));
+    const client = await serve(t, [stuck], { logger: { warn: (line) => said.push(line), error() {} } });
+    await assert.rejects(stuck.execute(client, "r"), { name: "Failure", message: "{ status: 500 }" });
+    assert.match(said.join(), /"c" of the run stuck\/r has failed 3 times/);
+  });
+
+  test("is not called unapplied by an execute that has started it", async (t) => {
+    const stop = new AbortController();
+    const waits = workflow("waits", (run) => run.wait(go));
+    const client = await serve(t, [waits]);
+    const executing = waits.execute(client, "r", undefined, { signal: stop.signal });
+    await eventually(async () => (await client.runs.describe("r").catch(() => undefined))?.status === "waiting");
+    stop.abort();
+    await assert.rejects(executing, { outcomeUnknown: true });
   });
 
   test("is checked against its history without a cluster", async (t) => {
@@ -168,6 +206,17 @@ describe("a worker", { concurrency: true }, () => {
     assert.equal((await client.runs.describe("r")).worker, undefined);
     void runWorker(client, [long]);
     await long.result(client, "r");
+  });
+
+  test("is not kept out by its own client's waiting requests", { timeout: 29_000 }, async (t) => {
+    const [client, quick, stop] = [await open(t), workflow("quick", (run) => run.sleep("s", 1)), new AbortController()];
+    // They are more than a partition has room for, and the first of them stay for 30 seconds.
+    const waiting = Promise.allSettled(Array.from({ length: 9000 }, () => streams("").follow(client, "{r}", stop).next()));
+    void runWorker(client, [quick]);
+    await quick.start(client, "r");
+    await until(client, "r", (run) => run.status === "completed");
+    stop.abort();
+    await waiting;
   });
 
   test("puts off calls beyond its bound, and counts no attempt for that", async (t) => {

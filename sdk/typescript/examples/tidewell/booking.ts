@@ -1,7 +1,7 @@
 // A freight company's booking. It reserves room on a truck, tells the shipper, waits for a carrier and charges for the load: each
 // exactly once, whatever crashes on the way. examples/tidewell, at the top of the repository, is the same in Go.
 
-import { bytes, Failure, keys, PermanentError, queue, signal, streams, text, timedOut, workflow, type Run } from "keelson";
+import { bytes, Failure, keys, PermanentError, queue, signal, streams, text, workflow, type Run } from "keelson";
 import { DECLINED } from "./gateway.js";
 import { orderCodec, receiptCodec, type Order } from "./order.js";
 
@@ -45,11 +45,10 @@ export function book({ charge, notices, guardedAdd }: Service) {
 
     try {
       for (; reserved < order.trucks.length; reserved++) await adjust(run, LEGS[reserved]!, order.trucks[reserved]!, -order.pallets);
-      await run.commit("announce", async (tx) => void (await events.append(tx, order.shipper, notices(order))));
+      await run.commit("announce", async (tx) => void (await events.appendAll(tx, order.shipper, notices(order))));
 
       // With no carrier by the deadline, Tidewell carries the load itself.
-      const answer = await run.wait(accepted, { until: order.deadline });
-      carrier = answer === timedOut ? undefined : answer;
+      carrier = await run.wait(accepted, { until: order.deadline });
 
       // The gateway's failures are mostly brief, so the first retry is quick.
       await run.call("charge", ({ idempotencyKey }) => charge(idempotencyKey, order.id), { firstDelayMs: 1, maxDelayMs: 5000 });

@@ -1,4 +1,4 @@
-import { Backoff, Bell, ignore, onAbort, within } from "../async.js";
+import { Backoff, Bell, ignore, onAbort, within, type Abort } from "../async.js";
 import { KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import type { Answer } from "../gen/api/command_pb.js";
@@ -21,8 +21,6 @@ const PARTITION_PATIENCE_MS = 10_000;
 
 /** One sending of a call. */
 interface Attempt {
-  call: Call;
-  sent: boolean;
   /** A leader should answer it at once. */
   prompt: boolean;
   patienceMs: number;
@@ -44,6 +42,8 @@ export class Connection {
   readonly #credentials: Credentials;
   readonly #life = new AbortController();
   readonly #attempts = new Map<number, Attempt>();
+  /** The attempts that wait for a link with room, by tag. One that ends here costs nothing more, and is known not to have applied. */
+  readonly #unsent = new Map<number, Call>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
   #lastTag = 0;
   #link?: Link;
@@ -88,21 +88,20 @@ export class Connection {
     for (const attempt of this.#attempts.values()) attempt.end("unsent");
   }
 
-  /** Sends a call once, as soon as there is a link. It is given up when `patienceMs` have passed after that. */
-  attempt(call: Call, waitMs: number, patienceMs: number, signal?: AbortSignal): Promise<Answer | Unanswered> {
+  /** Sends a call once, as soon as there is a link with room. It is given up when `patienceMs` have passed after that. */
+  attempt(call: Call, waitMs: number, patienceMs: number, signal?: Abort): Promise<Answer | Unanswered> {
     return new Promise((resolve) => {
       const tag = ++this.#lastTag;
       let forget = ignore;
       const attempt: Attempt = {
-        call,
-        sent: this.#link !== undefined,
         prompt: waitMs === 0 && call.kind !== "stale query",
         patienceMs: waitMs + patienceMs + SWEEP_MS,
-        end: (outcome) => (this.#attempts.delete(tag), forget(), resolve(outcome)),
+        end: (outcome) => (this.#attempts.delete(tag), this.#unsent.delete(tag), forget(), resolve(outcome)),
       };
       this.#attempts.set(tag, attempt);
-      this.#link?.send(tag, call);
-      if (signal) forget = onAbort(signal, () => attempt.end(attempt.sent ? "cut" : "unsent"));
+      this.#unsent.set(tag, call);
+      this.#link?.wake();
+      if (signal) forget = onAbort(signal, () => attempt.end(this.#unsent.has(tag) ? "unsent" : "cut"));
     });
   }
 
@@ -122,20 +121,17 @@ export class Connection {
     this.#troubleMs = this.barred = undefined;
     this.#partitionTroubleMs.clear();
     this.#receive(link.greeting);
-    link.listen(
+    link.serve(
+      this.#unsent,
       (answer) => this.#receive(answer),
       () => (this.#dropLink(), void this.#replace(link.addr)),
     );
-    for (const [tag, attempt] of this.#attempts) {
-      attempt.sent = true;
-      link.send(tag, attempt.call);
-    }
   }
 
   #dropLink(): void {
     this.#link?.close();
     this.#link = undefined;
-    for (const attempt of this.#attempts.values()) if (attempt.sent) attempt.end("cut");
+    for (const [tag, attempt] of this.#attempts) if (!this.#unsent.has(tag)) attempt.end("cut");
   }
 
   #receive(answer: Answer): void {
@@ -147,9 +143,9 @@ export class Connection {
 
   #sweep(): void {
     if (!this.#link) return;
-    for (const attempt of this.#attempts.values()) {
+    for (const [tag, attempt] of this.#attempts) {
       if (attempt.prompt) this.#troubleMs ??= 0; // A node that is cut off takes seconds to refuse, so waiting counts.
-      if ((attempt.patienceMs -= SWEEP_MS) <= 0) attempt.end("timed out");
+      if (!this.#unsent.has(tag) && (attempt.patienceMs -= SWEEP_MS) <= 0) attempt.end("timed out");
     }
     let stuck = this.#troubleMs !== undefined && (this.#troubleMs += SWEEP_MS) > this.#patienceMs;
     for (const [partition, ms] of this.#partitionTroubleMs) {

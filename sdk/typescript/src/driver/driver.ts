@@ -1,5 +1,5 @@
 import { create, fromBinary, toBinary, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
-import { Backoff } from "../async.js";
+import { Backoff, type Abort } from "../async.js";
 import { codeOf, giveUp, invalid, isRetryable, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
@@ -17,6 +17,7 @@ import { addressCommand, addressQuery, nameSlot } from "./route.js";
  */
 const FIRST_PATIENCE_MS = 2500;
 const MAX_PATIENCE_MS = 20_000;
+const WORKERS_EFFECTS: EffectInit["case"][] = ["renew", "claim", "yield", "finish"];
 
 export type CommandInit = MessageInitShape<typeof CommandSchema>;
 export type QueryInit = MessageInitShape<typeof QuerySchema>;
@@ -35,6 +36,8 @@ interface Request {
   call: Call;
   lane: Lane;
   waitMs: number;
+  /** A worker bounds its own requests. In line behind callers who await its runs, it would never get to them. */
+  byWorker: boolean;
   /** Some copy of a command may have been applied without our hearing of it. */
   doubt: boolean;
 }
@@ -77,11 +80,12 @@ export class Driver {
   }
 
   /** Applies a command at most once. One without a route, such as a lone pop, goes to the slot that it has. */
-  async apply(init: CommandInit, signal?: AbortSignal): Promise<Reply> {
+  async apply(init: CommandInit, signal?: Abort): Promise<Reply> {
     const command = create(CommandSchema, init);
     command.namespace = this.namespace;
     addressCommand(command);
     const lane = this.#lane(command.slot);
+    const byWorker = !!command.step || WORKERS_EFFECTS.includes(command.effects[0]?.kind.case);
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
       const session = lane.borrowSession(command.waitMs > 0);
       const number = session.begin();
@@ -90,7 +94,7 @@ export class Driver {
         const [doneBelow, firstSentMs] = [BigInt(session.doneBelow), BigInt(Date.now() + this.#clockMs)];
         command.id = create(RequestIdSchema, { session: session.id, number: BigInt(number), doneBelow, firstSentMs });
         const call: Call = { kind: "command", slot: command.slot, body: encode(CommandSchema, command) };
-        request = { call, lane, waitMs: command.waitMs, doubt: false };
+        request = { call, lane, waitMs: command.waitMs, byWorker, doubt: false };
         return await this.#settle(request, signal);
       } catch (error) {
         if (codeOf(error) !== Code.TOO_OLD) throw error;
@@ -105,7 +109,7 @@ export class Driver {
   }
 
   /** Applies a command of one effect, and gives that effect's result. */
-  async applyOne(kind: EffectInit, rest: Pick<Partial<Command>, "slot" | "waitMs"> = {}, signal?: AbortSignal) {
+  async applyOne(kind: EffectInit, rest: Pick<Partial<Command>, "slot" | "waitMs"> = {}, signal?: Abort) {
     return (await this.apply({ ...rest, effects: [{ kind }] }, signal)).results[0]!.kind;
   }
 
@@ -113,17 +117,17 @@ export class Driver {
    * Answers a query. It fills in the slots of a query about one name. For any other the caller sets them, and gets MOVED if they
    * do not lie in one partition. A stale read, or a hint, reflects every answer that this driver has had, from whichever node.
    */
-  async ask(init: QueryInit, signal?: AbortSignal): Promise<Reply> {
+  async ask(init: QueryInit, signal?: Abort): Promise<Reply> {
     const query = create(QuerySchema, init);
     query.namespace = this.namespace;
     addressQuery(query);
-    const wanted = query.consistency;
+    const [wanted, byWorker] = [query.consistency, query.kind.case === "awaitStep"];
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
       const [lane, hearsay] = [this.#lane(query.slot), this.#hearsay];
       query.consistency = wanted === Consistency.STALE && lane.confirmed < hearsay ? Consistency.LINEARIZABLE : wanted;
       if (wanted !== Consistency.LINEARIZABLE) [query.partition, query.minIndex] = [lane.partition, lane.index];
       try {
-        const reply = await this.#settle({ call: callOf(query), lane, waitMs: query.waitMs, doubt: false }, signal);
+        const reply = await this.#settle({ call: callOf(query), lane, waitMs: query.waitMs, byWorker, doubt: false }, signal);
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
           lane.confirmed = Math.max(lane.confirmed, hearsay);
         }
@@ -145,11 +149,11 @@ export class Driver {
   }
 
   /** Makes attempts until one gets a reply other than "try again". */
-  async #settle(request: Request, signal?: AbortSignal): Promise<Reply> {
+  async #settle(request: Request, signal?: Abort): Promise<Reply> {
     const { call, lane, waitMs } = request;
     const [isCommand, weight] = [call.kind === "command", call.body.length + REQUEST_BYTES];
-    const room = waitMs ? lane.waitingRoom : lane.room;
-    const entering = room.enter(weight, signal);
+    const room = request.byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
+    const entering = room?.enter(weight, signal) ?? true;
     if (entering !== true && !(await entering)) throw giveUp(signal?.reason, false);
     try {
       let last: Refusal | undefined;
@@ -174,7 +178,7 @@ export class Driver {
         await (pause ??= new Backoff()).wait(signal);
       }
     } finally {
-      room.leave(weight);
+      room?.leave(weight);
     }
   }
 

@@ -18,6 +18,10 @@ const BEAT_MS = 200;
 const BEATS_IN_SLOW_BEAT = 6;
 /** A node that sends nothing for this many of its beats counts as gone. */
 const PATIENCE_BEATS = 3;
+/** Once the socket has so much still to write, further calls wait, where they can be withdrawn. */
+const MAX_UNWRITTEN_BYTES = 1 << 20;
+/** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. */
+const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true } as const;
 const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
 
 /** How to reach a node. */
@@ -32,7 +36,7 @@ export class BadToken extends Error {}
 
 export function parseAddr(addr: string): { host: string; port: number } {
   const match = /^(?:\[(.+)\]|([^:/]*)):(\d+)$/.exec(addr);
-  if (!match) throw invalid(`the address "${addr}" must be a HOST:PORT, such as localhost:7420`);
+  if (!match || Number(match[3]) > 65_535) throw invalid(`the address "${addr}" must be a HOST:PORT, such as localhost:7420`);
   return { host: match[1] || match[2] || "localhost", port: Number(match[3]) };
 }
 
@@ -50,7 +54,8 @@ export class Link {
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
   #early: Answer[] = [];
-  #out: [tag: number, call: Call][] = [];
+  #unsent = new Map<number, Call>();
+  #flushing = false;
   #beats = 0;
   #silentBeats = 0;
 
@@ -81,6 +86,7 @@ export class Link {
     this.#socket = socket;
     const heart = setInterval(() => this.#beat(), BEAT_MS);
     socket.on("data", (chunk: Buffer) => this.#receive(chunk));
+    socket.on("drain", () => this.wake());
     socket.on("end", () => socket.destroy());
     socket.on("close", () => (clearInterval(heart), this.#onBroken()));
     socket.write(SLOW_PING);
@@ -97,20 +103,37 @@ export class Link {
     });
   }
 
-  /** Hands on all that has come since the greeting, and all that will. */
-  listen(onAnswer: (answer: Answer) => void, onBroken: () => void): void {
-    [this.#onAnswer, this.#onBroken] = [onAnswer, onBroken];
+  /** Takes calls out of `unsent` as it writes them. It hands on all that has come since the greeting, and all that will. */
+  serve(unsent: Map<number, Call>, onAnswer: (answer: Answer) => void, onBroken: () => void): void {
+    [this.#unsent, this.#onAnswer, this.#onBroken] = [unsent, onAnswer, onBroken];
+    this.wake();
     this.#early.splice(0).forEach(onAnswer);
     if (this.#socket.closed) queueMicrotask(onBroken);
   }
 
-  send(tag: number, call: Call): void {
-    if (this.#out.push([tag, call]) === 1) setImmediate(() => this.#socket.write(frameCalls(this.#out.splice(0))));
+  /** Says that there are calls to send. */
+  wake(): void {
+    if (!this.#flushing) setImmediate(() => this.#flush());
+    this.#flushing = true;
   }
 
   close(): void {
     this.#onAnswer = this.#onBroken = ignore;
     this.#socket.destroy();
+  }
+
+  #flush(): void {
+    this.#flushing = false;
+    while (this.#unsent.size > 0 && this.#socket.writable && this.#socket.writableLength < MAX_UNWRITTEN_BYTES) {
+      const batch: [tag: number, call: Call][] = [];
+      let bytes = 0;
+      for (const [tag, call] of this.#unsent) {
+        this.#unsent.delete(tag);
+        batch.push([tag, call]);
+        if ((bytes += call.body.length) >= MAX_UNWRITTEN_BYTES) break;
+      }
+      this.#socket.write(frameCalls(batch));
+    }
   }
 
   #receive(chunk: Buffer): void {
@@ -131,7 +154,7 @@ export class Link {
 async function openSocket(addr: string, { ca }: Credentials): Promise<Socket> {
   const { host, port } = parseAddr(addr);
   const socket = ca
-    ? connectSecure({ host, port, ca: await ca(), servername: isIP(host) ? undefined : host, minVersion: "TLSv1.3" })
+    ? connectSecure({ host, port, ca: await ca(), servername: isIP(host) ? undefined : host, ...STRICT_TLS })
     : connectPlain({ host, port });
   return socket.setNoDelay().on("error", ignore); // "close" follows
 }

@@ -1,5 +1,5 @@
 import { createHash } from "node:crypto";
-import { MAX_TIMER_MS } from "../async.js";
+import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import type { Turn } from "../driver/turn.js";
 import { isPermanent, recordOf } from "../failure.js";
@@ -54,19 +54,18 @@ export function idempotencyKey(namespace: string, runId: string, place: Pick<Pla
 }
 
 /** One execution of a step's code. */
-export class Attempt {
+export class Attempt extends Halt {
   #controller?: AbortController;
-  #reason?: Error;
 
   /** It is made only when asked for. Most code never does, and it would cost more than that code. */
   get signal(): AbortSignal {
     this.#controller ??= new AbortController();
-    if (this.#reason) this.#controller.abort(this.#reason);
+    if (this.aborted) this.#controller.abort(this.reason);
     return this.#controller.signal;
   }
 
-  abort(reason: Error): void {
-    this.#reason ??= reason;
+  override abort(reason: Error): void {
+    super.abort(reason);
     this.#controller?.abort(reason);
   }
 

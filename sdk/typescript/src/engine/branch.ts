@@ -1,9 +1,10 @@
 import { create } from "@bufbuild/protobuf";
+import { drained, never } from "../async.js";
 import { MAX_NAME_BYTES } from "../driver/limits.js";
 import { invalid } from "../errors.js";
 import { StepKind } from "../gen/api/runs_pb.js";
 import { EventSchema, type Event } from "../gen/api/workers_pb.js";
-import { HAND_BACK, never, type Execution } from "./execution.js";
+import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, MARKER_SUFFIX, placeName, type Track } from "./history.js";
 import { Step } from "./step.js";
 
@@ -107,8 +108,8 @@ export class Branch {
 
   #begin(kind: StepKind, name: string): Step | undefined {
     if (!this.isFreeFor(`the step "${name}"`)) return undefined;
-    if (typeof name !== "string" || !/^[^\0-\x1f\x7f]+$/.test(name) || Buffer.byteLength(name) > MAX_NAME_BYTES) {
-      throw invalid(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters`);
+    if (typeof name !== "string" || !/^[^\0-\x1f\x7f\p{Cs}]+$/u.test(name) || Buffer.byteLength(name) > MAX_NAME_BYTES) {
+      throw invalid(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters or halves of surrogate pairs`);
     }
     return (this.#busy = new Step(this, kind, name));
   }
@@ -141,8 +142,8 @@ export class Branch {
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
     run.asked = describeStep(step);
-    // Once all promises that can go on have done so, a Promise.all or a missing await has shown, before the step has done anything.
-    await (run.history.unmatched > 0 ? run.stall() : new Promise((drained) => process.nextTick(drained)));
+    // A Promise.all or a missing await shows here, before the step has done anything.
+    await (run.history.unmatched > 0 ? run.stall() : drained());
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
     if (run.lease.config.stopping.aborted) return step.standDown();
     // Only the observer, which is the user's code, can throw here.

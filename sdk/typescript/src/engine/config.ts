@@ -1,4 +1,4 @@
-import type { Logger } from "../consume.js";
+import type { Logger } from "../logger.js";
 import type { Driver } from "../driver/driver.js";
 import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
 import type { Branch } from "./branch.js";
@@ -23,6 +23,8 @@ export const HOLD_CHECK_MS = 1000;
 export const STOP_GRACE_MS = 1000;
 /** After so many conflicts in a row a step is put off, so that the losers on a busy key leave the worker's memory. */
 export const MAX_CONFLICTS = 32;
+/** A step that has failed so often is logged. A stray failure is what retries are for. */
+export const QUIET_FAILURES = 3;
 /** A step is put off by half as long as it has been due, within these bounds. */
 export const MIN_POSTPONE_MS = 500;
 export const MAX_POSTPONE_MS = 30_000;
@@ -41,6 +43,8 @@ export interface Config {
   maxRuns: number;
   calls: CallSlots;
   logger: Logger;
+  /** For what many runs may meet at once. */
+  warn(message: string): void;
   /** A take has no step. */
   observe?: (phase: Phase, run: Activation, step?: Step, event?: Event) => void;
   /** Aborts once no further step may start. */

@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Bell } from "../async.js";
+import { Bell, never } from "../async.js";
 import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
@@ -14,11 +14,6 @@ export type Parting = { finish: Finish["outcome"] } | { yield: Yield["reason"] }
 export const HAND_BACK: Parting = { yield: { case: "handBack", value: true } };
 
 export const PAUSED_ADVICE = "; the run is paused: deploy code that matches its history, and resume it";
-
-/** A promise that never settles. Whatever awaits it goes no further, not even into a `finally`, and is collected as garbage. */
-export function never(): Promise<never> {
-  return new Promise(() => {});
-}
 
 /** The panic or mismatch in a parting, if there is one. */
 export function troubleOf(parting: Parting): Failure | undefined {

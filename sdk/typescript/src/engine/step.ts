@@ -1,5 +1,5 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore } from "../async.js";
+import { Backoff, ignore, never } from "../async.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
@@ -12,8 +12,17 @@ import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/
 import { StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { Attempt, delayAfter, idempotencyKey, jitter, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
-import { HOLD_CHECK_MS, MAX_CONFLICTS, MAX_POSTPONE_MS, MIN_POSTPONE_MS, REMOTE_PATIENCE_MS, SHORT_WAIT_MS, type Phase } from "./config.js";
-import { HAND_BACK, never, type Execution } from "./execution.js";
+import {
+  HOLD_CHECK_MS,
+  MAX_CONFLICTS,
+  MAX_POSTPONE_MS,
+  MIN_POSTPONE_MS,
+  QUIET_FAILURES,
+  REMOTE_PATIENCE_MS,
+  SHORT_WAIT_MS,
+  type Phase,
+} from "./config.js";
+import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { isFinal, isGone, type Lease } from "./lease.js";
 
@@ -38,6 +47,7 @@ export class Step {
   #site = "";
   /** That of the last attempt. */
   #turn?: Turn;
+  #checkingHold = false;
 
   constructor(
     private readonly branch: Branch,
@@ -80,7 +90,11 @@ export class Step {
   }
 
   /** Records a result together with its effects. `code` is told the slot that its command will be sent to. */
-  commit(policy: Policy, code: (slot: number) => Promise<Product>, lost: (conflict: Refusal) => Promise<void>): Promise<Event> {
+  commit(
+    policy: Policy,
+    code: (slot: number, attempt: Attempt) => Promise<Product>,
+    lost: (conflict: Refusal) => Promise<void>,
+  ): Promise<Event> {
     const { namespace } = this.#lease.config.driver;
     return this.#persist(async (conflict) => {
       if (conflict && ++this.conflicts % MAX_CONFLICTS === 0) {
@@ -88,7 +102,7 @@ export class Step {
       }
       if (conflict) await lost(conflict);
       const slot = this.#site ? routeSlot(namespace, this.#site) : nameSlot(namespace, this.#run.id);
-      return this.#judge(policy, await this.#try(policy, () => code(slot)));
+      return this.#judge(policy, await this.#try(policy, (attempt) => code(slot, attempt)));
     });
   }
 
@@ -144,6 +158,12 @@ export class Step {
     if (!failure) return this.#command({ result, sent }, conditions, effects);
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
     this.#failures++;
+    if (this.failures >= QUIET_FAILURES) {
+      const { workflow } = this.#run.activation;
+      this.#lease.config.warn(
+        `the step "${this.name}" of the run ${workflow}/${this.#run.id} has failed ${this.failures} times, and is tried again: ${failure.message}`,
+      );
+    }
     return this.#command({ retry: { error: failure.message, afterMs: delayAfter(this.failures, policy) } });
   }
 
@@ -154,11 +174,11 @@ export class Step {
   }
 
   /** Stops the run if a terminate or a pause has taken it away during a long call. */
-  #checkHold(): void {
-    if (this.#run.stopped) return;
-    this.#ask(0, false).then(ignore, (error: unknown) => {
-      if (codeOf(error) === Code.LEASE_LOST) this.#run.stop(HAND_BACK);
-    });
+  async #checkHold(): Promise<void> {
+    if (this.#run.stopped || this.#checkingHold) return;
+    this.#checkingHold = true;
+    if ((await this.#ask(0, false).catch(codeOf)) === Code.LEASE_LOST) this.#run.stop(HAND_BACK);
+    this.#checkingHold = false;
   }
 
   #command({ result, failure, sent, wait, retry }: StepFields, conditions?: Product["conditions"], effects?: Product["effects"]): Command {

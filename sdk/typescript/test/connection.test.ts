@@ -1,0 +1,59 @@
+// What a client does when its node misbehaves.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect as dial, createServer, type AddressInfo, type Socket } from "node:net";
+import { describe, test, type TestContext } from "node:test";
+import { setImmediate, setTimeout } from "node:timers/promises";
+import { bytes, keys, workflow, type KeelsonError, type Tx } from "keelson";
+import { Halt, Room } from "../src/async.js";
+import { parseAddr } from "../src/driver/link.js";
+import { open, serve } from "./fixture.js";
+
+/** A way to the cluster that can stop reading what the client sends, while it keeps pinging. */
+async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
+  const pairs: [near: Socket, far: Socket][] = [];
+  const server = createServer((near) => {
+    const far = dial(parseAddr(process.env.KEELSON_ADDR!));
+    pairs.push([near, far]);
+    for (const socket of [near, far]) socket.on("error", () => {});
+    near.pipe(far).pipe(near);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => (pairs.flat().forEach((socket) => socket.destroy()), server.close()));
+  return { addr: `127.0.0.1:${(server.address() as AddressInfo).port}`, stop: () => pairs.forEach(([near]) => near.unpipe().pause()) };
+}
+
+describe("a connection", () => {
+  test("does not pile up abandoned requests for a node that reads none", async (t) => {
+    const way = await clog(t);
+    const [client, blobs, large] = [await open(t, { addr: way.addr }), keys("", bytes), new Uint8Array(1 << 20)];
+    way.stop();
+    let written = 0;
+    for (let i = 0; i < 100; i++) {
+      const stop = new AbortController();
+      const put = blobs.put(client, "k", large, stop).catch((error: KeelsonError) => void (error.outcomeUnknown && written++));
+      await setImmediate();
+      stop.abort();
+      await put;
+    }
+    assert.ok(written < 50, `${written} MiB were left to the socket`);
+  });
+
+  test("lets those behind a request that gives up have its place in line", async () => {
+    const [room, stop] = [new Room(10), new Halt()];
+    const entering = [room.enter(5), room.enter(6, stop), room.enter(5)];
+    stop.abort("enough");
+    assert.deepEqual(await Promise.all(entering), [true, false, true]);
+  });
+
+  test("ends the reads of an attempt that has timed out", async (t) => {
+    let reading!: Promise<unknown>;
+    const slow = workflow("slow", (run) => {
+      const late = (tx: Tx) => (reading = setTimeout(20).then(() => keys("").get(tx, "k")));
+      return run.commit("c", late, { timeoutMs: 1, maxAttempts: 1 });
+    });
+    await assert.rejects(slow.execute(await serve(t, [slow]), "r"), /longer than 1 ms/);
+    await assert.rejects(reading, /longer than 1 ms/);
+  });
+});
