@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"reflect"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,7 +50,18 @@ func encode[T any](value T) ([]byte, error) {
 	if err != nil {
 		return nil, invalidf("a %T cannot be stored as JSON: %v", value, err)
 	}
+	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
+		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
+	}
 	return data, nil
+}
+
+func hidesAllFields(t reflect.Type) bool {
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return t.Kind() == reflect.Struct && t.Size() > 0 && !reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) &&
+		!slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported)
 }
 
 func decode[T any](data []byte) (value T, err error) {

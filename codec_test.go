@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"encoding/json"
+	"errors"
 	"math"
 	"reflect"
 	"testing"
@@ -27,6 +28,18 @@ func agreesWithJSON[T comparable](t *testing.T, values ...T) {
 		wantErr := json.Unmarshal([]byte(data), &want)
 		if got, err := decode[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
 			t.Errorf("%q was read as the %T %[2]v (%v), and JSON gives %v (%v)", data, got, err, want, wantErr)
+		}
+	}
+}
+
+func TestAStructWhoseFieldsWouldAllBeLostIsRefused(t *testing.T) {
+	type hidden struct{ title string }
+	type sparse struct {
+		Title string `json:",omitempty"`
+	}
+	for value, lost := range map[any]bool{hidden{"Emma"}: true, &hidden{"Emma"}: true, sparse{}: false, struct{ sparse }{}: false, &struct{}{}: false} {
+		if _, err := encode(value); errors.Is(err, ErrInvalid) != lost {
+			t.Errorf("a %T was stored with the error %v", value, err)
 		}
 	}
 }

@@ -32,7 +32,8 @@ var (
 )
 
 // Permanent marks an error from a step's code as final: it is recorded as the step's outcome, where
-// any other error leads to another attempt.
+// other errors lead to another attempt. ErrInvalid, ErrTooLarge and ErrCrossRoute are final as they
+// are, and so in a [Commit] are ErrNotFound and ErrConflict.
 func Permanent(err error) error {
 	if err == nil {
 		return nil

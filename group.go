@@ -21,6 +21,7 @@ var errLapsed = errors.New("the member's lease has run out")
 // GroupOptions tune [Streams.Consume].
 type GroupOptions struct {
 	// Streams are added to the group if it lacks them. Each begins at its first record kept.
+	// A new group needs at least one: it does not find the handle's streams by itself.
 	Streams []string
 	// Lease is how long streams stay with a member that has died. The default is 10 seconds.
 	Lease time.Duration
@@ -38,6 +39,18 @@ type GroupOptions struct {
 func (st Streams[T]) Consume(ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error) error {
 	if opts.Lease = cmp.Or(opts.Lease, api.DefaultGroupLease); opts.Lease < 0 {
 		return invalidf("the lease is %v, and must not be negative", opts.Lease)
+	}
+	if len(opts.Streams) == 0 {
+		known, err := st.DescribeGroup(ctx, c, group)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if len(known) == 0 && (err == nil || errors.Is(err, ErrNotFound)) {
+			err = invalidf("the group %q has no streams: name them in GroupOptions.Streams", group)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	for {
 		m := &member[T]{streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle, readers: map[string]*reader{}}

@@ -38,6 +38,8 @@ type RunInfo struct {
 	Err error
 	// OpenSteps are what it waits for.
 	OpenSteps []OpenStep
+	// UnreadSignals names the first few that it has been sent and has not waited for. [Client.Runs] leaves them out.
+	UnreadSignals []string
 	// WakeAt is when a delayed start, or the back-off after a panic, is over.
 	WakeAt time.Time
 	// Steps counts those recorded since it last continued as new, which it has done Generation times.
@@ -73,7 +75,7 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 		ID: r.RunId, Workflow: r.Workflow, Status: RunStatus(strings.ToLower(strings.TrimPrefix(r.Status.String(), runStatusPrefix))),
 		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
-		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey,
+		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 	}
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))

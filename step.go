@@ -3,6 +3,7 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // StepOptions say how a [Commit] or a [Call] is tried. By default an error leads to another
-// attempt, without end, and the run shows the last error meanwhile. See [Permanent].
+// attempt, without end, and the run shows the last error meanwhile. [Permanent] says which errors don't.
 type StepOptions struct {
 	// Timeout ends the context of each attempt. The default is 30 seconds.
 	Timeout time.Duration
@@ -40,6 +41,9 @@ func policyOf(options []StepOptions) worker.Policy {
 // fn runs again after a conflict or a crash, or if it has read a busy key, and not at all at a replay.
 // So it must do nothing but use tx, and hand everything back through its result. That may be the
 // [Result] of one of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
+//
+// An error from fn leads to another attempt, unless it is [Permanent], or Keelson's own "no": the
+// ErrNotFound of a Get, or the ErrConflict of a Create or a swap. For a step without a result there is [Run.Commit].
 func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ...StepOptions) (T, error) {
 	var tx *Tx
 	defer func() {
@@ -58,6 +62,9 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 			return err
 		})
 		attempt := attemptOf(result, err)
+		if err != nil && cmd != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
+			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
+		}
 		attempt.Conditions, attempt.Effects, attempt.Sent, attempt.Turn = cmd.GetConditions(), cmd.GetEffects(), tx.sent, tx.turn
 		attempt.ReadBusyKey = tx.readBusyKey
 		return attempt
@@ -78,10 +85,24 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 //
 // ctx ends at the attempt's time-out, and about a second after the worker has lost the run, as to a
 // terminate or a pause. A cancel lets the attempt finish, so that its result can be compensated.
+//
+// For a step without a result there is [Run.Call].
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
 	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
 		return attemptOf(encoded(fn(ctx, key)))
 	}))
+}
+
+// Commit is the function [Commit] for a step that has no result.
+func (r *Run) Commit(name string, fn func(tx *Tx) error, options ...StepOptions) error {
+	_, err := Commit(r, name, func(tx *Tx) (struct{}, error) { return struct{}{}, fn(tx) }, options...)
+	return err
+}
+
+// Call is the function [Call] for a step that has no result.
+func (r *Run) Call(name string, fn func(ctx context.Context, key string) error, options ...StepOptions) error {
+	_, err := Call(r, name, func(ctx context.Context, key string) (struct{}, error) { return struct{}{}, fn(ctx, key) }, options...)
+	return err
 }
 
 func encoded[T any](value T, err error) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -92,6 +93,9 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 		}
 		return fn(tx)
 	})
+	if e, ok := errors.AsType[*Error](err); ok && e.Is(ErrCrossRoute) && api.Route(idempotencyKey) == idempotencyKey {
+		err = publicError(api.Errorf(api.Code_CODE_CROSS_ROUTE, "the idempotency key %q needs the transaction's route in braces, as in {route}/%[1]s", idempotencyKey))
+	}
 	return applied && err == nil, err
 }
 

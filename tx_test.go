@@ -2,6 +2,7 @@ package keelson_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -147,7 +148,7 @@ func TestTransactOnceAppliesOnceAmongRivalsAndAFailureUsesNoKey(t *testing.T) {
 	f.ok(all.Wait())
 	f.gives(int32(1))(winners.Load(), nil)
 	f.gives(1)(accounts.Get(f.now, "a"))
-	if applied, err := f.client.TransactOnce(f.ctx, "w2", withdraw); applied || !errors.Is(err, keelson.ErrCrossRoute) {
+	if applied, err := f.client.TransactOnce(f.ctx, "w2", withdraw); applied || !errors.Is(err, keelson.ErrCrossRoute) || !strings.Contains(err.Error(), "{route}/w2") {
 		t.Errorf("with a key of another route: %v, %v", applied, err)
 	}
 	if applied, err := f.client.TransactOnce(f.ctx, "{bank}\n", withdraw); applied || !errors.Is(err, keelson.ErrInvalid) {

@@ -26,7 +26,8 @@ type WorkerOptions struct {
 	// Observe, if set, hears of every step, for metrics. It is called from many
 	// goroutines, and the step's run waits for it.
 	Observe func(StepEvent)
-	// Logger hears of panics, paused runs and lost leases, and is behind [Run.Logger]. The default is [slog.Default].
+	// Logger hears of panics, paused runs, lost leases and steps that keep failing, and is behind
+	// [Run.Logger]. The default is [slog.Default].
 	Logger *slog.Logger
 }
 

@@ -95,7 +95,7 @@ func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.
 	return &api.Effect{Kind: &api.Effect_Start{Start: start}}, err
 }
 
-// Execute is Start and then Await.
+// Execute is Start and then Await. Once the run has started, a failure to see its end matches [ErrOutcomeUnknown].
 func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (out Out, err error) {
 	if err := wf.Start(c.With(ctx), id, input, options...).Err(); err != nil {
 		return out, err
@@ -104,12 +104,12 @@ func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, i
 }
 
 // Await returns a run's result, or its error as a [*Failure], once it has ended. It also waits for
-// a run that has not started yet. If ctx ends first, the run goes on.
+// a run that has not started yet. If ctx ends first, the run goes on, and the error matches [ErrOutcomeUnknown].
 func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string) (out Out, err error) {
 	info, err := c.awaitRun(ctx, id)
 	switch {
 	case err != nil:
-		return out, err
+		return out, endUnseen(id, err)
 	case info.Workflow != wf.name:
 		return out, invalidf("run %q is of the workflow %q, not %q", id, info.Workflow, wf.name)
 	case info.Failure != nil:
@@ -124,13 +124,20 @@ func (c *Client) awaitRun(ctx context.Context, id string) (*api.RunInfo, error) 
 			return nil, err
 		}
 	}
-	for {
-		reply, err := c.ask(ctx, &api.Query{WaitMs: uint32(api.MaxWait.Milliseconds()),
-			Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
-		if err != nil && !errors.Is(err, ErrNotFound) || reply.GetRun().GetStatus().Ended() {
-			return reply.GetRun(), err
-		}
+	info, err := c.driver.AwaitRun(ctx, c.namespace, id)
+	return info, publicError(err)
+}
+
+// endUnseen corrects the error of a wait for a run. "Not applied" is true of the wait, but a caller
+// would take it to be about the run.
+func endUnseen(id string, err error) error {
+	e, ok := errors.AsType[*Error](err)
+	if !ok || errors.Is(e, ErrInvalid) {
+		return err
 	}
+	unseen := *e
+	unseen.Message, unseen.OutcomeUnknown = fmt.Sprintf("run %q was not seen to end, and may go on: %s", id, e.Message), true
+	return &unseen
 }
 
 // Schedule starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5" or

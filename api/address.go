@@ -1,5 +1,7 @@
 package api
 
+import "fmt"
+
 // Describe gives the effect's field name, such as "put", and the name that it is about.
 func (e *Effect) Describe() (kind, name string) {
 	switch k := e.GetKind().(type) {
@@ -113,9 +115,12 @@ func (c *Command) Site() (string, *Error) {
 		note(effect.Route())
 	}
 	if other != "" && !SingleRoute(c.Namespace) {
-		return "", Errorf(Code_CODE_CROSS_ROUTE, "one transaction or step touches the routes %q and %q: "+
-			"split it in two, or give the names one route by sharing a part in braces, as in {%[1]s}/a and {%[1]s}/b",
-			site, other)
+		what, wayOut := "one transaction", "split it in two"
+		if c.Step != nil {
+			what, wayOut = fmt.Sprintf("the step %q", c.Step.Name), "send a write through the step's outbox, or take two steps"
+		}
+		return "", Errorf(Code_CODE_CROSS_ROUTE, "%s touches the routes %q and %q: "+
+			"give the names one route by sharing a part in braces, as in stock/{lamps} and ledger/{lamps}, or %s", what, site, other, wayOut)
 	}
 	return site, nil
 }

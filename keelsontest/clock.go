@@ -18,6 +18,9 @@ const (
 	lookEvery = 200 * time.Microsecond
 	// hopeless is the number of failed attempts at which a test stops skipping to the next.
 	hopeless = 1000
+	// standstill is how long, in real time, a wait for a run lasts while nothing in the node can move.
+	// Until then, another goroutine of the test may be about to send a signal.
+	standstill = 10 * time.Second
 	// A node does not tell when a delayed job is due. So while a workflow's queue has one, the clock
 	// skips by a second, or by this fraction of what it has skipped so far.
 	strideFraction = 100
@@ -48,6 +51,8 @@ type scene struct {
 	schedules []keelson.ScheduleInfo
 	delayed   uint64
 	busy      bool
+	// paced says that work waits for a limit's rate, which counts real time.
+	paced bool
 }
 
 // skip moves the clock from timer to timer, until a time has come or a run has ended.
@@ -56,12 +61,18 @@ type scene struct {
 // is at rest only if two scenes in a row are the same.
 func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 	e.startWorker()
-	began := e.Now()
+	began, moved := e.Now(), time.Now()
 	for last := (scene{busy: true}); ; {
 		now := e.Now()
 		seen, err := e.look(ctx)
-		if err != nil || seen.hasEnded(runID) {
+		if err != nil {
+			if e, ok := errors.AsType[*keelson.Error](err); ok && runID != "" && !last.busy {
+				e.Message = "it " + last.holdUp(runID) + ": " + e.Message
+			}
 			return err
+		}
+		if run := seen.find(runID); run != nil && !run.EndedAt.IsZero() {
+			return nil
 		}
 		if err := seen.stuck(); err != nil {
 			return err
@@ -69,7 +80,13 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 		atRest := !seen.busy && reflect.DeepEqual(seen, last)
 		last = seen
 		timer := seen.nextTimer(now.Add(max(time.Second, now.Sub(began)/strideFraction)))
-		switch next := earliest(timer, until); {
+		next := earliest(timer, until)
+		if !atRest || !next.IsZero() || seen.paced {
+			moved = time.Now()
+		}
+		switch {
+		case time.Since(moved) > standstill:
+			return fmt.Errorf("keelsontest: nothing has moved for %v, and no timer is set: run %q %s", standstill, runID, seen.holdUp(runID))
 		case !atRest || next.IsZero() || !timer.IsZero() && !timer.After(now):
 			time.Sleep(lookEvery)
 		case !next.After(now):
@@ -102,12 +119,13 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 			return s, err
 		}
 		_, handled := queues[run.Workflow]
+		run.Served = handled // The node learns of the worker a moment later.
 		s.busy = s.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
 		if s.runs = append(s.runs, run); run.HeldBy != nil {
 			held++
 		}
 	}
-	stopped, err := e.stoppedByLimits(ctx, s.runs, queues)
+	stopped, err := e.stoppedByLimits(ctx, &s, queues)
 	if err != nil {
 		return s, err
 	}
@@ -123,28 +141,49 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 
 // stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
 // run's end a moment later, so one that counts more runs than there are has not.
-func (e *Env) stoppedByLimits(ctx context.Context, runs []keelson.RunInfo, queues map[string]string) (stopped uint64, err error) {
+func (e *Env) stoppedByLimits(ctx context.Context, s *scene, queues map[string]string) (stopped uint64, err error) {
 	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
 		if err != nil {
 			return 0, err
 		}
 		var active uint64
-		for _, run := range runs {
+		for _, run := range s.runs {
 			under := run.Workflow == usage.Workflow || usage.Queue != "" && queues[run.Workflow] == usage.Queue
 			held := run.HeldBy != nil && *run.HeldBy == usage.LimitInfo
 			if under && !held && run.EndedAt.IsZero() && (usage.Key == "" || usage.Key == run.FairnessKey) {
 				active++
 			}
 		}
-		if usage.AtRate || usage.AtConcurrency && active >= usage.Active {
+		if s.paced = s.paced || usage.AtRate; usage.AtRate || usage.AtConcurrency && active >= usage.Active {
 			stopped += usage.Held
 		}
 	}
 	return stopped, nil
 }
 
-func (s scene) hasEnded(runID string) bool {
-	return slices.ContainsFunc(s.runs, func(run keelson.RunInfo) bool { return run.ID == runID && !run.EndedAt.IsZero() })
+func (s scene) find(runID string) *keelson.RunInfo {
+	if i := slices.IndexFunc(s.runs, func(run keelson.RunInfo) bool { return run.ID == runID }); i >= 0 {
+		return &s.runs[i]
+	}
+	return nil
+}
+
+// holdUp says why a run has not ended.
+func (s scene) holdUp(runID string) string {
+	switch run := s.find(runID); {
+	case run == nil:
+		return "has not started"
+	case !run.Served:
+		return fmt.Sprintf("has no worker: call Handle for the workflow %q with env.Worker", run.Workflow)
+	case run.HeldBy != nil:
+		return "is held by a limit"
+	case len(run.OpenSteps) > 0 && run.OpenSteps[0].Signal != "":
+		return fmt.Sprintf("waits for the signal %q", run.OpenSteps[0].Signal)
+	case len(run.OpenSteps) > 0 && run.OpenSteps[0].ChildID != "":
+		return fmt.Sprintf("waits for its child %q", run.OpenSteps[0].ChildID)
+	default:
+		return "is " + string(run.Status)
+	}
 }
 
 // stuck tells of a run that only other code could move on.

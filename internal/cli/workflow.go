@@ -26,11 +26,11 @@ func (g *globals) workflowCommand() *cobra.Command {
 func (g *globals) workflowStart() *cobra.Command {
 	var delay time.Duration
 	var start api.Start
-	cmd := g.verb("start WORKFLOW RUN INPUT", cobra.ExactArgs(3), "Start a run, unless one has this id; an INPUT of - is standard input",
+	cmd := g.verb("start WORKFLOW RUN [INPUT]", cobra.RangeArgs(2, 3), "Start a run, unless one has this id; an INPUT of - is standard input",
 		`  keelson workflow start booking b1 '{"Truck":"truck-7","Pallets":2}'`,
 		func(s *session, args []string) (err error) {
 			start.Workflow, start.RunId, start.DelayMs = args[0], args[1], api.Millis(delay)
-			if start.Input, err = s.value(args[2]); err != nil {
+			if start.Input, err = s.valueIfAny(args[2:]); err != nil {
 				return err
 			}
 			result, err := s.apply(&api.Effect{Kind: &api.Effect_Start{Start: &start}})
@@ -46,11 +46,11 @@ func (g *globals) workflowStart() *cobra.Command {
 
 func (g *globals) workflowSignal() *cobra.Command {
 	var signal api.Signal
-	cmd := g.verb("signal RUN NAME PAYLOAD", cobra.ExactArgs(3), "Send a run a signal; a PAYLOAD of - is standard input",
+	cmd := g.verb("signal RUN NAME [PAYLOAD]", cobra.RangeArgs(2, 3), "Send a run a signal; a PAYLOAD of - is standard input",
 		`  keelson workflow signal b1 accepted '{"Carrier":"Northway"}' --key offer-17`,
 		func(s *session, args []string) (err error) {
 			signal.RunId, signal.Name = args[0], args[1]
-			if signal.Payload, err = s.value(args[2]); err != nil {
+			if signal.Payload, err = s.valueIfAny(args[2:]); err != nil {
 				return err
 			}
 			result, err := s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: &signal}})
@@ -62,6 +62,14 @@ func (g *globals) workflowSignal() *cobra.Command {
 	cmd.Flags().StringVar(&signal.Key, "key", "", "a second signal with this key is dropped")
 	cmd.Flags().BoolVar(&signal.BeforeStart, "before-start", false, "keep the signal if the run has not started yet")
 	return cmd
+}
+
+// valueIfAny is no bytes without an argument, which Go reads as struct{}.
+func (s *session) valueIfAny(args []string) ([]byte, error) {
+	if len(args) == 0 {
+		return nil, nil
+	}
+	return s.value(args[0])
 }
 
 func (g *globals) workflowAwait() *cobra.Command {

@@ -39,7 +39,7 @@ func (d *Driver) AwaitRun(ctx context.Context, namespace, runID string) (*api.Ru
 	q := &api.Query{Namespace: namespace, WaitMs: longWaitMs, Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: runID}}}
 	for {
 		reply, err := d.Ask(ctx, q)
-		if err != nil && Refusal(err).Code != api.Code_CODE_NOT_FOUND || reply.GetRun().GetStatus().Ended() {
+		if err != nil && Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND || reply.GetRun().GetStatus().Ended() {
 			return reply.GetRun(), err
 		}
 	}

@@ -173,6 +173,7 @@ func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:
 		s.failures++
+		s.complain(attempt.Failure)
 		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: Millis(policy.delay(s.failures))}
 	}
 	return cmd

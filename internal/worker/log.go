@@ -3,9 +3,27 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
+
+	"keelson.dev/keelson/api"
 )
+
+// A worker tells of a step that has failed complainAfter times, but of only one in complainEvery.
+const (
+	complainAfter = 5
+	complainEvery = 10 * time.Second
+)
+
+func (s *step) complain(failure *api.Failure) {
+	if w := s.run.worker; s.failures >= complainAfter {
+		w.complaints.Do(func() {
+			w.Logger.Warn("keelson: a step keeps failing; `keelson workflow ls --stuck` lists all that do",
+				"workflow", s.run.Workflow, "run", s.RunID(), "step", s.name, "attempts", s.failures, "error", failure.Message)
+		})
+	}
+}
 
 // Logger is the worker's, but is silent in code that the history shows an earlier activation to have run.
 func (b *Branch) Logger() *slog.Logger {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/time/rate"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
@@ -62,6 +63,8 @@ type worker struct {
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
 	stopping <-chan struct{}
+	// complaints keeps an outage that fails every run from flooding the log.
+	complaints rate.Sometimes
 }
 
 // Run serves workflows until ctx ends, and then hands its runs over. It fails only if the cluster
@@ -69,7 +72,7 @@ type worker struct {
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	w := &worker{Config: config, stopping: ctx.Done()}
+	w := &worker{Config: config, stopping: ctx.Done(), complaints: rate.Sometimes{Interval: complainEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
 	return newTour(w, stop).run(ctx)
 }
