@@ -28,6 +28,9 @@
 //   - [Sleep] and [Signal.Wait],
 //   - [Parallel], and [Workflow.StartChild].
 //
+// [Run.Commit] and [Run.Call] are the first two without a result. Runs begin with [Workflow.Start],
+// from a queue ([Workflow.HandleQueue]) or by the clock ([Workflow.Schedule]), and a [Limit] bounds them.
+//
 // [Run.Compensate] undoes steps after a failure or a cancel, and [Run.Version] lets code change
 // under live runs. To find runs that are stuck, and why, use [Client.Runs] with [RunFilter.Failing],
 // and [Client.DescribeRun]. Package [keelson.dev/keelson/keelsontest] tests workflows.

@@ -10,22 +10,38 @@ import (
 
 // Each failed request matches one of these with [errors.Is]. docs/errors.md says what to do about each.
 var (
-	ErrInvalid             = codeError(api.Code_CODE_INVALID, "the request is malformed")
-	ErrTooLarge            = codeError(api.Code_CODE_TOO_LARGE, "the request is over a limit")
-	ErrCrossRoute          = codeError(api.Code_CODE_CROSS_ROUTE, "one transaction or step touches two routes")
-	ErrNotFound            = codeError(api.Code_CODE_NOT_FOUND, "not found")
-	ErrConflict            = codeError(api.Code_CODE_CONFLICT, "a condition does not hold")
-	ErrOutOfBounds         = codeError(api.Code_CODE_OUT_OF_BOUNDS, "the number would leave its bounds")
-	ErrLeaseLost           = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
-	ErrTruncated           = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")
+	// ErrInvalid means that the request is malformed, and the message says how.
+	ErrInvalid = codeError(api.Code_CODE_INVALID, "the request is malformed")
+	// ErrTooLarge means that it is over one of the limits in docs/limits.md.
+	ErrTooLarge = codeError(api.Code_CODE_TOO_LARGE, "the request is over a limit")
+	// ErrCrossRoute means that the names of one [Tx] do not share a route.
+	ErrCrossRoute = codeError(api.Code_CODE_CROSS_ROUTE, "one transaction or step touches two routes")
+	// ErrNotFound means that there is no such key, run or dead letter.
+	ErrNotFound = codeError(api.Code_CODE_NOT_FOUND, "not found")
+	// ErrConflict means that a key or a stream was not as a Create, a swap or an AppendAt expected.
+	ErrConflict = codeError(api.Code_CODE_CONFLICT, "a condition does not hold")
+	// ErrOutOfBounds means that an add would leave its bounds, or that its key holds no number.
+	ErrOutOfBounds = codeError(api.Code_CODE_OUT_OF_BOUNDS, "the number would leave its bounds")
+	// ErrLeaseLost means that a job's lease has ended, so somebody else may have the job.
+	ErrLeaseLost = codeError(api.Code_CODE_LEASE_LOST, "the lease is no longer held")
+	// ErrTruncated means that retention has overtaken an offset or a cursor.
+	ErrTruncated = codeError(api.Code_CODE_TRUNCATED, "the offset or cursor is no longer kept")
+	// ErrIdempotencyMismatch means that the key given to [Direct.Once] was used for another request.
 	ErrIdempotencyMismatch = codeError(api.Code_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was used for another request")
-	ErrWrongStatus         = codeError(api.Code_CODE_WRONG_STATUS, "the run's status does not allow this")
-	ErrTooOld              = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")
-	ErrOverloaded          = codeError(api.Code_CODE_OVERLOADED, "the cluster is overloaded")
-	ErrUnavailable         = codeError(api.Code_CODE_UNAVAILABLE, "the cluster did not answer in time")
-	ErrUnauthenticated     = codeError(api.Code_CODE_UNAUTHENTICATED, "the token is missing, unknown, revoked or expired")
-	ErrDenied              = codeError(api.Code_CODE_DENIED, "the token does not allow this")
-	ErrInternal            = codeError(api.Code_CODE_INTERNAL, "the request met a bug in Keelson")
+	// ErrWrongStatus means that the run cannot do this now, as when one that has ended is paused.
+	ErrWrongStatus = codeError(api.Code_CODE_WRONG_STATUS, "the run's status does not allow this")
+	// ErrTooOld means that the request went unanswered for longer than its retries are recognised.
+	ErrTooOld = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")
+	// ErrOverloaded means that the cluster had no room for it until its context ended.
+	ErrOverloaded = codeError(api.Code_CODE_OVERLOADED, "the cluster is overloaded")
+	// ErrUnavailable means that no answer came until its context ended.
+	ErrUnavailable = codeError(api.Code_CODE_UNAVAILABLE, "the cluster did not answer in time")
+	// ErrUnauthenticated means that the token or the certificates are not accepted.
+	ErrUnauthenticated = codeError(api.Code_CODE_UNAUTHENTICATED, "the token is missing, unknown, revoked or expired")
+	// ErrDenied means that the token is for another namespace, or has too low a right.
+	ErrDenied = codeError(api.Code_CODE_DENIED, "the token does not allow this")
+	// ErrInternal means that the request met a bug in Keelson.
+	ErrInternal = codeError(api.Code_CODE_INTERNAL, "the request met a bug in Keelson")
 )
 
 // Each failed request also matches exactly one of these two.
@@ -70,6 +86,7 @@ func publicError(err error) error {
 	return &Error{Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown, Offset: refusal.Offset, cause: err}
 }
 
+// Error is the message, with the code and whether the request may have applied.
 func (e *Error) Error() string {
 	return e.Message + " (" + e.Code + ", " + e.outcome().Error() + ")"
 }
@@ -80,6 +97,7 @@ func (e *Error) Is(target error) bool {
 	return ok && other.Code == e.Code || target == e.outcome()
 }
 
+// Unwrap leads to the context's error, if that ended the request.
 func (e *Error) Unwrap() error { return e.cause }
 
 func (e *Error) outcome() error {

@@ -38,21 +38,52 @@ func ExampleKeys() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
+	drivers, direct := keelson.NewKeys[string]("driver/"), client.With(ctx)
+
+	exitOn(drivers.Put(direct, "truck-7", "Ada"))
+	fmt.Println(drivers.Get(direct, "truck-7"))
+	fmt.Println(errors.Is(drivers.Create(direct, "truck-7", "Bob"), keelson.ErrConflict))
+
+	exitOn(drivers.Delete(direct, "truck-7"))
+	_, err := drivers.Get(direct, "truck-7")
+	fmt.Println(errors.Is(err, keelson.ErrNotFound))
+	// Output:
+	// Ada <nil>
+	// true
+	// true
+}
+
+func ExampleKeys_Swap() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	drivers, direct := keelson.NewKeys[string]("driver/"), client.With(ctx)
+	exitOn(drivers.Put(direct, "truck-7", "Ada"))
+
+	seen, err := drivers.Lookup(direct, "truck-7")
+	exitOn(err)
+	for _, rival := range []string{"Bob", "Cy"} {
+		fmt.Println(rival, drivers.Swap(direct, "truck-7", seen.Version, rival).Err() == nil)
+	}
+	// Output:
+	// Bob true
+	// Cy false
+}
+
+func ExampleKeys_Scan() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
 	capacity := keelson.NewKeys[int]("capacity/")
+	for name, pallets := range map[string]int{"truck-9": 2, "van-1": 1, "truck-7": 24} {
+		exitOn(capacity.Put(client.With(ctx), name, pallets))
+	}
 
-	exitOn(capacity.Put(client.With(ctx), "truck-7", 24))
-	exitOn(capacity.Put(client.With(ctx), "truck-9", 2))
-
-	// A guarded add needs no read, and never goes below its bound.
-	err := capacity.AddWithin(client.With(ctx), "truck-9", -3, 0, 24).Err()
-	fmt.Println(errors.Is(err, keelson.ErrOutOfBounds), errors.Is(err, keelson.ErrNotApplied))
-
-	for truck, err := range capacity.Scan(ctx, client) {
+	for truck, err := range capacity.Scan(ctx, client, keelson.ScanOptions{Prefix: "truck-"}) {
 		exitOn(err)
 		fmt.Println(truck.Key, truck.Value)
 	}
 	// Output:
-	// true true
 	// truck-7 24
 	// truck-9 2
 }
@@ -125,6 +156,52 @@ func ExampleQueue_Consume() {
 	// Output: attempt 1 to write to ada@example.com
 }
 
+// Each tenant may have one job out, so Ada's second waits for her first, and Bob's does not.
+func ExampleQueue_SetLimit() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	prints := keelson.NewQueue[string]("prints")
+	exitOn(prints.SetLimit(ctx, client, keelson.Limit{EachKey: true, Concurrency: 1}))
+	pop := func() keelson.Job[string] {
+		job, err := prints.Pop(ctx, client)
+		fmt.Println(job.Payload, err)
+		return job
+	}
+
+	exitOn(prints.Push(client.With(ctx), "Ada's first", keelson.PushOptions{FairnessKey: "ada"}).Err())
+	first := pop()
+	exitOn(prints.Push(client.With(ctx), "Ada's second", keelson.PushOptions{FairnessKey: "ada"}).Err())
+	exitOn(prints.Push(client.With(ctx), "Bob's first", keelson.PushOptions{FairnessKey: "bob"}).Err())
+	pop()
+	exitOn(first.Ack(client.With(ctx)))
+	pop()
+	// Output:
+	// Ada's first <nil>
+	// Bob's first <nil>
+	// Ada's second <nil>
+}
+
+func ExampleQueue_DeadLetters() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	emails := keelson.NewQueue[string]("emails")
+	exitOn(emails.Push(client.With(ctx), "ada@", keelson.PushOptions{MaxAttempts: 1}).Err())
+	job, err := emails.Pop(ctx, client)
+	exitOn(err)
+	exitOn(job.Release(client.With(ctx), errors.New("no such address")))
+
+	for dead, err := range emails.DeadLetters(ctx, client) {
+		exitOn(err)
+		fmt.Println(dead.Payload, dead.LastError)
+	}
+	fmt.Println(emails.Redrive(ctx, client, job.ID))
+	// Output:
+	// ada@ no such address
+	// 1 <nil>
+}
+
 // Ack a job, swap a key and append a record, or do none of it. The braces give all three one route.
 func ExampleClient_Transact() {
 	ctx := context.Background()
@@ -183,4 +260,21 @@ func ExampleDirect_Once() {
 	// Output:
 	// 10 <nil>
 	// 10 <nil>
+}
+
+func ExampleClient_TransactOnce() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	points, statements := keelson.NewKeys[int64]("points/"), keelson.NewStreams[string]("statement/")
+
+	for range 2 {
+		fmt.Println(client.TransactOnce(ctx, "{ada}/delivery-17", func(tx *keelson.Tx) error {
+			statements.Append(tx, "{ada}", "10 points for a delivery")
+			return points.Add(tx, "{ada}", 10).Err()
+		}))
+	}
+	// Output:
+	// true <nil>
+	// false <nil>
 }

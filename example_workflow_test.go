@@ -49,6 +49,24 @@ func ExampleCommit() {
 	// your load is on truck-7 <nil>
 }
 
+func ExampleWorkflow() {
+	remind, reminders := keelson.NewWorkflow[string, string]("remind"), keelson.NewQueue[string]("reminders")
+	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
+		remind.Handle(w, func(run *keelson.Run, member string) (string, error) {
+			if err := keelson.Sleep(run, "until it is due", time.Millisecond); err != nil { // or for a month
+				return "", err
+			}
+			return "reminded " + member, run.Commit("remind", func(tx *keelson.Tx) error {
+				return reminders.Push(tx, member).Err()
+			})
+		})
+	})
+	defer stop()
+
+	fmt.Println(remind.Execute(ctx, client, "loan-1", "Ada"))
+	// Output: reminded Ada <nil>
+}
+
 var errDeclined = errors.New("the card was declined")
 
 // bank takes the money at the first attempt, but its answer is lost.
@@ -148,10 +166,7 @@ func ExampleWorkflow_StartChild() {
 func ExampleRun_Compensate() {
 	transfer, balances := keelson.NewWorkflow[int64, bool]("transfer"), keelson.NewKeys[int64]("balance/")
 	add := func(run *keelson.Run, step, account string, amount int64) error {
-		_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (bool, error) {
-			return true, balances.AddWithin(tx, account, amount, 0, 100).Err()
-		})
-		return err
+		return run.Commit(step, func(tx *keelson.Tx) error { return balances.AddWithin(tx, account, amount, 0, 100).Err() })
 	}
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		transfer.Handle(w, func(run *keelson.Run, amount int64) (bool, error) {
@@ -232,4 +247,17 @@ func ExampleWorkflow_Schedule() {
 		fmt.Println(schedule.Name, schedule.NextAt.UTC().Hour(), err)
 	}
 	// Output: weekday mornings 6 <nil>
+}
+
+func ExampleClient_DescribeRun() {
+	ctx := context.Background()
+	client, stop := exampleClient()
+	defer stop()
+	exitOn(keelson.NewWorkflow[string, string]("report").Start(client.With(ctx), "report-1", "north").Err())
+	exitOn(keelson.NewSignal[struct{}]("hurry").Send(client.With(ctx), "report-1", struct{}{}).Err())
+
+	run, err := client.DescribeRun(ctx, "report-1")
+	exitOn(err)
+	fmt.Println(run.Status, "- has a worker:", run.Served, "- unread:", run.UnreadSignals)
+	// Output: ready - has a worker: false - unread: [hurry]
 }

@@ -67,6 +67,7 @@ const (
 	markRunes = 256
 )
 
+// Error is the original error's text.
 func (f *Failure) Error() string { return f.Message }
 
 // Is tells whether the original error was, or wrapped, one with target's text.

@@ -14,7 +14,8 @@ import (
 // History is all that a run has recorded since it last continued as new. As JSON it is the same as
 // the HTTP API's, so it can be saved, and checked against new code with [Worker.Replay].
 type History struct {
-	Run   RunInfo
+	Run RunInfo
+	// Input is as it was stored: see [Codec].
 	Input []byte
 	// Steps are in the order in which they were recorded.
 	Steps []StepRecord
@@ -24,12 +25,15 @@ type History struct {
 
 // StepRecord is one recorded step.
 type StepRecord struct {
-	Place, Name  string
-	Kind         StepKind
-	Time         time.Time
-	Result       []byte
-	Err          error
-	Effects      []EffectRecord
+	// Place is as in [OpenStep].
+	Place, Name string
+	Kind        StepKind
+	Time        time.Time
+	// Result is as it was stored, and Err is the error that the step ended with in its place.
+	Result  []byte
+	Err     error
+	Effects []EffectRecord
+	// Compensating means that it belongs to a [Run.Compensate].
 	Compensating bool
 }
 

@@ -124,6 +124,7 @@ func (k Keys[T]) AddWithin(s Scope, key string, delta, least, most int64) Result
 
 // ScanOptions choose among a handle's keys. The zero value is all of them.
 type ScanOptions struct {
+	// Prefix keeps the keys that begin with it, after the handle's own prefix.
 	Prefix string
 	// After skips this key and those before it.
 	After string
@@ -155,7 +156,8 @@ func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) it
 // WatchOptions choose among a handle's keys. The zero value is all of them, from now on.
 type WatchOptions struct {
 	// Key watches just that key, in place of Prefix.
-	Key    string
+	Key string
+	// Prefix is as in [ScanOptions].
 	Prefix string
 	// Cursor resumes an earlier Watch of the same keys. If it is older than the cluster's watch
 	// window, Changes fails with ErrTruncated.

@@ -12,19 +12,27 @@ type StepKind string
 // The kinds of step.
 const (
 	// StepTake is a worker's claim of a run. It is in no history.
-	StepTake    StepKind = "take"
-	StepCommit  StepKind = "commit"
-	StepCall    StepKind = "call"
-	StepWait    StepKind = "wait"
-	StepValue   StepKind = "value"
+	StepTake StepKind = "take"
+	// StepCommit is a [Commit].
+	StepCommit StepKind = "commit"
+	// StepCall is a [Call].
+	StepCall StepKind = "call"
+	// StepWait is a sleep, or a wait for a signal or a child.
+	StepWait StepKind = "wait"
+	// StepValue is a [Run.Now] or a [Run.Rand].
+	StepValue StepKind = "value"
+	// StepVersion is the marker of a [Run.Version].
 	StepVersion StepKind = "version"
-	StepChild   StepKind = "child"
-	StepJoin    StepKind = "join"
+	// StepChild is a [Workflow.StartChild].
+	StepChild StepKind = "child"
+	// StepJoin is the end of a [Parallel].
+	StepJoin StepKind = "join"
 )
 
 // StepPhase is what a [StepEvent] tells of.
 type StepPhase int
 
+// The phases of a step.
 const (
 	// StepStarting comes before each execution of a Commit's or Call's code, once the worker has
 	// made sure of its lease.

@@ -16,14 +16,20 @@ type RunStatus string
 // A run is in one of the first four until it ends.
 const (
 	// RunReady means that it needs a worker.
-	RunReady   RunStatus = "ready"
+	RunReady RunStatus = "ready"
+	// RunRunning means that a worker holds it.
 	RunRunning RunStatus = "running"
 	// RunWaiting is for a signal, a timer, a retry, a child, a step in another partition, or a limit.
-	RunWaiting    RunStatus = "waiting"
-	RunPaused     RunStatus = "paused"
-	RunCompleted  RunStatus = "completed"
-	RunFailed     RunStatus = "failed"
-	RunCanceled   RunStatus = "canceled"
+	RunWaiting RunStatus = "waiting"
+	// RunPaused lasts until [Client.ResumeRun].
+	RunPaused RunStatus = "paused"
+	// RunCompleted means that its function returned a result.
+	RunCompleted RunStatus = "completed"
+	// RunFailed means that its function returned an error.
+	RunFailed RunStatus = "failed"
+	// RunCanceled means that its function passed on the [ErrCanceled] of a cancel.
+	RunCanceled RunStatus = "canceled"
+	// RunTerminated means that it was ended from outside, without its compensations.
 	RunTerminated RunStatus = "terminated"
 )
 
@@ -31,8 +37,9 @@ const runStatusPrefix = "RUN_STATUS_"
 
 // RunInfo says what a run is doing, or why it is not.
 type RunInfo struct {
-	ID, Workflow       string
-	Status             RunStatus
+	ID, Workflow string
+	Status       RunStatus
+	// EndedAt is zero until it has ended.
 	CreatedAt, EndedAt time.Time
 	// Err is why the run ended, is paused, or is backing off after a panic.
 	Err error
@@ -48,7 +55,8 @@ type RunInfo struct {
 	// Worker is the name of the one that holds it.
 	Worker string
 	// Served tells whether any live worker handles its workflow.
-	Served      bool
+	Served bool
+	// ParentID is the run that started it as a child, or "".
 	ParentID    string
 	FairnessKey string
 	// HeldBy is the limit that keeps it from beginning, or nil.
@@ -57,6 +65,7 @@ type RunInfo struct {
 
 // OpenStep is a step that has begun and has no outcome yet.
 type OpenStep struct {
+	// Place is where the step stands in its run, such as "2", or "4.1/0" in a branch of a [Parallel].
 	Place, Name string
 	Kind        StepKind
 	// Signal or ChildID is what it waits for, if anything but the time.
@@ -89,7 +98,8 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 	return info
 }
 
-// DescribeRun fails with ErrNotFound for a run that has not started, or whose retention is over.
+// DescribeRun says what a run waits for, or how it ended. It fails with ErrNotFound for a run that
+// has not started, or whose retention is over.
 func (c *Client) DescribeRun(ctx context.Context, id string) (RunInfo, error) {
 	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
 	if err != nil {
@@ -170,7 +180,8 @@ func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep int) er
 // ScheduleInfo is what [Workflow.Schedule] has set up.
 type ScheduleInfo struct {
 	Name, Cron, Workflow string
-	NextAt               time.Time
+	// NextAt is when it will next start a run.
+	NextAt time.Time
 }
 
 // Schedules yields all schedules in name order. An error is the last thing yielded.

@@ -51,6 +51,7 @@ type PushOptions struct {
 	// Route is where the job lives, and so which names can share a Tx with its ack. The default is
 	// the route of RunID or OrderKey, or else that of the Tx, or else any.
 	Route string
+	// Delay is how long it takes until the job is ready.
 	Delay time.Duration
 	// Higher priorities go first, strictly so within a partition.
 	Priority uint8
@@ -145,11 +146,14 @@ func (l Lease) release(s Scope, cause error, delayMs *int64) error {
 
 // QueueInfo counts a queue's jobs.
 type QueueInfo struct {
+	// Ready jobs can be popped now.
 	Ready uint64
 	// Waiting jobs are delayed, or behind another with the same order key.
 	Waiting uint64
-	Leased  uint64
-	Dead    uint64
+	// Leased jobs are being worked on.
+	Leased uint64
+	// Dead jobs have used up their attempts: see [Queue.DeadLetters].
+	Dead uint64
 	// Held jobs wait for a [Limit]. [Client.LimitUsage] says whose they are.
 	Held uint64
 }

@@ -112,9 +112,11 @@ func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep 
 
 // StreamInfo describes a stream, which keeps the offsets from First up to End.
 type StreamInfo struct {
+	// End is the offset that the next record will get.
 	First, End uint64
-	Bytes      uint64
-	Retention  Retention
+	// Bytes is the size of the records that are kept.
+	Bytes     uint64
+	Retention Retention
 }
 
 // Describe says how much of a stream there is.

@@ -78,6 +78,7 @@ func (continuation) Error() string { return "the run continues as new" }
 
 // StartOptions say when a run may begin. The zero value is at once.
 type StartOptions struct {
+	// Delay is how long the run waits before its first step.
 	Delay time.Duration
 	// Ready runs of one workflow take turns by FairnessKey, so that one tenant cannot starve the rest.
 	FairnessKey string

@@ -44,6 +44,7 @@ type Options struct {
 // stops matching its history, or has failed at one step a thousand times. They also fail, and say
 // what the run waits for, once nothing has moved for ten seconds and no timer is set.
 type Env struct {
+	// Client is connected to the node.
 	Client *keelson.Client
 	// Worker starts at the first Sleep, Execute or Await, so give it its workflows before that.
 	Worker *keelson.Worker
