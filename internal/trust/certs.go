@@ -136,7 +136,7 @@ func (c *contents) parseOwn(old *contents) error {
 		if err != nil {
 			return fmt.Errorf("the %s beside it does not vouch for it: %w", CAFile, err)
 		}
-		c.expiry = slices.MinFunc(chains[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+		c.expiry = expiryOf(chains[0])
 	}
 	return nil
 }
@@ -199,7 +199,19 @@ func (c *Certs) dialing(host string) *tls.Config {
 	config.ServerName, config.RootCAs = host, now.cas
 	// Otherwise a certificate from a CA that the node does not trust would be left out without a word.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &now.own, nil }
+	if now.own.Leaf != nil && roleIn(now.own.Leaf) == Node {
+		config.VerifyConnection = mustBeNode
+	}
 	return config
+}
+
+// mustBeNode is for a node that dials. It believes the layouts and entries that it is answered with, so
+// it is not enough that the CA has given the other end some certificate for that host.
+func mustBeNode(state tls.ConnectionState) error {
+	if leaf := state.PeerCertificates[0]; roleIn(leaf) != Node {
+		return mismatch("the certificate of %q is not a node's: it must have OU=%s", leaf.Subject, Node)
+	}
+	return nil
 }
 
 // baseConfig resumes no sessions, so that each connection is judged by the files as they are.

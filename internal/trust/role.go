@@ -3,6 +3,8 @@ package trust
 import (
 	"crypto/x509"
 	"net/http"
+	"slices"
+	"time"
 )
 
 // Role is what a certificate makes its holder. It is written in the subject, as its one organizational unit.
@@ -23,6 +25,13 @@ func RoleOf(r *http.Request) Role {
 		return Stranger
 	}
 	return roleIn(r.TLS.VerifiedChains[0][0])
+}
+
+// ExpiryOf is when the certificate of a sender who is no Stranger ceases to be good.
+func ExpiryOf(r *http.Request) time.Time { return expiryOf(r.TLS.VerifiedChains[0]) }
+
+func expiryOf(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
 func roleIn(cert *x509.Certificate) Role {

@@ -3,6 +3,7 @@ package trust
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -76,6 +77,17 @@ func showing(trusted, own string) *Certs {
 	return c
 }
 
+// webServer is what a CA that signs for more than the cluster might give to another program on the same machine.
+func webServer(t *testing.T, a *Authority) (dir string) {
+	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	cert, key, err := certify(template, &a.ca)
+	dir = t.TempDir()
+	if err := errors.Join(err, create(dir, file{CertFile, cert, 0o600}, file{KeyFile, key, 0o600})); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
 // elsewhere makes every address lead to addr, and look like another machine's.
 func elsewhere(addr string) transport.Network {
 	return func(ctx context.Context, network, _ string) (net.Conn, error) {
@@ -115,6 +127,7 @@ func TestWhoIsLetInAsWhatAndWhatTheOthersAreTold(t *testing.T) {
 		{"an expired caller", Client{Certs: showing(node, expired)}, secure, "refused our certificate.*expired.*unauthenticated"},
 		{"an expired node", onlyCA, serve(t, showing(node, expired)), "has expired.*unauthenticated, not applied"},
 		{"an operator who poses as a node", onlyCA, serve(t, showing(node, operator)), "not to be trusted.*unauthenticated"},
+		{"another server on a node's host, to a node", must(NewClient("", "", node)), serve(t, showing(node, webServer(t, ours))), "is not a node's.*unauthenticated"},
 		{"a token in the clear", Client{Token: "secret", Network: elsewhere(plain)}, "db1:1", "token was not sent.*unauthenticated"},
 	} {
 		if got := ask(t, c.client, c.addr); !regexp.MustCompile(c.want).MatchString(got) {
