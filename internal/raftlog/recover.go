@@ -10,7 +10,7 @@ import (
 const maxVerifyBytes = 64 << 20
 
 func openDisk(f folder, segmentBytes int64) (*disk, error) {
-	if err := f.fs.MkdirAll(f.dir, 0o750); err != nil {
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
 		return nil, err
 	}
 	segments, err := f.segments()

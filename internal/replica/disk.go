@@ -127,7 +127,7 @@ var ErrFounded = errors.New("the folder already holds a replica")
 // makeHome builds a member's folder around a finished store, and moves it into place.
 func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Options) error {
 	draft := f.path(scratchName, h.name())
-	if err := f.fs.MkdirAll(draft, 0o755); err != nil {
+	if err := f.fs.MkdirAll(draft, 0o700); err != nil {
 		return err
 	}
 	log, err := raftlog.Open(f.fs, f.fs.PathJoin(draft, logName), opts)
@@ -169,7 +169,7 @@ func makeDir(fs vfs.FS, dir string) error {
 	if err := makeDir(fs, fs.PathDir(dir)); err != nil {
 		return err
 	}
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	return syncDir(fs, fs.PathDir(dir))

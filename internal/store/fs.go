@@ -127,7 +127,7 @@ func makeDir(fs vfs.FS, dir string) error {
 	if _, err := fs.Stat(dir); err == nil || parent == dir {
 		return nil
 	}
-	if err := errors.Join(makeDir(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
+	if err := errors.Join(makeDir(fs, parent), fs.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	return syncDir(fs, parent)

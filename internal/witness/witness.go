@@ -40,7 +40,9 @@ type File struct {
 // Open maps the file at path, and creates it if need be. It refuses a file
 // system that could keep a stale page across a power cut. A replica without a
 // witness is still safe: it just waits for all its peers at every start.
-func Open(path string) (*File, error) {
+func Open(path string) (*File, error) { return open(path, os.Geteuid()) }
+
+func open(path string, user int) (*File, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, fmt.Errorf("open witness: %w", err)
 	}
@@ -52,6 +54,13 @@ func Open(path string) (*File, error) {
 		return nil, fmt.Errorf("open witness: %w", err)
 	}
 	defer f.Close()
+	// Anybody can make a folder under Dir. Whoever owned the file could forge marks, or kill the process by truncating it.
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return nil, fmt.Errorf("open witness: %w", err)
+	} else if int(stat.Uid) != user {
+		return nil, fmt.Errorf("open witness: %s belongs to user %d, and not to this one", path, stat.Uid)
+	}
 	// A real write, because a store to a hole in a full tmpfs would kill the process.
 	const size = int(unsafe.Sizeof(page{}))
 	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {

@@ -38,3 +38,14 @@ func TestRefusesAnotherFileSystem(t *testing.T) {
 		t.Fatal("only a tmpfs will do")
 	}
 }
+
+func TestRefusesAnotherUsersFile(t *testing.T) {
+	dir, err := os.MkdirTemp(Dir, "witness-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	if _, err := open(filepath.Join(dir, "group"), os.Geteuid()+1); err == nil {
+		t.Fatal("a file that another user can change was taken for a witness")
+	}
+}
