@@ -92,6 +92,8 @@ type Layout struct {
 	Configured uint64 `protobuf:"varint,8,opt,name=configured,proto3" json:"configured,omitempty"`
 	// Oldest first. Only between nodes.
 	Tokens []*Token `protobuf:"bytes,15,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The version in which a token was last revoked, or 0. The gateway of a node with an older layout is granted no link.
+	Revoked uint64 `protobuf:"varint,16,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// The version in which groups were last recovered, or 0. A node with an older layout may be one that was given up.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The backup that the cluster was founded from, or 0.
@@ -195,6 +197,13 @@ func (x *Layout) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Layout) GetRevoked() uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
 }
 
 func (x *Layout) GetRecovered() uint64 {
@@ -1787,7 +1796,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xd3\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xed\x03\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1802,7 +1811,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"configured\x18\b \x01(\x04R\n" +
 	"configured\x12)\n" +
-	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\x12\x1c\n" +
+	"\x06tokens\x18\x0f \x03(\v2\x11.keelson.v1.TokenR\x06tokens\x12\x18\n" +
+	"\arevoked\x18\x10 \x01(\x04R\arevoked\x12\x1c\n" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12#\n" +
 	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x12 \n" +
 	"\fbacked_up_ms\x18\x15 \x01(\x03R\n" +

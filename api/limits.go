@@ -20,6 +20,8 @@ const (
 	MaxOperations = 256
 	// MaxAppendRecords bounds the records of one append.
 	MaxAppendRecords = 4096
+	// MaxFields bounds the fields of one request, at any depth. Each item of a list is one.
+	MaxFields = 65536
 
 	// MaxPage bounds the items of one answer: a page, a pop or a claim. A larger limit is lowered to it.
 	MaxPage = 1000

@@ -31,7 +31,10 @@ const (
 	layoutHeader   = "Keelson-Layout"
 )
 
-var errNoReplica = errors.New("this node has no replica of that partition")
+var (
+	errNoReplica        = errors.New("this node has no replica of that partition")
+	errMissedRevocation = errors.New("the caller has yet to hear that a token was revoked")
+)
 
 func (m *member) dial(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
 	layout := m.layout.Load()
@@ -89,6 +92,8 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 		err = errNoReplica
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
+	case versionOf(r.Header) < m.layout.Load().Revoked:
+		err = errMissedRevocation
 	default:
 		err = m.link(r.Context(), hosted, purpose == followerLink, accept)
 	}
@@ -101,7 +106,7 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 func (m *member) greet(dialer http.Header) error {
 	layout, from := m.layout.Load(), parseID(dialer.Get(fromHeader))
 	ours := dialer.Get(clusterHeader) == layout.ClusterId
-	if version, err := strconv.ParseUint(dialer.Get(layoutHeader), 10, 64); ours && err == nil {
+	if version := versionOf(dialer); ours && version != 0 {
 		m.gossip.Heard(dialer.Get(fromAddrHeader), version)
 	}
 	switch {
@@ -112,6 +117,12 @@ func (m *member) greet(dialer http.Header) error {
 		return fmt.Errorf("node %d has been removed from the cluster", from)
 	}
 	return nil
+}
+
+// versionOf is that of a dialer's layout, or 0 if it names none.
+func versionOf(dialer http.Header) uint64 {
+	version, _ := strconv.ParseUint(dialer.Get(layoutHeader), 10, 64)
+	return version
 }
 
 // noID is an id that nothing has.

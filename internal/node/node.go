@@ -21,6 +21,7 @@ import (
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
@@ -68,7 +69,8 @@ type Node struct {
 	// refusals are those of the gateway, and those at the door.
 	refusals gateway.Refusals
 	// peers is how it reaches other nodes.
-	peers trust.Client
+	peers     trust.Client
+	operators access.Operators
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc

@@ -9,7 +9,7 @@ import (
 )
 
 // refuseOtherSites keeps web pages from using their visitor's way in, be that the loopback or a
-// certificate in the browser. Programs send none of the headers that it looks at, except for Host.
+// certificate in the browser. Of all that it looks for, programs send only Host.
 func (n *Node) refuseOtherSites(next http.Handler) http.Handler {
 	// With TLS a name proves itself, and an insecure node is meant to be called by any.
 	local := n.cfg.Certs == nil && !n.cfg.Insecure
@@ -36,12 +36,17 @@ func hostIn(addr string) string { return (&url.URL{Host: addr}).Hostname() }
 // fromAnotherSite is stricter than http.CrossOriginProtection, to which every GET is harmless: ours
 // include upgrades and profiles. Another site may only link to a page.
 func fromAnotherSite(r *http.Request) bool {
-	switch r.Header.Get("Sec-Fetch-Site") {
-	case "same-origin", "none":
+	profiles := strings.HasPrefix(r.URL.Path, "/debug/")
+	switch site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin"); {
+	case site == "same-origin" || site == "none":
 		return false
-	case "":
-		origin, err := url.Parse(r.Header.Get("Origin"))
-		return err != nil || r.Header.Get("Origin") != "" && origin.Host != r.Host
+	case site != "":
+		return r.Method != http.MethodGet || r.Header.Get("Sec-Fetch-Dest") != "document" || profiles
+	case origin != "":
+		page, err := url.Parse(origin)
+		return err != nil || page.Host != r.Host
 	}
-	return r.Method != http.MethodGet || r.Header.Get("Sec-Fetch-Dest") != "document" || strings.HasPrefix(r.URL.Path, "/debug/")
+	// A browser's GET has neither header if it goes without TLS to an address that the browser does not
+	// take for the loopback, as it does not 0.0.0.0. A page cannot change the browser's name, though.
+	return profiles && strings.HasPrefix(r.UserAgent(), "Mozilla/")
 }

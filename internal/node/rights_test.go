@@ -47,7 +47,8 @@ var routeNeeds = map[access.Need]string{
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
 		Cluster/Recover Cluster/Upgrade Tokens/Create Tokens/List Tokens/Revoke /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,
 	access.Peer: `/keelson.node/links/{partition}/{purpose} /keelson.node.Founding/Reserve /keelson.node.Founding/Found
-		/keelson.node.Admission/Admit /keelson.node.Gossip/Compare /keelson.node.Gossip/Confirm /keelson.node.Succession/Bequeath`,
+		/keelson.node.Admission/Admit /keelson.node.Gossip/Compare /keelson.node.Gossip/Confirm /keelson.node.Gossip/Relink
+		/keelson.node.Succession/Bequeath`,
 }
 
 // kindNeeds has the effects and the queries, by their field names.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"net/http/pprof"
 
@@ -22,9 +21,7 @@ import (
 // routes is all that a node serves, and what each needs.
 func (n *Node) routes() *access.Mux {
 	mux := access.NewMux(n.identify, n.refuse)
-	bounded := connect.WithReadMaxBytes(api.MaxCommandBytes)
-	// Compressing a layout or a status would cost more than sending it.
-	plain := connect.WithCompressMinBytes(math.MaxInt)
+	options := rpc.Options()
 
 	mux.HandleFunc(api.CallsPath, access.AnyToken, n.serveCalls)
 	rpc.Register(mux, n.driver)
@@ -33,22 +30,24 @@ func (n *Node) routes() *access.Mux {
 		"Init": access.ClusterAdmin, "Configure": access.ClusterAdmin, "Vouch": access.ClusterAdmin, "HandOver": access.ClusterAdmin,
 		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin,
 		"Upgrade": access.ClusterAdmin, "Recover": access.ClusterAdmin,
-	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), plain, connect.WithInterceptors(hideTokens)))
+	})(apiconnect.NewClusterHandler(clusterService{n}, options, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,
-	})(apiconnect.NewTokensHandler(tokenService{n}, rpc.Options(), plain))
+	})(apiconnect.NewTokensHandler(tokenService{n}, options))
 	mux.Service(access.Methods{
 		"Cut": access.ClusterAdmin, "KeepCopies": access.ClusterAdmin, "ListCopy": access.ClusterAdmin, "ReadCopy": access.ClusterAdmin,
 		"Record": access.ClusterAdmin, "Restore": access.ClusterAdmin, "StageCopy": access.ClusterAdmin, "WriteCopy": access.ClusterAdmin,
-	})(apiconnect.NewBackupsHandler(backupService{n}, rpc.Options(), plain))
+	})(apiconnect.NewBackupsHandler(backupService{n}, options))
 
 	mux.HandleFunc(LinksPath+"{partition}/{purpose}", access.Peer, n.serveLink)
-	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, bounded, plain))
-	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(admission{n}, rpc.Options(), plain))
-	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(succession{n}, bounded, plain))
-	mux.Service(access.Methods{"Compare": access.Peer, "Confirm": access.Peer})(nodepbconnect.NewGossipHandler(gossiping{n}, bounded, plain))
+	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, options))
+	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(admission{n}, options))
+	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(succession{n}, options))
+	mux.Service(access.Methods{
+		"Compare": access.Peer, "Confirm": access.Peer, "Relink": access.Peer,
+	})(nodepbconnect.NewGossipHandler(gossiping{n}, options))
 
-	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, bounded))
+	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, options))
 	mux.HandleFunc("/livez", access.Anyone, serveLive)
 	mux.HandleFunc("/readyz", access.Anyone, n.serveReady)
 	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))
@@ -66,10 +65,12 @@ func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	switch secret := access.SecretOf(r); {
 	case n.cfg.Certs == nil:
 		return access.Caller{Peer: true, Standing: context.Background()}, nil
-	case secret == "" && role == trust.Stranger:
-		return access.Caller{}, errNoToken
+	case secret == "" && role == trust.Node:
+		return access.Caller{Peer: true, Standing: context.Background()}, nil
+	case secret == "" && role == trust.Operator:
+		return n.operators.Until(trust.ExpiryOf(r))
 	case secret == "":
-		return access.Caller{Peer: role == trust.Node, Standing: context.Background()}, nil
+		return access.Caller{}, errNoToken
 	case m == nil:
 		return access.Caller{}, errEmpty
 	default:

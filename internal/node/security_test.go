@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -243,6 +244,9 @@ func TestAPageOfAnotherSiteCannotDriveANode(t *testing.T) {
 		{"GET /", "Host: localhost.evil.example", true},
 		{"GET /", "Sec-Fetch-Site: cross-site, Sec-Fetch-Dest: iframe", true},
 		{"GET /debug/pprof/", "Sec-Fetch-Site: cross-site, Sec-Fetch-Dest: document", true},
+		{"GET /debug/pprof/", "Host: 0.0.0.0:7420, User-Agent: Mozilla/5.0", true},
+		{"GET /debug/pprof/", "Sec-Fetch-Site: none, User-Agent: Mozilla/5.0", false},
+		{"GET /debug/pprof/", "", false},
 		{"GET " + api.CallsPath, "Origin: http://evil.example, Connection: Upgrade, Upgrade: keelson/1", true},
 	} {
 		method, path, _ := strings.Cut(c.request, " ")
@@ -257,5 +261,47 @@ func TestAPageOfAnotherSiteCannotDriveANode(t *testing.T) {
 		if response.Body.Close(); (response.StatusCode == http.StatusForbidden) != c.refused {
 			t.Errorf("%s with %q: %s", c.request, c.headers, response.Status)
 		}
+	}
+}
+
+func TestNoRequestIsUnpacked(t *testing.T) {
+	t.Parallel()
+	client, url := trust.Client{}.At(nodetest.Start(t, nodetest.Options{}).Addrs[0])
+	for _, path := range []string{"/grpc.health.v1.Health/Check", apiconnect.TokensWhoAmIProcedure, apiconnect.KeysScanProcedure} {
+		_, err := connectrpc.NewClient[api.Empty, api.Empty](client, url+path, connectrpc.WithSendGzip()).
+			CallUnary(t.Context(), connectrpc.NewRequest(&api.Empty{}))
+		if connectrpc.CodeOf(err) != connectrpc.CodeUnimplemented {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+}
+
+// An operator often makes the folder, or mounts a disk there, and it is then open to all.
+func TestOtherUsersCanEnterNothingInTheDataFolder(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	connect(t, cluster.Addrs...).put("key", "value")
+	cluster.Stop(0)
+	for _, entry := range sure(os.ReadDir(cluster.Dir(0))) {
+		if mode := sure(entry.Info()).Mode(); mode.IsDir() && mode&0o077 != 0 {
+			t.Errorf("%s is %v", entry.Name(), mode)
+		}
+	}
+}
+
+func TestARequestOfCountlessFieldsIsNotDecoded(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	appendOf := func(records [][]byte) []*api.Effect {
+		return []*api.Effect{{Kind: &api.Effect_Append{Append: &api.Append{Stream: `"{s},\\`, Records: records}}}}
+	}
+	countless, large := appendOf(make([][]byte, api.MaxFields+1)), appendOf([][]byte{bytes.Repeat([]byte{10, 0}, 2*api.MaxFields)})
+	const reason = "more than 65536 fields"
+	mustMention(t, dialRaw(t, addr).ask(&api.Call{Tag: 1, Command: api.Encode(&api.Command{Effects: countless})}).Error, reason)
+	for _, options := range [][]connectrpc.ClientOption{nil, {connectrpc.WithProtoJSON()}} {
+		client := apiconnect.NewTransactionsClient(trust.Client{}.HTTP(0), trust.URL(addr), options...)
+		_, err := client.Commit(t.Context(), &api.Transaction{Effects: countless})
+		mustMention(t, err, reason)
+		sure(client.Commit(t.Context(), &api.Transaction{Effects: large}))
 	}
 }

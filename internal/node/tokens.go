@@ -87,20 +87,37 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 	if err != nil {
 		return nil, err
 	}
-	return &api.Revocation{Token: revoked, Unconfirmed: s.unconfirmed(ctx, layout)}, nil
+	return &api.Revocation{Token: revoked, Unconfirmed: s.enforce(ctx, layout)}, nil
 }
 
-// unconfirmed tells every node of a layout, and lists those that did not say that they have it.
-func (n *Node) unconfirmed(ctx context.Context, layout *api.Layout) []string {
+// enforce tells every node of a revocation, and lists those that did not confirm it.
+//
+// Such a node goes on passing the token's calls along, so it must lose its links to the others. They
+// grant it no new ones until it has heard. Only then is it worth breaking every link in the cluster.
+func (n *Node) enforce(ctx context.Context, layout *api.Layout) (silent []string) {
 	version := &nodepb.Version{ClusterId: layout.ClusterId, Version: layout.Version, Addr: n.Addr()}
-	addrs := make([]string, len(layout.Nodes))
+	silent = n.callEach(ctx, layout.Nodes, func(ctx context.Context, node nodepbconnect.GossipClient) (*api.Empty, error) {
+		return node.Confirm(ctx, version)
+	})
+	if len(silent) == 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node.Addr) })
+	return append(silent, n.callEach(ctx, others, func(ctx context.Context, node nodepbconnect.GossipClient) (*api.Empty, error) {
+		return node.Relink(ctx, &api.Empty{})
+	})...)
+}
+
+// callEach gives the addresses of the nodes whose call failed.
+func (n *Node) callEach(ctx context.Context, nodes []*api.Node, call func(context.Context, nodepbconnect.GossipClient) (*api.Empty, error)) []string {
+	addrs := make([]string, len(nodes))
 	var all errgroup.Group
 	all.SetLimit(statusesAtOnce)
-	for i, node := range layout.Nodes {
+	for i, node := range nodes {
 		all.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, askTime)
 			defer cancel()
-			if _, err := nodepbconnect.NewGossipClient(n.peers.At(node.Addr)).Confirm(ctx, version); err != nil {
+			if _, err := call(ctx, nodepbconnect.NewGossipClient(n.peers.At(node.Addr))); err != nil {
 				addrs[i] = node.Addr
 			}
 			return nil
@@ -120,4 +137,15 @@ func (g gossiping) Confirm(ctx context.Context, theirs *nodepb.Version) (*api.Em
 		return nil, ctx.Err()
 	}
 	return &api.Empty{}, m.saveLayout()
+}
+
+func (g gossiping) Relink(context.Context, *api.Empty) (*api.Empty, error) {
+	m := g.member.Load()
+	if m == nil {
+		return nil, errEmpty
+	}
+	for _, hosted := range m.replicas.all() {
+		hosted.CloseLinks()
+	}
+	return &api.Empty{}, nil
 }

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/view"
@@ -93,11 +95,15 @@ func Decode(caller Caller, call *api.Call) *Request {
 
 // decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
 func decode(data []byte, shape *format.Shape, body interface {
+	proto.Message
 	UnmarshalVTUnsafe([]byte) error
 	Check() *api.Error
 	Permitted(*api.Grant) *api.Error
 	GetNamespace() string
 }, call *api.Call) (needs uint32, refusal *api.Error) {
+	if refusal := api.CheckFields(data, body); refusal != nil {
+		return 0, refusal
+	}
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
 		return 0, api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}

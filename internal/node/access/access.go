@@ -55,7 +55,7 @@ type Caller struct {
 	Token *api.Token
 	// Peer is a node of the cluster. On a node that asks for no credentials, everyone is.
 	Peer bool
-	// Standing ends when the token is revoked or expires, with an *api.Error as its cause.
+	// Standing ends when the token is revoked, or it or an operator's certificate expires, with an *api.Error as its cause.
 	Standing context.Context
 }
 

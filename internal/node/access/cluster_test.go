@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -311,6 +313,13 @@ func (m *moat) stop(inbound, outbound bool) {
 	}
 }
 
+// deafen stops only new connections.
+func (m *moat) deafen() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.inbound, m.outbound = true, true
+}
+
 func TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported(t *testing.T) {
 	var m moat
 	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
@@ -329,6 +338,85 @@ func TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported(t *testing.T) {
 	m.stop(false, false)
 	c.Await("the node to hear by itself", func() bool { return c.judged(holder, far) == unauthenticated })
 	c.want("who did not confirm the second time", len(c.revoke("app")), 0)
+}
+
+// A node whose certificate has expired, or which has run out of descriptors, keeps its connections and can make no more.
+func TestANodeThatMissesARevocationIsNoWayIntoTheOthers(t *testing.T) {
+	var m moat
+	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
+	far := c.AddNode()
+	thief := c.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+	keys, tokens := apiconnect.NewKeysClient(thief.At(c.Addrs[far])), apiconnect.NewTokensClient(thief.At(c.Addrs[far]))
+	steal := func(ctx context.Context, name string) (put, create error) {
+		var both sync.WaitGroup
+		both.Go(func() { _, put = keys.Put(ctx, &api.Put{Key: name}) })
+		both.Go(func() {
+			_, create = tokens.Create(ctx, &api.CreateToken{Name: name, Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+		})
+		both.Wait()
+		return put, create
+	}
+	c.must(errors.Join(steal(c.ctx, "before")))
+	m.deafen()
+	c.want("who did not confirm", strings.Join(c.revoke("stolen"), " "), c.Addrs[far])
+	c.want("the revoked token there", c.judged(thief, far), accepted)
+	briefly, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if put, create := steal(briefly, "after"); put == nil || create == nil {
+		t.Fatalf("with the revoked token, a put gave %v, and making another token %v", put, create)
+	}
+}
+
+// The node would soon hear of it, but must not pass the token's calls on meanwhile.
+func TestAGatewayThatHasMissedARevocationIsGrantedNoLink(t *testing.T) {
+	c := start(t, nodetest.Options{})
+	c.token("app", api.Right_RIGHT_WRITE)
+	c.revoke("app")
+	peer, layout := trust.Client{Certs: c.Issue(trust.Node, "peer")}, c.Node(0).Layout()
+	dial := func(purpose string, version uint64) error {
+		conn, err := peer.Dial(c.ctx, c.Addrs[0], node.LinksPath+"1/"+purpose, http.Header{
+			"Keelson-Cluster": {layout.ClusterId}, "Keelson-From": {"9"}, "Keelson-To": {"1"}, "Keelson-Layout": {fmt.Sprint(version)},
+		})
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	}
+	for _, purpose := range []string{"leader", "follower"} {
+		c.Await("a link for one that has heard", func() bool { return dial(purpose, layout.Revoked) == nil })
+		c.want("one that has not is refused", strings.Contains(fmt.Sprint(dial(purpose, layout.Revoked-1)), "yet to hear"), true)
+	}
+}
+
+func TestAnOperatorsConnectionsEndWithTheCertificate(t *testing.T) {
+	c := start(t, nodetest.Options{})
+	for life := 2 * time.Second; ; life *= 2 { // until one lasts long enough to be used
+		dir, err := c.Authority.Issue(trust.Holder{Role: trust.Operator, Names: []string{life.String()}}, life)
+		c.must(err)
+		operator, err := trust.NewClient("", "", dir)
+		if err != nil {
+			continue
+		}
+		kept := operator.HTTP(1)
+		defer kept.CloseIdleConnections()
+		tokens := apiconnect.NewTokensClient(kept, trust.URL(c.Addrs[0]))
+		_, asked := tokens.WhoAmI(c.ctx, &api.Empty{})
+		calls, dialed := operator.Dial(c.ctx, c.Addrs[0], api.CallsPath, nil)
+		if asked != nil || dialed != nil {
+			continue
+		}
+		defer context.AfterFunc(c.ctx, func() { calls.Close() })()
+		for err == nil {
+			_, err = calls.Receive()
+		}
+		calls.Close()
+		c.must(c.ctx.Err())
+		c.Await("the connection that was kept to be of no use", func() bool {
+			_, err := tokens.WhoAmI(c.ctx, &api.Empty{})
+			return strings.Contains(fmt.Sprint(err), "certificate has expired")
+		})
+		return
+	}
 }
 
 type transcript struct {

@@ -96,17 +96,18 @@ func (k *Keyring) admit(id uint64, hash []byte) (Caller, *api.Error) {
 	}
 	s, ok := k.inUse[id]
 	if !ok || s.Err() != nil { // The clock may have been set back since it expired.
-		s = standingOf(token)
+		s = standingUntil(time.UnixMilli(token.ExpiresAtMs), errExpired)
 		k.inUse[id] = s
 	}
 	return Caller{Token: token, Standing: s.Context}, nil
 }
 
-func standingOf(token *api.Token) (s standing) {
+// standingUntil lasts for ever if expiry is the start of 1970.
+func standingUntil(expiry time.Time, cause *api.Error) (s standing) {
 	s.Context, s.end = context.WithCancelCause(context.Background())
-	if token.ExpiresAtMs != 0 {
-		expiry := time.AfterFunc(time.Until(time.UnixMilli(token.ExpiresAtMs)), func() { s.end(errExpired) })
-		context.AfterFunc(s.Context, func() { expiry.Stop() })
+	if expiry.UnixMilli() != 0 {
+		timer := time.AfterFunc(time.Until(expiry), func() { s.end(cause) })
+		context.AfterFunc(s.Context, func() { timer.Stop() })
 	}
 	return s
 }

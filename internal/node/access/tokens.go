@@ -59,7 +59,7 @@ func Create(layout *api.Layout, wish *api.CreateToken, now time.Time) (*api.NewT
 	return &api.NewToken{Token: Public(token), Secret: secret}, nil
 }
 
-// Revoke marks a token in a layout, unless it is marked already.
+// Revoke marks a token in a layout that is about to become the next version, unless it is marked already.
 func Revoke(layout *api.Layout, name string, now time.Time) (*api.Token, *api.Error) {
 	i := named(layout, name)
 	if i < 0 { // The name is not repeated, since it may be a secret that was given by mistake.
@@ -67,7 +67,7 @@ func Revoke(layout *api.Layout, name string, now time.Time) (*api.Token, *api.Er
 	}
 	token := layout.Tokens[i]
 	if token.RevokedAtMs == 0 {
-		token.RevokedAtMs = now.UnixMilli()
+		token.RevokedAtMs, layout.Revoked = now.UnixMilli(), layout.Version+1
 	}
 	return Public(token), nil
 }

@@ -65,11 +65,14 @@ func (l *loop) closeUnfitLinks() {
 	}
 }
 
-// closeLinks has every gateway dial again, which one on a node that was given up cannot.
-func (l *loop) closeLinks() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for link := range l.links {
+// CloseLinks has every gateway dial again, which one on a node that was given up cannot, nor one that has missed a revocation.
+func (h *Hosted) CloseLinks() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.loop == nil {
+		return
+	}
+	for link := range h.loop.links {
 		go link.Close()
 	}
 }

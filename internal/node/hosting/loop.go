@@ -123,7 +123,7 @@ func (l *loop) turn() (again bool) {
 	}
 	if newest := l.layout.Load(); newest != l.layoutInUse {
 		if newest.Recovered != l.layoutInUse.Recovered {
-			l.closeLinks()
+			l.CloseLinks()
 		}
 		l.layoutInUse = newest
 		l.partition.SetLayout(newest)

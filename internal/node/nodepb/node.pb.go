@@ -350,10 +350,11 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x19.keelson.node.Reservation\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
 	"\tAdmission\x126\n" +
-	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2s\n" +
+	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2\xa3\x01\n" +
 	"\x06Gossip\x124\n" +
 	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.Layout\x123\n" +
-	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty2B\n" +
+	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty\x12.\n" +
+	"\x06Relink\x12\x11.keelson.v1.Empty\x1a\x11.keelson.v1.Empty2B\n" +
 	"\n" +
 	"Succession\x124\n" +
 	"\bBequeath\x12\x15.keelson.node.Bequest\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
@@ -388,15 +389,17 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	2, // 4: keelson.node.Admission.Admit:input_type -> keelson.node.Application
 	3, // 5: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
 	3, // 6: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	4, // 7: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	1, // 8: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	6, // 9: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	5, // 10: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	5, // 11: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
-	6, // 12: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	6, // 13: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	8, // [8:14] is the sub-list for method output_type
-	2, // [2:8] is the sub-list for method input_type
+	6, // 7: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	4, // 8: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	1, // 9: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	6, // 10: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	5, // 11: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	5, // 12: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
+	6, // 13: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	6, // 14: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	6, // 15: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	9, // [9:16] is the sub-list for method output_type
+	2, // [2:9] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name

@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
@@ -110,16 +109,4 @@ func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connec
 
 func (errorCodes) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
-}
-
-// strictJSON refuses fields that it does not know. The usual codec drops them, and so would turn a
-// swap with a misspelled condition into a plain put.
-type strictJSON string
-
-func (name strictJSON) Name() string { return string(name) }
-
-func (strictJSON) Marshal(m any) ([]byte, error) { return api.EncodeJSON(m.(proto.Message)) }
-
-func (strictJSON) Unmarshal(data []byte, m any) error {
-	return protojson.Unmarshal(data, m.(proto.Message))
 }

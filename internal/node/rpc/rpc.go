@@ -30,7 +30,7 @@ const (
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
 func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	const read, write, admin = access.Read, access.Write, access.Admin
-	options := []connect.HandlerOption{Options(), connect.WithInterceptors(callers(d))}
+	options := []connect.HandlerOption{Options(), connect.WithCodec(boundedProto{}), connect.WithInterceptors(callers(d))}
 	mux.Service(access.Methods{
 		"Get": read, "Scan": read, "Poll": read, "Watch": read, "Put": write, "Delete": write, "Add": write,
 	})(apiconnect.NewKeysHandler(keys{}, options...))
@@ -62,6 +62,8 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 func Options() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
+		// The lobby counts a request as it is on the wire, and gzip would make it a thousand times that.
+		connect.WithCompression("gzip", nil, nil),
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(errorCodes{}),
 	)

@@ -50,6 +50,8 @@ const (
 	GossipCompareProcedure = "/keelson.node.Gossip/Compare"
 	// GossipConfirmProcedure is the fully-qualified name of the Gossip's Confirm RPC.
 	GossipConfirmProcedure = "/keelson.node.Gossip/Confirm"
+	// GossipRelinkProcedure is the fully-qualified name of the Gossip's Relink RPC.
+	GossipRelinkProcedure = "/keelson.node.Gossip/Relink"
 	// SuccessionBequeathProcedure is the fully-qualified name of the Succession's Bequeath RPC.
 	SuccessionBequeathProcedure = "/keelson.node.Succession/Bequeath"
 )
@@ -244,6 +246,8 @@ type GossipClient interface {
 	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
 	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
 	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
+	// Relink has the callee close the links that gateways have to its replicas, so that each must show its version again.
+	Relink(context.Context, *api.Empty) (*api.Empty, error)
 }
 
 // NewGossipClient constructs a client for the keelson.node.Gossip service. By default, it uses the
@@ -269,6 +273,12 @@ func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(gossipMethods.ByName("Confirm")),
 			connect.WithClientOptions(opts...),
 		),
+		relink: connect.NewClient[api.Empty, api.Empty](
+			httpClient,
+			baseURL+GossipRelinkProcedure,
+			connect.WithSchema(gossipMethods.ByName("Relink")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -276,6 +286,7 @@ func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 type gossipClient struct {
 	compare *connect.Client[nodepb.Version, api.Layout]
 	confirm *connect.Client[nodepb.Version, api.Empty]
+	relink  *connect.Client[api.Empty, api.Empty]
 }
 
 // Compare calls keelson.node.Gossip.Compare.
@@ -296,12 +307,23 @@ func (c *gossipClient) Confirm(ctx context.Context, req *nodepb.Version) (*api.E
 	return nil, err
 }
 
+// Relink calls keelson.node.Gossip.Relink.
+func (c *gossipClient) Relink(ctx context.Context, req *api.Empty) (*api.Empty, error) {
+	response, err := c.relink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GossipHandler is an implementation of the keelson.node.Gossip service.
 type GossipHandler interface {
 	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
 	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
 	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
 	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
+	// Relink has the callee close the links that gateways have to its replicas, so that each must show its version again.
+	Relink(context.Context, *api.Empty) (*api.Empty, error)
 }
 
 // NewGossipHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -323,12 +345,20 @@ func NewGossipHandler(svc GossipHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(gossipMethods.ByName("Confirm")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gossipRelinkHandler := connect.NewUnaryHandlerSimple(
+		GossipRelinkProcedure,
+		svc.Relink,
+		connect.WithSchema(gossipMethods.ByName("Relink")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.node.Gossip/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GossipCompareProcedure:
 			gossipCompareHandler.ServeHTTP(w, r)
 		case GossipConfirmProcedure:
 			gossipConfirmHandler.ServeHTTP(w, r)
+		case GossipRelinkProcedure:
+			gossipRelinkHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -344,6 +374,10 @@ func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*ap
 
 func (UnimplementedGossipHandler) Confirm(context.Context, *nodepb.Version) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Confirm is not implemented"))
+}
+
+func (UnimplementedGossipHandler) Relink(context.Context, *api.Empty) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Relink is not implemented"))
 }
 
 // SuccessionClient is a client for the keelson.node.Succession service.

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// An empty effect is two bytes on the wire and seventy in memory. So a request's fields are counted
+// before it is decoded, unless it is too short to have too many.
+const fewBytes = 2 * MaxFields
+
+var errTooManyFields = Errorf(Code_CODE_TOO_LARGE, "the request has more than %d fields, counting each item of a list: split it up", MaxFields)
+
+// CheckFields says why data should not be decoded into m, if it should not.
+func CheckFields(data []byte, m proto.Message) *Error {
+	if len(data) <= fewBytes {
+		return nil
+	}
+	left := MaxFields
+	return spendFields(&left, data, m.ProtoReflect().Descriptor())
+}
+
+func spendFields(left *int, data []byte, message protoreflect.MessageDescriptor) *Error {
+	for len(data) > 0 {
+		number, kind, n := protowire.ConsumeField(data)
+		if n < 0 { // A laxer decoder might go on from here.
+			return Errorf(Code_CODE_INVALID, "the request cannot be decoded: %v", protowire.ParseError(n))
+		}
+		if *left--; *left < 0 {
+			return errTooManyFields
+		}
+		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			inner, _ := protowire.ConsumeBytes(data[tag:])
+			if refusal := spendFields(left, inner, field.Message()); refusal != nil {
+				return refusal
+			}
+		}
+		data = data[n:]
+	}
+	return nil
+}
+
+// CheckJSONFields is CheckFields for JSON, where a field is the first of its object or follows a comma.
+func CheckJSONFields(data []byte) *Error {
+	if len(data) <= fewBytes {
+		return nil
+	}
+	for i, left, quoted := 0, MaxFields, false; i < len(data); i++ {
+		switch b := data[i]; {
+		case b == '"':
+			quoted = !quoted
+		case quoted && b == '\\':
+			i++
+		case !quoted && (b == '{' || b == ','):
+			if left--; left < 0 {
+				return errTooManyFields
+			}
+		}
+	}
+	return nil
+}
