@@ -248,6 +248,11 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.see("Nodes answering 3 of 3", "Partitions with a leader 3 of 3", "behind")
 	s.cluster.Stop(2)
 	s.see("Nodes answering 2 of 3", "Partitions with a leader 3 of 3", "node 3: no answer")
+	s.cluster.Stop(1)
+	s.see("Partitions with a leader 0 of 3", "no:Data on disk 0 B")
+	s.open("run", "name", "any")
+	s.press("See the cluster")
+	s.see("Nodes answering 1 of 3")
 	s.cluster.Stop(0)
 	s.see("No answer from", "What you see is from", "Nodes answering")
 }

@@ -38,8 +38,11 @@ export function lacks(right) {
 // A header carries bytes, one for each character.
 export const latin1 = (text) => Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join("");
 
-// sentence leaves out the code and the outcome with which a message ends.
-const sentence = (message) => `${message[0].toUpperCase()}${message.slice(1).replace(/ \(\w+, (not applied|outcome unknown)\)$/, "")}.`;
+// sentence leaves out what is for programs: that the node's time ran out, the code and the outcome.
+function sentence(message) {
+  const text = message.replace(/^context deadline exceeded, after: | \(\w+, (not applied|outcome unknown)\)$/g, "");
+  return `${text[0].toUpperCase()}${text.slice(1)}.`;
+}
 
 // call throws an Error with the stable code, and with whether the request may have been applied all the same.
 export async function call(method, request, namespace, leaving) {

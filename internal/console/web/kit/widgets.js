@@ -19,7 +19,10 @@ export const empty = (...text) => h("p.empty", text);
 
 export const loading = (text = "Loading…") => h("p.empty.loading", { role: "status" }, text);
 
-export const problem = (error, ...more) => h("p.problem", { role: "alert" }, error.message, more);
+export function problem(error, ...more) {
+  const lead = error.code === "unavailable" && [" ", h("a", { href: href("cluster") }, "See the cluster"), "."];
+  return h("p.problem", { role: "alert" }, error.message, more, lead);
+}
 
 export const overcounted = () => h("p.foot.quiet", "A partition has just been split, so these counts may be too high for a while.");
 

@@ -39,7 +39,8 @@ export function cluster(page) {
 function survey(partition, replicas) {
   const [leader] = replicas.filter((r) => r.role === "leader").sort((a, b) => num(b.term) - num(a.term));
   const members = partition.nodes.map((node) => replicas.find((r) => r.node === node) ?? { node, problem: "no answer" });
-  return { ...partition, leader, members, whole: members.every((m) => !m.problem && !leader?.behind?.includes(m.node)) };
+  const bytes = Math.max(0, ...members.map((m) => num(m.bytes))); // Data without a leader is still there.
+  return { ...partition, leader, members, bytes, whole: members.every((m) => !m.problem && !leader?.behind?.includes(m.node)) };
 }
 
 // between gives the rates and latencies from one look to the next. A replica that has restarted counts from zero again, and is left out once.
@@ -76,7 +77,7 @@ function summary(nodes, partitions, operations = []) {
     share("Partitions with a leader", partitions, (p) => p.leader),
     share("Partitions with every replica", partitions, (p) => p.whole),
     ["Operations under way", count(operations.length)],
-    ["Data", size(partitions.reduce((sum, p) => sum + num(p.leader?.bytes), 0))],
+    ["Data on disk", size(partitions.reduce((sum, p) => sum + p.bytes, 0))],
   ]);
 }
 
@@ -99,7 +100,7 @@ const partitionColumns = [
   ["Leader", (p) => (p.leader ? badge("good", `node ${p.leader.node}`) : badge("bad", "none"))],
   ["Followers, and their lag in log entries", (p) => p.members.filter((m) => m !== p.leader).map((m) => [follower(m, p.leader), " "]), "wide"],
   ["Commands/s", (p) => count(p.leader?.commandsPerS), "number"],
-  ["Size", (p) => size(p.leader?.bytes), "number"],
+  ["On disk", (p) => (p.bytes ? size(p.bytes) : "–"), "number"],
 ];
 
 function nodeState({ node, error, stopping }) {

@@ -12,7 +12,7 @@ const states = ["", "stuck", "failing", "paused", "ready", "running", "waiting",
 
 // These two are not statuses, and a busy workflow always has some of the second.
 const meanings = new Map([
-  ["stuck", "These have failed five times or more in a row, and are still being tried."],
+  ["stuck", "These have failed five times or more in a row. For those that wait too long without failing, choose Waiting and an age."],
   ["failing", "These are repeating a step that has failed, or backing off after a crash. Most get over it."],
 ]);
 
@@ -37,12 +37,17 @@ export function runs(page) {
     heading("Runs"),
     form(page.params),
     !filtered && live(page, () => census(page), () => 2000),
-    choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
+    h("div.heading",
+      choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
+      h("span.quiet", "Listed ", ago(Date.now()))), // Rows that moved could not be read or reached, so they stay as they were.
     meanings.has(state) && h("p.quiet", meanings.get(state)),
     card(null, paged(page, {
       columns,
       load: search(page),
-      nothing: filtered ? "No run matches. One that a queue starts is only a job there until a worker takes it." : "This namespace has no runs yet.",
+      nothing: [
+        filtered ? "No run matches." : "This namespace has no runs yet.",
+        " One that ", h("a", { href: href("queues") }, "a queue"), " starts is only a job there until a worker takes it.",
+      ],
     })),
   ];
 }
