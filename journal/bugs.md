@@ -444,3 +444,10 @@ Before it offered a snapshot, a replica read every row, and we had taken that fo
 filter, and the receiver's checksums are of the files as the sender found them.
 
 **Fixed** by `store.Verify`, which also checks each block of each table. `TestWhatPassesVerifyCanBeRead` flips a bit every 31 bytes, and fails without that.
+
+## Execute said "not applied" of a run that it had started
+
+**Found by** writing a first application. When the context ended while `Execute` waited, it passed on the error of its last read, and a read is never applied.
+A caller who believed `ErrNotApplied` could have ordered again under a new id, while the first run went on.
+
+**Fixed** by calling the outcome unknown whenever a run's end was not seen. `TestAnExecuteThatHasStartedItsRunNeverSaysNotApplied`.
