@@ -108,14 +108,27 @@ func (r *run) watchIdle(ctx context.Context) (idle Idle, err error) {
 	if err := sleep(ctx, r.Settle); err != nil {
 		return idle, err
 	}
-	began, before := time.Now(), r.cluster.cpu()
-	if err := sleep(ctx, r.Watch); err != nil {
+	cores, err := r.cores(ctx, r.cluster.cpu)
+	if err != nil {
 		return idle, err
 	}
-	watched := time.Since(began) // Each reading takes as long as the other.
-	idle.Cores = (r.cluster.cpu() - before).Seconds() / watched.Seconds()
+	idle.Cores = cores[0]
 	idle.RSS = r.cluster.memory(func(pid int) int64 { return process.ReadUsage(pid).RSSBytes })
 	idle.PSS = r.cluster.memory(process.ProportionalBytes)
 	r.say("Idle, the cluster took %.2f cores. A node's RSS was %v, and its PSS %v.", idle.Cores, idle.RSS, idle.PSS)
 	return idle, nil
+}
+
+// cores watches some counters of CPU time, and gives the rate of each.
+func (r *run) cores(ctx context.Context, counters ...func() time.Duration) ([]float64, error) {
+	began, cores := time.Now(), make([]float64, len(counters))
+	for i, cpu := range counters {
+		cores[i] = cpu().Seconds()
+	}
+	err := sleep(ctx, r.Watch)
+	watched := time.Since(began) // Each reading takes as long as the other.
+	for i, cpu := range counters {
+		cores[i] = (cpu().Seconds() - cores[i]) / watched.Seconds()
+	}
+	return cores, err
 }

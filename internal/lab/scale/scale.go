@@ -24,6 +24,8 @@ type Options struct {
 	Port int
 	// Kill is how many leaders are killed, of which no two are in one group.
 	Kill int
+	// Workers is how many are attached with nothing to do.
+	Workers int
 	// Settle is how long the cluster is left alone before its idle cost is measured, and Watch for how long that is.
 	Settle, Watch time.Duration
 	// Bookings is for how long bookings arrive, at the rate of smoke.json.
@@ -94,7 +96,7 @@ func Run(ctx context.Context, opts Options) (_ *Result, err error) {
 			err = os.RemoveAll(dir)
 		}
 	}()
-	for _, part := range []func(context.Context) error{r.start, r.watchFresh, r.useAll, r.book, r.watchUsed, r.killLeaders} {
+	for _, part := range []func(context.Context) error{r.start, r.watchFresh, r.useAll, r.book, r.watchUsed, r.watchWorkers, r.killLeaders} {
 		ctx, cancel := context.WithTimeout(ctx, giveUp+opts.Settle+opts.Watch+opts.Bookings)
 		err := part(ctx)
 		if cancel(); err != nil {

@@ -14,7 +14,7 @@ func TestEveryPartitionServesAndOutlivesItsLeader(t *testing.T) {
 	const nodes = 12
 	port, _ := strconv.Atoi(freePorts(t, nodes))
 	_, err := scale.Run(t.Context(), scale.Options{
-		Nodes: nodes, Partitions: 4, Kill: 3, Port: port,
+		Nodes: nodes, Partitions: 4, Kill: 3, Workers: 2, Port: port,
 		Settle: time.Second, Watch: time.Second, Bookings: time.Second, Dir: t.TempDir(), Progress: t.Output(),
 	})
 	if err != nil {
