@@ -77,6 +77,7 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		}
 	case *Effect_Renew:
 		k.duration("lease", kind.Renew.LeaseMs)
+		k.duration("doze", kind.Renew.DozeMs)
 		k.optionalName("worker", kind.Renew.Worker)
 		k.atMost("workflows of one worker", len(kind.Renew.Workflows), MaxOperations)
 		for _, workflow := range kind.Renew.Workflows {

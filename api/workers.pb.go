@@ -36,7 +36,10 @@ type Renew struct {
 	Crew uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
 	// The worker can do without this lease. So it is not opened if the partition has CrewSize others of the
 	// crew, and it ends if it holds no run and CrewSize of them are newer. The result's lease is then 0.
-	Spare         bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
+	Spare bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
+	// If the lease holds no run, it dozes: it is kept for this much longer than lease_ms, which the worker must
+	// not count on. A claim that takes a run ends the doze, and leaves at least a third of lease_ms for a renewal.
+	DozeMs        int64 `protobuf:"varint,8,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +121,13 @@ func (x *Renew) GetSpare() bool {
 		return x.Spare
 	}
 	return false
+}
+
+func (x *Renew) GetDozeMs() int64 {
+	if x != nil {
+		return x.DozeMs
+	}
+	return 0
 }
 
 type RenewResult struct {
@@ -1419,7 +1429,7 @@ var File_api_workers_proto protoreflect.FileDescriptor
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xb1\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xca\x01\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
@@ -1427,7 +1437,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x05 \x03(\tR\tworkflows\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x14\n" +
-	"\x05spare\x18\a \x01(\bR\x05spare\"u\n" +
+	"\x05spare\x18\a \x01(\bR\x05spare\x12\x17\n" +
+	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\"u\n" +
 	"\vRenewResult\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +

@@ -50,6 +50,11 @@ func (m *Renew) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DozeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DozeMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Spare {
 		i--
 		if m.Spare {
@@ -1327,6 +1332,9 @@ func (m *Renew) SizeVT() (n int) {
 	if m.Spare {
 		n += 2
 	}
+	if m.DozeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DozeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1999,6 +2007,25 @@ func (m *Renew) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Spare = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DozeMs", wireType)
+			}
+			m.DozeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DozeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5051,6 +5078,25 @@ func (m *Renew) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Spare = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DozeMs", wireType)
+			}
+			m.DozeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DozeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -173,16 +173,21 @@ func (l *leader) pace() time.Duration {
 
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.
 func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
+	var crews []state.Topic
 	for _, r := range l.queue.take() {
 		if r.relayed {
 			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
 			continue
 		}
 		b.commands, entry.Commands = append(b.commands, r), append(entry.Commands, r.body)
-		if l.polls.len() > 0 {
-			fed = view.Feeds(fed, r.command)
+		if l.polls.len() == 0 {
+			continue
+		}
+		if fed = view.Feeds(fed, r.command); view.CountsCrew(r.command) {
+			crews = append(crews, state.WorkTopic(r.command.Namespace))
 		}
 	}
+	entry.Claiming = l.claiming(crews)
 	return fed
 }
 

@@ -60,6 +60,19 @@ func (l *leader) stir(topic state.Topic) {
 	}
 }
 
+// claiming lists, in order, the leases of the claims that are parked on some topics.
+func (l *leader) claiming(topics []state.Topic) (leases []uint64) {
+	slices.Sort(topics)
+	for _, topic := range slices.Compact(topics) {
+		l.polls.take(nil, topic, func(r *Request) bool {
+			leases = append(leases, r.command.Effects[0].GetClaim().GetLease())
+			return false
+		})
+	}
+	slices.Sort(leases)
+	return slices.Compact(leases)
+}
+
 // takePolls adds to an entry the first polls in each line, until they would take all the work there
 // is. fed has a topic once for each piece of work that the entry will make.
 func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {

@@ -60,3 +60,21 @@ func TestAWaveOfDeadlinesIsLetOutByManyEntriesWithoutAnyRequest(t *testing.T) {
 	want(t, "the first pop got only a few", d.jobs(popped) < 100, true)
 	want(t, "many entries", d.answers[poppedRest].Index-d.answers[pushed].Index > 10, true)
 }
+
+func TestADozingLeaseIsOfTheCrewOnlyWhileItHasAClaimWaiting(t *testing.T) {
+	d := newDesk(t)
+	open := func(spare bool) uint64 {
+		renew := &api.Renew{LeaseMs: 1000, DozeMs: time.Hour.Milliseconds(), Spare: spare}
+		tag := d.send(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Renew{Renew: renew}}}})
+		d.commit()
+		return d.reply(tag).Results[0].GetRenew().Lease
+	}
+	for range api.CrewSize {
+		claim := &api.Claim{Lease: open(false), Sources: []*api.Claim_Source{{Workflow: "w"}}}
+		d.send(&api.Command{WaitMs: uint32(api.MaxWait.Milliseconds()), Effects: []*api.Effect{{Kind: &api.Effect_Claim{Claim: claim}}}})
+	}
+	d.pass(2 * time.Second)
+	want(t, "a spare lease is opened while the crew waits", open(true) != 0, false)
+	d.p.Forget(d)
+	want(t, "a spare lease is opened once the crew has gone", open(true) != 0, true)
+}

@@ -312,6 +312,15 @@ func Feeds(topics []state.Topic, cmd *api.Command) []state.Topic {
 	return topics
 }
 
+// CountsCrew tells whether a command needs to know which leases have a claim waiting on its namespace's WorkTopic.
+func CountsCrew(cmd *api.Command) bool {
+	if len(cmd.Effects) != 1 {
+		return false
+	}
+	renew := cmd.Effects[0].GetRenew()
+	return renew != nil && (renew.Lease == 0 || renew.Spare)
+}
+
 // Complete adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
 func (m *Machine) Complete(cmd *api.Command, reply []byte) []byte {

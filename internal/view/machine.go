@@ -90,6 +90,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 
 	m.replyBytes = 0
 	tx.Begin(at, term)
+	tx.Claiming = entry.Claiming
 	if out.Split = entry.Split != nil; out.Split {
 		tx.Cede(entry.Split)
 		out.Woken = tx.End()

@@ -44,10 +44,7 @@ func (c *credit) reserve(ctx context.Context) int {
 
 func (c *credit) add(n int) {
 	if c.free.Add(int64(n)) > 0 {
-		select {
-		case c.freed <- struct{}{}:
-		default:
-		}
+		nudge(c.freed)
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 //     finished or yielded, even one that is said to be lost, since a pause leaves it with its
 //     worker until then. If the worker cannot be sure of that, it ends the lease.
 //   - The lease ends here before the partition is told so. Only one that holds no run may end there first.
+//   - An idle lease dozes, and is renewed only every dozeTime. That changes nothing above: the worker
+//     counts none of the doze, so the next run that it claims waits for a renewal.
 //   - If the partition is split, both halves have the lease, and a renewal counts once both have
 //     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
@@ -47,6 +49,8 @@ type lease struct {
 	// claimed counts the runs since the last renewal, and offered says whether that called the lease spare.
 	claimed atomic.Int64
 	offered atomic.Bool
+	// roused holds a token if a claim has brought runs, which ends a doze.
+	roused chan struct{}
 }
 
 var (
@@ -56,9 +60,10 @@ var (
 
 // openLease takes out a lease on the partition that owns a slot, and tells whether that was short-handed.
 func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew) (l *lease, shortHanded bool, err error) {
-	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{})}
+	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{}), roused: make(chan struct{}, 1)}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
+	opening.DozeMs = Millis(dozeTime)
 	result, err := l.renew(ctx, opening)
 	if err != nil {
 		return nil, false, err
@@ -147,22 +152,44 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 const leaseSlack = 50 * time.Millisecond
 
 func (l *lease) keepRenewing(canSpare func() bool) error {
-	for {
-		sleep(l.ctx, l.untilRenewal())
-		spare := l.claimed.Swap(0) < busyRuns && isClosed(l.runs.none()) && !isClosed(l.split) && canSpare()
-		l.offered.Store(spare)
-		if _, err := l.renew(l.ctx, &api.Renew{Lease: l.id, Spare: spare}); err != nil {
+	for idle := dozeAfter; ; { // It counts renewals, and a lease is opened dozing.
+		l.awaitRenewal(idle >= dozeAfter)
+		claimed, empty := l.claimed.Swap(0), isClosed(l.runs.none())
+		if idle++; claimed > 0 || !empty {
+			idle = 0
+		}
+		renew := &api.Renew{Lease: l.id, Spare: claimed < busyRuns && empty && !isClosed(l.split) && canSpare()}
+		if l.offered.Store(renew.Spare); idle >= dozeAfter {
+			renew.DozeMs = Millis(dozeTime)
+		}
+		if _, err := l.renew(l.ctx, renew); err != nil {
 			return err
 		}
 	}
 }
 
-// untilRenewal gives each partition its own moment on the wall clock. So its workers' renewals share
-// an entry, and a worker's renewals in many partitions do not all come at once.
-func (l *lease) untilRenewal() time.Duration {
-	past := (time.Duration(time.Now().UnixNano()) + renewEvery*time.Duration(l.slot)/api.Slots) % renewEvery
+// awaitRenewal returns when the next is due. It takes any token before the runs are counted, so none is missed.
+func (l *lease) awaitRenewal(dozing bool) {
+	if dozing {
+		select {
+		case <-time.After(l.untilMoment(dozeTime, 0)):
+		case <-l.roused:
+		case <-l.ctx.Done():
+		}
+		return
+	}
 	overdue := l.left() - (leaseTime - renewEvery - 2*leaseSlack)
-	return min(renewEvery-past, overdue)
+	sleep(l.ctx, min(l.untilMoment(renewEvery, 0), overdue))
+	select {
+	case <-l.roused:
+	default:
+	}
+}
+
+// untilMoment gives each partition its own moment in each period of the wall clock. So its workers' requests
+// share an entry, or at least a waking, and a worker's requests to many partitions do not all come at once.
+func (l *lease) untilMoment(period, lag time.Duration) time.Duration {
+	return period - (time.Duration(time.Now().UnixNano())-lag+period*time.Duration(l.slot)/api.Slots)%period
 }
 
 // giveUp frees the lease's runs at once. If it fails, they are freed when the lease expires.
@@ -198,7 +225,7 @@ func (l *lease) keepClaiming() {
 			return
 		}
 		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
-		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, api.MaxWait)
+		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, l.untilMoment(dozeTime, claimLag))
 		if err != nil {
 			l.end(err) // The claim may have taken runs that this worker will never hear of.
 			return
@@ -206,7 +233,9 @@ func (l *lease) keepClaiming() {
 		activations := result.GetClaim().GetRuns()
 		l.credit.add(limit - len(activations))
 		l.runs.add(len(activations))
-		l.claimed.Add(int64(len(activations)))
+		if l.claimed.Add(int64(len(activations))); len(activations) > 0 {
+			nudge(l.roused)
+		}
 		for _, activation := range activations {
 			go l.execute(activation)
 		}

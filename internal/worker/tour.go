@@ -182,10 +182,7 @@ func (t *tour) holdLease(ctx context.Context, slot uint32, spare bool) error {
 		return err
 	}
 	if shortHanded && !spare {
-		select {
-		case t.shortHanded <- struct{}{}:
-		default:
-		}
+		nudge(t.shortHanded)
 	}
 	t.running.Go(func() { l.work(ctx, func() bool { return t.count() > fewPartitions }) })
 	select {

@@ -20,6 +20,12 @@ const (
 	// leaseTime is how long the runs of a dead or frozen worker stay with it.
 	leaseTime  = 3 * time.Second
 	renewEvery = time.Second
+	// A lease that has had no run for dozeAfter renewals is renewed only every dozeTime.
+	dozeAfter = 5
+	dozeTime  = api.MaxWait
+	// claimLag is how long after those renewals the waits of claims end. The partition is still awake
+	// then, and until then it knows by the claims that the workers are there.
+	claimLag = 100 * time.Millisecond
 	// parkedClaims is more than one, so that a claim still waits at the leader while another's
 	// answer is on its way. Only a waiting claim can share an entry with the push that feeds it.
 	parkedClaims = 2
@@ -85,6 +91,14 @@ func isClosed(c <-chan struct{}) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+// nudge leaves a token in a channel with room for one.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

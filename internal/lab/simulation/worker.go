@@ -9,6 +9,7 @@ import (
 const (
 	leaseTime  = 2 * time.Second
 	renewEvery = leaseTime / 4
+	dozeTime   = 2 * leaseTime
 	leaseLost  = api.Code_CODE_LEASE_LOST
 )
 
@@ -24,6 +25,8 @@ type lease struct {
 	ended bool
 	// users counts its activations, and the task that claims.
 	users int
+	// dozing is set from when a doze is asked for until a claim brings runs.
+	dozing bool
 }
 
 func (c *cluster) startWorker(id uint32) {
@@ -54,7 +57,7 @@ func (t *task) holdLease(l *lease) {
 	}
 	t.spawn(func(t *task) { t.claim(l) })
 	t.spawn(func(t *task) {
-		for t.sleep(renewEvery); !l.ended && l.users > 0; t.sleep(renewEvery) {
+		for t.awaitRenewal(l); !l.ended && l.users > 0; t.awaitRenewal(l) {
 			t.renew(l)
 		}
 		l.ended = true
@@ -62,6 +65,19 @@ func (t *task) holdLease(l *lease) {
 	})
 	for !l.ended && !l.split {
 		t.sleep(20 * time.Millisecond)
+	}
+}
+
+func (t *task) awaitRenewal(l *lease) {
+	if !l.dozing {
+		t.sleep(renewEvery)
+		return
+	}
+	for until := t.Mono() + dozeTime; l.dozing && !l.ended && t.Mono() < until; {
+		t.sleep(20 * time.Millisecond)
+	}
+	if !l.dozing && t.Mono() >= l.good {
+		t.c.counts["leases roused past their end"]++
 	}
 }
 
@@ -77,7 +93,7 @@ func (t *task) claim(l *lease) {
 			return
 		}
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
-			if l.users++; claimed.First {
+			if l.users, l.dozing = l.users+1, false; claimed.First {
 				t.c.sawBegin(t.c.runs.byID[claimed.Hold.RunId], asked)
 			}
 			t.spawn(func(t *task) {
@@ -112,6 +128,9 @@ func (t *task) renew(l *lease) {
 	sent := t.Mono()
 	renew := &api.Renew{Lease: l.id, LeaseMs: leaseTime.Milliseconds(), Workflows: []string{workflow}}
 	renew.Spare = !l.split && t.c.Chance(0.5) // also while it holds runs, as it may without knowing
+	if l.dozing = l.users == 1 && !l.split && t.c.Chance(0.5); l.dozing {
+		renew.DozeMs = dozeTime.Milliseconds()
+	}
 	result := t.tellAll(l, renew)
 	if result.GetLease() == 0 {
 		l.ended = true

@@ -70,6 +70,8 @@ type Tx struct {
 	Awaited Topic
 	// Tally is of the present entry.
 	Tally Tally
+	// Claiming is the present entry's: see viewpb.Entry.
+	Claiming []uint64
 
 	store    *store.Store
 	config   viewpb.Config

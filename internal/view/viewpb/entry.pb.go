@@ -85,7 +85,9 @@ type Entry struct {
 	// How many rows' worth of deadlines it handles, if that many are due. 0 stands for 256.
 	DeadlineRows uint32 `protobuf:"varint,7,opt,name=deadline_rows,json=deadlineRows,proto3" json:"deadline_rows,omitempty"`
 	// An entry with this has nothing else, and both halves begin with the state after it.
-	Split         *Split `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
+	Split *Split `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
+	// The leases that have a claim waiting at the leader, in order, if one of the commands counts a crew.
+	Claiming      []uint64 `protobuf:"varint,9,rep,packed,name=claiming,proto3" json:"claiming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *Entry) GetDeadlineRows() uint32 {
 func (x *Entry) GetSplit() *Split {
 	if x != nil {
 		return x.Split
+	}
+	return nil
+}
+
+func (x *Entry) GetClaiming() []uint64 {
+	if x != nil {
+		return x.Claiming
 	}
 	return nil
 }
@@ -845,7 +854,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xef\x01\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x8b\x02\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -853,7 +862,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12\x14\n" +
 	"\x05polls\x18\x06 \x03(\fR\x05polls\x12#\n" +
 	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\x12)\n" +
-	"\x05split\x18\b \x01(\v2\x13.keelson.view.SplitR\x05split\"T\n" +
+	"\x05split\x18\b \x01(\v2\x13.keelson.view.SplitR\x05split\x12\x1a\n" +
+	"\bclaiming\x18\t \x03(\x04R\bclaiming\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +

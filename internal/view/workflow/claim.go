@@ -117,8 +117,9 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 			all = append(all, s)
 		}
 	}
-	// A claim that got no run is parked, and must look again.
-	if c.passed > 0 && len(c.result.Runs) == 0 {
+	if len(c.result.Runs) > 0 {
+		rouse(tx, req.Lease)
+	} else if c.passed > 0 { // It is parked, and must look again.
 		tx.Wake(state.WorkTopic(tx.Namespace))
 	}
 	return &c.result, nil

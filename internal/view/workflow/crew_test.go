@@ -54,3 +54,56 @@ func TestSpareLeaseEndsOnlyBehindAFullCrewAndWithoutRuns(t *testing.T) {
 	want(t, "spared", oldest.isSpared(), true)
 	want(t, "the next renewal", oldest.renew().Error.GetCode(), api.Code_CODE_LEASE_LOST)
 }
+
+const shortLease, doze = 3000, 30_000
+
+// doze opens or renews the lease, and asks for a doze.
+func (w *worker) doze() *worker {
+	w.c.t.Helper()
+	w.lease = w.c.ok(w.c.try(w.command(&api.Renew{Lease: w.lease, LeaseMs: shortLease, DozeMs: doze}))).Results[0].GetRenew().Lease
+	return w
+}
+
+func (w *worker) lives() bool { return w.c.try(w.claimCommand(1)).Error == nil }
+
+func TestADozingLeaseIsKeptUntilItsDozeIsOver(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, shortLease).doze()
+	c.pass(shortLease + doze)
+	want(t, "alive at the end of its doze", w.lives(), true)
+	c.pass(1)
+	want(t, "alive after it", w.lives(), false)
+
+	w = (&worker{c: c, length: shortLease}).doze()
+	c.pass(2 * shortLease)
+	c.ok(w.renew())
+	c.pass(shortLease + 1)
+	want(t, "alive after a plain renewal has run out", w.lives(), false)
+}
+
+func TestADozeKeepsNoRunWithADeadWorker(t *testing.T) {
+	for name, story := range map[string]func(*cluster, *worker) (run *held, leftMs int64){
+		"claimed while dozing": func(c *cluster, w *worker) (*held, int64) {
+			w.doze()
+			c.pass(2 * shortLease)
+			return w.begin("b1"), shortLease / 3
+		},
+		"claimed while the worker counts on the lease": func(_ *cluster, w *worker) (*held, int64) {
+			return w.doze().begin("b1"), shortLease
+		},
+		"claimed just before the doze was asked for": func(_ *cluster, w *worker) (*held, int64) {
+			run := w.begin("b1")
+			w.doze()
+			return run, shortLease
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			run, leftMs := story(c, c.worker(home, shortLease))
+			c.pass(leftMs)
+			c.wantStatus(run.id(), running)
+			c.pass(1)
+			c.wantStatus(run.id(), ready)
+		})
+	}
+}

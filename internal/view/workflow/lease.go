@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -9,6 +11,13 @@ import (
 // A worker has one lease on a partition, however many runs it holds there. The lease ends when its
 // row is deleted, and at that instant all of its holds are void. Its runs then become ready a batch
 // at a time. Both halves of a split inherit it, and from then on each must be told to renew it.
+//
+// A lease without runs may doze: it is kept past its end, so that an idle worker need not renew it. The
+// worker counts on none of that time, and a claim that takes a run ends it. So dozing touches no fence.
+
+// A lease that is roused has this fraction of its length left. Its worker has begun none of the
+// runs, so an early end costs little, and a late one would keep them with a worker that has died.
+const rousedFraction = 3
 
 func leaseKey(tx *state.Tx, number uint64) state.Key {
 	return tx.Key(Leases).Uint(number).In(state.WholePartition)
@@ -64,16 +73,37 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 			return result, nil
 		}
 		number, lease.Worker, lease.Workflows, lease.Crew = tx.Next(), req.Worker, req.Workflows, req.Crew
-		lease.ScheduledMs = tx.FromSteady(tx.LeaseEnd(req.LeaseMs))
-		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, lease.ScheduledMs)
 	case !lives:
 		return nil, errLeaseEnded(number)
 	}
-	// The agenda is left as it is, and finds the later end when it calls.
-	lease.LengthMs, lease.EndsMs = req.LeaseMs, max(lease.EndsMs, tx.LeaseEnd(req.LeaseMs))
-	tx.Save(leaseKey(tx, number), lease)
+	var dozeMs int64
+	if req.DozeMs != 0 && !holdsRuns(tx, number) {
+		dozeMs = req.DozeMs
+	}
+	lease.LengthMs = req.LeaseMs
+	prolong(tx, number, lease, req.LeaseMs, dozeMs)
 	result.Lease = number
 	return result, nil
+}
+
+// prolong saves a lease that is to last for at least so long.
+func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
+	// One that stays awake keeps its place on the agenda, which finds the later end when it calls.
+	moves := lease.ScheduledMs == 0 || lease.DozeMs != 0 || dozeMs != 0
+	if lease.EndsMs, lease.DozeMs = max(lease.EndsMs, tx.LeaseEnd(ms)), dozeMs; moves {
+		at := tx.FromSteady(lease.EndsMs + dozeMs)
+		tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, at)
+		lease.ScheduledMs = at
+	}
+	tx.Save(leaseKey(tx, number), lease)
+}
+
+// rouse is for a lease that has just been given runs.
+func rouse(tx *state.Tx, number uint64) {
+	lease := state.Borrow[pb.Lease](tx)
+	if tx.Load(leaseKey(tx, number), lease); lease.DozeMs != 0 {
+		prolong(tx, number, lease, lease.LengthMs/rousedFraction, 0)
+	}
 }
 
 // holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
@@ -84,9 +114,9 @@ func holdsRuns(tx *state.Tx, number uint64) bool {
 // fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
 func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 	var read, found int
-	for _, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
+	for key, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
 		var lease pb.Lease
-		if state.Decode(value, &lease); lease.Crew == crew {
+		if state.Decode(value, &lease); lease.Crew == crew && attended(tx, key, &lease) {
 			found++
 		}
 		if read++; found == api.CrewSize || read == maxWorkersRead {
@@ -94,6 +124,13 @@ func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 		}
 	}
 	return found == api.CrewSize
+}
+
+// attended is false of a dozing lease whose worker may have died: only a waiting claim shows that it has not.
+func attended(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
+	parts := key.Parts()
+	_, claiming := slices.BinarySearch(tx.Claiming, parts.Uint())
+	return claiming || lease.DozeMs == 0 || tx.Steady < lease.EndsMs
 }
 
 func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
@@ -105,7 +142,7 @@ func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
 		return 1
 	}
 	// Nobody could renew while there was no leader, so a new one waits a full length.
-	ends := max(lease.EndsMs, tx.TermBegan()+lease.LengthMs+1)
+	ends := max(lease.EndsMs+lease.DozeMs, tx.TermBegan()+lease.LengthMs+1)
 	if ends <= tx.Steady {
 		return endLease(tx, number)
 	}

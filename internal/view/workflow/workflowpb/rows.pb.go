@@ -882,9 +882,11 @@ type Lease struct {
 	Workflows []string               `protobuf:"bytes,2,rep,name=workflows,proto3" json:"workflows,omitempty"`
 	LengthMs  int64                  `protobuf:"varint,3,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
 	// On the steady clock.
-	EndsMs        int64  `protobuf:"varint,4,opt,name=ends_ms,json=endsMs,proto3" json:"ends_ms,omitempty"`
-	ScheduledMs   int64  `protobuf:"varint,5,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
-	Crew          uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
+	EndsMs      int64  `protobuf:"varint,4,opt,name=ends_ms,json=endsMs,proto3" json:"ends_ms,omitempty"`
+	ScheduledMs int64  `protobuf:"varint,5,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	Crew        uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
+	// How long it is kept after ends_ms. Only a lease without runs has this.
+	DozeMs        int64 `protobuf:"varint,7,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +959,13 @@ func (x *Lease) GetScheduledMs() int64 {
 func (x *Lease) GetCrew() uint64 {
 	if x != nil {
 		return x.Crew
+	}
+	return 0
+}
+
+func (x *Lease) GetDozeMs() int64 {
+	if x != nil {
+		return x.DozeMs
 	}
 	return 0
 }
@@ -1163,14 +1172,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"9\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xaa\x01\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xc3\x01\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
 	"\tlength_ms\x18\x03 \x01(\x03R\blengthMs\x12\x17\n" +
 	"\aends_ms\x18\x04 \x01(\x03R\x06endsMs\x12!\n" +
 	"\fscheduled_ms\x18\x05 \x01(\x03R\vscheduledMs\x12\x12\n" +
-	"\x04crew\x18\x06 \x01(\x06R\x04crew\"Z\n" +
+	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x17\n" +
+	"\adoze_ms\x18\a \x01(\x03R\x06dozeMs\"Z\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +

@@ -995,6 +995,11 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DozeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DozeMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Crew != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Crew))
@@ -1558,6 +1563,9 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.Crew != 0 {
 		n += 9
+	}
+	if m.DozeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DozeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3980,6 +3988,25 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Crew = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DozeMs", wireType)
+			}
+			m.DozeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DozeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6627,6 +6654,25 @@ func (m *Lease) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Crew = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DozeMs", wireType)
+			}
+			m.DozeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DozeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
