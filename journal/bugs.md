@@ -451,3 +451,11 @@ filter, and the receiver's checksums are of the files as the sender found them.
 A caller who believed `ErrNotApplied` could have ordered again under a new id, while the first run went on.
 
 **Fixed** by calling the outcome unknown whenever a run's end was not seen. `TestAnExecuteThatHasStartedItsRunNeverSaysNotApplied`.
+
+## A limit that was set again after a recovery could stay shut
+
+**Found by** reading. A recovered partition may have lost a limit, and the guide says to set it again. Its work then asks under the new version, and
+the gate grants nothing until that has arrived. But to the gate's partition the change was none, so it did not look at its gates. An ask that had
+come ahead of the change waited until some other work asked, which might be never.
+
+**Fixed** by looking at the gates after every change. `TestALimitThatARecoveryHasLostCanBeSetAgain`.

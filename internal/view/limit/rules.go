@@ -36,7 +36,8 @@ func change(tx *state.Tx, rule *viewpb.Rule) {
 			tx.Save(ruleKey(tx, scope), heir)
 		}
 	case rule.Limit.Lifted() || proto.Equal(rule.Limit, old.Limit):
-		return // A program may set its limits each time it starts, at no cost to the permits.
+		// A program may set its limits each time it starts, at no cost to the permits. Gates must look
+		// all the same: to a partition that lost it in a recovery the rule is new, and its asks wait for it.
 	default:
 		tx.NoteLimit()
 		tx.Save(ruleKey(tx, scope), rule)
