@@ -116,6 +116,9 @@ var bugs = []bug{
 	{"lease-renewed-in-one-half", []edit{
 		{"internal/view/workflow/lease.go", "SlotEnd: tx.Config().SlotEnd}", "SlotEnd: max(tx.Config().SlotEnd, tx.Config().Ceded.GetSlotEnd())}"},
 	}},
+	{"rousing-cuts-the-lease-short", []edit{
+		{"internal/view/workflow/lease.go", "max(lease.EndsMs, tx.LeaseEnd(ms)), dozeMs", "tx.LeaseEnd(ms), dozeMs"},
+	}},
 	{"stale-read-in-the-wrong-half", []edit{
 		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
 	}},
@@ -146,6 +149,7 @@ var stories = map[string]story{
 	"fork-is-not-resumed":          {"./internal/replica", "TestACrashAtAnyStepOfAForkLeavesItToBeFinished"},
 	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
 	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
+	"rousing-cuts-the-lease-short": {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
 	"stale-read-in-the-wrong-half": {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
 	"backup-copies-a-later-state":  {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }
