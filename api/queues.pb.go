@@ -1128,8 +1128,8 @@ type ListQueuesResult_Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
 	Jobs  *QueueInfo             `protobuf:"bytes,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	// When the oldest ready job was pushed, or 0 if none is ready. Only the front of each line is
-	// looked at, so among hundreds of fairness keys an older one may be missed.
+	// When the oldest ready job was pushed, or 0 if none is ready. If jobs with
+	// fairness keys have left out of turn, as by a pop for one route, an older one may be missed.
 	OldestPushedAtMs int64 `protobuf:"varint,3,opt,name=oldest_pushed_at_ms,json=oldestPushedAtMs,proto3" json:"oldest_pushed_at_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -10,9 +10,6 @@ import (
 	"keelson.dev/keelson/internal/view/workflow"
 )
 
-// oldestDepth is how many of a queue's next jobs of each priority a census looks at. Without fairness keys, one would do.
-const oldestDepth = 16
-
 // Census is the workflows that have runs in a partition and the queues that have jobs there, of all
 // namespaces. It is taken a row at a time, and entries may be applied in between.
 type Census struct {
@@ -31,7 +28,7 @@ type WorkflowCensus struct {
 type QueueCensus struct {
 	state.Subject
 	*api.QueueInfo
-	// Oldest is the time since the push of the oldest among the next ready jobs.
+	// Oldest is the time since the push of the oldest ready job.
 	Oldest time.Duration
 }
 
@@ -45,7 +42,7 @@ func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 	case queue.Jobs:
 		own := state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}
 		info, _ := queue.Describe(tx, own, &api.DescribeQueue{Queue: subject.Name})
-		pushed := cmp.Or(queue.OldestPush(tx, subject.Name, oldestDepth), now)
+		pushed := cmp.Or(queue.OldestPush(tx, subject.Name), now)
 		c.Queues = append(c.Queues, QueueCensus{subject, info, time.Duration(now-pushed) * time.Millisecond})
 	}
 	c.next = next

@@ -56,7 +56,7 @@ func (s series) queue(shares []view.QueueCensus) {
 	for status, jobs := range map[string]uint64{"ready": ready, "waiting": waiting, "held": held, "leased": leased, "dead": dead} {
 		s.with("status", status).gauge("queue_jobs", float64(jobs), "A queue's jobs.")
 	}
-	s.gauge("queue_oldest_seconds", oldest.Seconds(), "How long ago the oldest of the next ready jobs was pushed.")
+	s.gauge("queue_oldest_seconds", oldest.Seconds(), "How long ago the oldest ready job was pushed.")
 }
 
 // grouped sorts items by their subjects, of which it keeps maxNames. Namespaces take turns at

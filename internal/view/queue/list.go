@@ -5,26 +5,22 @@ import (
 	"keelson.dev/keelson/internal/view/state"
 )
 
-// oldestDepth is how far into a line List looks for its oldest job. Fairness keys take turns, so
-// with no more keys than this, each one's oldest job lies within it.
-const oldestDepth = 256
-
 // List lists the queues that have a job here.
 func List(tx *state.Tx, slots state.Slots, q *api.ListQueues) *api.ListQueuesResult {
 	result, page := &api.ListQueuesResult{After: q.After}, tx.Page(q.Limit)
 	for name := range tx.Counted(Jobs, q.Prefix, q.After) {
 		entry := &api.ListQueuesResult_Entry{Queue: name}
 		entry.Jobs, _ = Describe(tx, slots, &api.DescribeQueue{Queue: name})
-		entry.OldestPushedAtMs = OldestPush(tx, name, oldestDepth)
+		entry.OldestPushedAtMs = OldestPush(tx, name)
 		result.Queues, result.After = append(result.Queues, entry), name
 	}
 	result.More, result.After = page.End(result.After)
 	return result
 }
 
-// OldestPush is the time of the push of the oldest ready job, among up to depth of each priority. It is 0 if none is ready.
-func OldestPush(tx *state.Tx, queue string, depth int) int64 {
-	item, ok := line(queue, "").Oldest(tx, depth)
+// OldestPush is the time of the push of the oldest ready job, or 0 if none is ready.
+func OldestPush(tx *state.Tx, queue string) int64 {
+	item, ok := line(queue, "").Oldest(tx)
 	if !ok {
 		return 0
 	}

@@ -43,6 +43,17 @@ func TestALateKeyNeitherWaitsForABacklogNorMakesUpForLostTurns(t *testing.T) {
 	expect(t, line.TakeWhile(tx, 10, all), "a4 b1 a5 b2 a6 b3 a7")
 }
 
+func TestTheOldestIsFoundBehindAnyNumberOfKeys(t *testing.T) {
+	tx := statetest.New(t)
+	add(tx, "a1 a2")
+	for i := range 1000 { // All of these have their turn before a2.
+		line.Add(tx, 0, fmt.Sprint(i), ready.Item{Subject: []byte("later")})
+	}
+	expect(t, line.TakeWhile(tx, 1, all), "a1")
+	oldest, _ := line.Oldest(tx)
+	expect(t, []ready.Item{oldest}, "a2")
+}
+
 func TestTakeWhileLeavesWhatWasRefusedAtTheFront(t *testing.T) {
 	tx := statetest.New(t)
 	add(tx, "a1")
@@ -101,6 +112,9 @@ func TestLineAgainstModel(t *testing.T) {
 			"": func(t *rapid.T) {
 				if line.Len(tx) != len(waiting) {
 					t.Fatalf("the length is %d, want %d", line.Len(tx), len(waiting))
+				}
+				if oldest, ok := line.Oldest(tx); ok != (len(waiting) > 0) || ok && removed == 0 && string(oldest.Subject) != waiting[0].subject {
+					t.Fatalf("the oldest is %q, %v, among %v", oldest.Subject, ok, waiting)
 				}
 			},
 		})

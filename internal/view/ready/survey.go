@@ -4,15 +4,24 @@ import "keelson.dev/keelson/internal/view/state"
 
 // This file is for queries, which look at lines and take nothing.
 
-// Oldest is the item that joined the line first, among up to depth at the front of each priority.
-func (l Line) Oldest(tx *state.Tx, depth int) (oldest Item, ok bool) {
+// turnsSeen is how many turns of each priority Oldest looks at. Every fairness key has its oldest item in
+// one of the first two, unless items before that were removed out of turn.
+const turnsSeen = 3
+
+// Oldest is the item that joined the line first. A turn is in the order of arrival, so only its first item can be that.
+func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 	var first uint64
 	for _, level := range l.load(tx, nil) {
-		rows, _ := l.front(tx, &level, depth, func(Item) bool { return true })
-		for _, row := range rows {
-			if arrival := Ticket(row.key[len(row.key)-ticketBytes:]).place().arrival; !ok || arrival < first {
-				oldest, ok, first = row.item(), true, arrival
+		for range min(turnsSeen, 1+level.count-level.unkeyed.count) {
+			rows, _ := l.front(tx, &level, 1, func(Item) bool { return true })
+			if len(rows) == 0 {
+				break
 			}
+			at := Ticket(rows[0].key[len(rows[0].key)-ticketBytes:]).place()
+			if !ok || at.arrival < first {
+				oldest, ok, first = rows[0].item(), true, at.arrival
+			}
+			level.served = place{turn: at.turn + 1}
 		}
 	}
 	return oldest, ok

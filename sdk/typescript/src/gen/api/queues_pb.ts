@@ -521,8 +521,8 @@ export type ListQueuesResult_Entry = Message<"keelson.v1.ListQueuesResult.Entry"
   jobs?: QueueInfo | undefined;
 
   /**
-   * When the oldest ready job was pushed, or 0 if none is ready. Only the front of each line is
-   * looked at, so among hundreds of fairness keys an older one may be missed.
+   * When the oldest ready job was pushed, or 0 if none is ready. If jobs with
+   * fairness keys have left out of turn, as by a pop for one route, an older one may be missed.
    *
    * @generated from field: int64 oldest_pushed_at_ms = 3;
    */
