@@ -459,3 +459,16 @@ the gate grants nothing until that has arrived. But to the gate's partition the 
 come ahead of the change waited until some other work asked, which might be never.
 
 **Fixed** by looking at the gates after every change. `TestALimitThatARecoveryHasLostCanBeSetAgain`.
+
+## A queue's oldest job was missed among many fairness keys
+
+**Found by** reading. Its age, in lists and in `keelson_queue_oldest_seconds`, was that of the oldest among the first 256 jobs of each priority, or 16 for the metric. With more
+keys than that, the backlog of a busy key stood behind them, and the age was too low. And with every priority in use, one look could copy 65,536 rows on the loop.
+
+**Fixed** by looking only at the first job of each of the next turns, since a turn is in the order of arrival. `TestTheOldestIsFoundBehindAnyNumberOfKeys`.
+
+## After a split, the console counted runs twice without a word
+
+**Found by** reading. Both halves count the other's runs until the sweep has passed them. A queue's counts said so, but those of runs did not, and the console showed neither.
+
+**Fixed** by `overcounted` in `Workflows/Count`, and a note under the figures. `TestRunsAreListedOnceInASplitAndCountsSayWhenTheyAreTooHigh`.
