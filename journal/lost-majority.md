@@ -44,7 +44,7 @@ heir's log, or from a second fork.
 | an outcome for a step that home has lost | It pauses the run. It used to be a bug. |
 | parents | They follow their children again, which is always answered. |
 | workers' leases | Void at once, and their runs are freed a full length later. |
-| watches | A position in the gap is `truncated`. |
+| watches | A position in the gap is `truncated`, and after a second recovery so is any since the first. |
 | stored replies | They are lost with their effects, so a retry rightly applies again. |
 | permits | Gates count afresh, and asks are repeated. |
 | stream offsets | **Reused.** They could leap only by breaking the promise of no gaps. |
@@ -53,7 +53,7 @@ Runs are found through the indexes of held runs, troubled runs and children, and
 and a term in each message.
 
 **What cannot be known.** If home lost a whole step, opening and outcome both, the run does it again, and the site has it twice. The site keeps nothing about a step, and a record for
-this day would be paid for by every step. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
+this day would be paid for by every step. If the site lost a step whose outcome home has, the run goes on without its effects. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
 
 With no copy of a partition left we refuse. Starting it empty would break every run that has a step there, and a backup is at least consistent.
 

@@ -157,12 +157,14 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 
 // Leap passes over numbers that lost entries may have given out.
 func (tx *Tx) Leap(by uint64) {
-	tx.head.LeaptFrom = tx.head.Counter
+	if tx.head.LeaptTo == 0 {
+		tx.head.LeaptFrom = tx.head.Counter
+	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = tx.head.Counter
 }
 
-// Lost tells whether a number is one that the last Leap passed over.
+// Lost is true of every number that a Leap has passed over, and to keep that simple, of those between two leaps.
 func (tx *Tx) Lost(number uint64) bool { return tx.head.LeaptFrom < number && number < tx.head.LeaptTo }
 
 // Atomically keeps fn's writes only if it succeeds.

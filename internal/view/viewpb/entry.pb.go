@@ -362,7 +362,7 @@ type Head struct {
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
-	// At the last recovery, the counter leapt from the one to the other.
+	// The counter leapt from the one at the first recovery, and to the other at the last.
 	LeaptFrom uint64 `protobuf:"varint,20,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	LeaptTo   uint64 `protobuf:"varint,21,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	// That of the last entry.

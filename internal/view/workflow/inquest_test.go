@@ -207,6 +207,20 @@ func TestAWatchThatSawLostChangesIsToldToReadAgain(t *testing.T) {
 	want(t, "changes", len(c.ok(c.ask(&api.Changes{Key: key, After: &kept})).GetChanges().Changes), 1)
 }
 
+// The new half of a split that is made from an heir's fork has been through two recoveries at once.
+func TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed(t *testing.T) {
+	c := newCluster(t)
+	key := in(home, "k")
+	c.do(&api.Put{Key: key})
+	recoverHome := c.survivor(home)
+	lost := c.do(&api.Put{Key: key}).GetPut().Version
+	recoverHome()
+	c.survivor(home)()
+	offset := c.ask(&api.Changes{Key: key}).GetChanges().Position
+	c.refused(c.ask(&api.Changes{Key: key, After: &lost}), api.Code_CODE_TRUNCATED)
+	c.ok(c.ask(&api.Changes{Key: key, After: &offset}))
+}
+
 // Whichever partition loses whichever of the messages, all work is handed out in the end, and the limit then holds again.
 func TestNoLimitStaysShutAfterARecovery(t *testing.T) {
 	for victim := range partitionCount {
