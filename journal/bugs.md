@@ -472,3 +472,25 @@ keys than that, the backlog of a busy key stood behind them, and the age was too
 **Found by** reading. Both halves count the other's runs until the sweep has passed them. A queue's counts said so, but those of runs did not, and the console showed neither.
 
 **Fixed** by `overcounted` in `Workflows/Count`, and a note under the figures. `TestRunsAreListedOnceInASplitAndCountsSayWhenTheyAreTooHigh`.
+
+## An old disk from a group's days as one replica elected itself, though it knew better
+
+**Found by** a new check, which fired in a test that had always passed. A replica in doubt that has heard all reports takes part again, and may not help a log below
+its floor to lead. That was enforced on the votes that it sent. But by its old table it was the only voter, and needed to send none: unless a leader's entries
+came within one time-out, it led on the old state, and its new term then counted as having reached the floor. The test had waited for it to serve stale reads, and not to lead.
+
+**Fixed** by holding its vote for itself to the floor too. With the stricter wait, three stories of `TestOldDiskOfAGroupOfOneDoesNotElectItself` fail without that.
+
+## A lone old disk that had started never found its way back
+
+**Found by** asking what follows the known limit, in which such a disk is cut off and starts. When the others returned, it went on leading beside them for good, or followed
+with a state of its own, in four cases of six.
+
+**Fixed** as [old-disks.md](old-disks.md) says. `TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther`.
+
+## A second recovery hid the first from watches
+
+**Found by** reading. The views remembered only the last leap of their counter, so a watch that had seen changes from before the first was not told that they were lost. One
+command is enough for two leaps, where the new half of a split is made from its heir's fork.
+
+**Fixed** by keeping the start of the first. `TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed`.

@@ -17,6 +17,8 @@ func memberID(version uint32, node NodeID) uint64 { return uint64(version)<<32 |
 
 func nodeOf(member uint64) NodeID { return NodeID(member) }
 
+func addedBy(member uint64) (table uint32) { return uint32(member >> 32) }
+
 func nodesOf(members *replicapb.Members) []NodeID {
 	var nodes []NodeID
 	for _, m := range members.GetList() {
@@ -182,13 +184,15 @@ func (r *Replica) hearOf(members *replicapb.Members) {
 	if members.GetVersion() > r.newest.GetVersion() {
 		if r.newest = members; r.doubt != nil {
 			r.startRound()
+		} else if !r.isRemoved(r.home.member) {
+			r.checkStrayed(members.Version)
 		}
 	}
 }
 
 // isRemoved tells a member that has gone for good from one that this replica has yet to hear of.
 func (r *Replica) isRemoved(member uint64) bool {
-	return uint32(member>>32) <= r.newest.GetVersion() && findMember(r.newest, member) == nil
+	return addedBy(member) <= r.newest.GetVersion() && findMember(r.newest, member) == nil
 }
 
 // commitNewest applies a table that another node has applied, if no leader is there to say so.

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -163,6 +165,14 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 			g.write(1)
 			g.restore(1, old)
 		},
+		"it hears all reports, and no leader": func(g *group, old backup) {
+			g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 1 && m.Raft != nil })
+			g.restore(1, backup{old.disk, g.placement})
+			if g.RunUntil(20*time.Second, func() bool { return g.leading(1) != 0 }) {
+				g.t.Fatal("node 1 leads on its old disk")
+			}
+			g.Net.Drop = nil
+		},
 		"the others are in doubt too": func(g *group, old backup) {
 			g.powerCut(2, 3)
 			g.restore(1, old)
@@ -178,13 +188,47 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 			g.write(5)
 			story(g, old)
 			g.Net.Heal()
-			g.await("node 1 to serve", func() bool { return g.status(1).Serving })
+			g.await("node 1 to serve", func() bool { return g.status(1).Serving || g.leading(1) != 0 })
 			if g.procs[1].count < 10 {
 				t.Fatal("node 1 serves from its old disk")
 			}
 			g.write(5)
 			g.settle()
 		})
+	}
+}
+
+// It was cut off, and has written a history of its own, in terms that the group has used too.
+func TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther(t *testing.T) {
+	for _, restarts := range []int{0, 1, 4} {
+		for _, writes := range []int{1, 100} {
+			t.Run(fmt.Sprintf("%d restarts, %d writes", restarts, writes), func(t *testing.T) {
+				g := newGroup(t, 1, 1)
+				g.write(5)
+				old := g.backUp(1)
+				g.move(1, 2, 3)
+				g.kill(1)
+				g.write(5)
+
+				history, acked, leaders := g.history, g.acked, g.leaders
+				g.history, g.acked, g.leaders = slices.Clone(history[:5]), 5, map[uint64]uint32{}
+				g.kill(2, 3)
+				g.restore(1, old)
+				for range restarts {
+					g.awaitLeader(1)
+					g.kill(1)
+					g.start(1)
+				}
+				g.write(writes)
+
+				g.history, g.acked, g.leaders = history, acked, leaders
+				g.start(2, 3)
+				g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
+				g.tell(1)
+				g.write(5)
+				g.settle()
+			})
+		}
 	}
 }
 

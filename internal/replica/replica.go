@@ -298,7 +298,7 @@ func (r *Replica) Close() error {
 	if failed {
 		err = errors.Join(err, r.folder().removeIncoming())
 	}
-	if damaged && r.log != nil && r.hasPeers() {
+	if damaged && r.log != nil && (r.hasPeers() || errors.Is(r.err, errStrayed)) {
 		return r.setAside(r.home)
 	}
 	return err

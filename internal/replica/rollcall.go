@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -179,6 +180,21 @@ func (r *Replica) isAlone() bool {
 // be from before the group grew, and then only a call from a later member can show that.
 func (r *Replica) listening() bool {
 	return r.ticks < listenTicks && r.isAlone() && r.log.HardState().GetVote() != raft.None
+}
+
+var errStrayed = fmt.Errorf("%w: the disk is from before the group grew, and has been run alone since", errDamaged)
+
+// checkStrayed is for a lone voter that listened in vain, and now has word of a committed table. Only
+// it could have made a newer one than its own, so if it did not, its log is no part of the group's.
+// Raft cannot tell, since both have used the same terms.
+func (r *Replica) checkStrayed(table uint32) {
+	if table <= r.members.GetVersion() || r.doubt != nil || r.log == nil || !r.isVoter() || isJoint(r.members) {
+		return
+	}
+	allApplied := r.applied == r.last() || r.leader.leading && r.leader.lastTable <= r.applied.index
+	if allApplied && len(confState(r.members).Voters) == 1 {
+		r.Fail(errStrayed)
+	}
 }
 
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {

@@ -67,6 +67,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || r.isRemoved(w.From) || !wellFormed(w) {
 		return
 	}
+	if r.checkStrayed(addedBy(w.From)); r.err != nil {
+		return
+	}
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.mayElect(position{w.LogTerm, w.Index}) {
@@ -105,7 +108,10 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	if m.GetTo() == r.home.member {
-		r.step(m)
+		// Where its table is an old one of a single voter, its own vote would be enough.
+		if m.GetType() != raftpb.MsgPreVoteResp || r.mayElect(r.last()) {
+			r.step(m)
+		}
 		return
 	}
 	if r.muted() {
