@@ -2,8 +2,10 @@ import { randomUUID } from "node:crypto";
 import { childOf, ignore, sleep, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
+import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
-import { KeelsonError } from "./errors.js";
+import { codeOf, invalid, KeelsonError } from "./errors.js";
+import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
 import type { RequestOptions } from "./scope.js";
 
@@ -13,7 +15,7 @@ const LAPSED = new Error("the member's lease has run out");
 
 /** Options of `Streams.consume`. */
 export interface GroupOptions extends RequestOptions {
-  /** Are added to the group if it lacks them. Each begins at its first record kept. */
+  /** Are added to the group if it lacks them. Each begins at its first record kept. A new group needs at least one. */
   streams?: readonly string[];
   /** How long streams stay with a member that has died. The default is 10 seconds. */
   leaseMs?: number;
@@ -39,10 +41,21 @@ interface Reader {
 
 /** @internal */
 export async function consumeInGroup<R extends { offset: number }>(membership: Membership<R>, stop: AbortSignal): Promise<void> {
+  if (!membership.streams?.length) await checkHasStreams(membership, stop).catch((error: unknown) => stop.aborted || Promise.reject(error));
   while (!stop.aborted) {
     const reason = await new Member(membership, stop).live();
     if (reason !== LAPSED && !stop.aborted) throw reason;
   }
+}
+
+async function checkHasStreams({ client, group }: Membership<any>, signal: AbortSignal): Promise<void> {
+  try {
+    const known = partOf(await client.driver.ask({ kind: { case: "describeGroup", value: { group } } }, signal), "group");
+    if (known.streams.length > 0) return;
+  } catch (error) {
+    if (codeOf(error) !== Code.NOT_FOUND) throw error;
+  }
+  throw invalid(`the group "${group}" has no streams: name them in the option streams`);
 }
 
 /**

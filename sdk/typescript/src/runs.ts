@@ -31,6 +31,8 @@ export interface RunInfo {
   failure?: Failure;
   /** What it waits for. */
   openSteps: OpenStep[];
+  /** The names of the first few signals that it has been sent, and has not waited for. Lists leave them out. */
+  unreadSignals: string[];
   /** When a delayed start, or the back-off after a panic, is over. */
   wakeAt?: Date;
   /** Counts those recorded since it last continued as new. */
@@ -240,6 +242,7 @@ function runInfoOf(run: RunMessage): RunInfo {
     endedAt: dateOf(run.endedAtMs),
     failure: run.failure && new Failure(run.failure),
     openSteps: run.openSteps.map(openStepOf),
+    unreadSignals: run.unreadSignals,
     wakeAt: dateOf(run.wakeAtMs),
     steps: run.steps,
     generation: run.generation,

@@ -90,24 +90,23 @@ export class Workflow<In, Out> {
     return write<S, boolean>(scope, () => this.startEffect(id, input, options), options);
   }
 
-  /** Is `start` and then `result`. If it is given up after the start, the run goes on, and the error's outcome is unknown. */
+  /** Is `start` and then `result`. */
   async execute(client: Client, id: string, input: In, options?: StartOptions & RequestOptions): Promise<Out> {
     await this.start(client, id, input, options);
-    return this.result(client, id, options).catch((error: unknown) => {
-      if (!(error instanceof KeelsonError) || error.code === "invalid") throw error;
-      const message = `the run "${id}" has started, but its end was not heard of: ${error.refusal.message}`;
-      throw new KeelsonError({ ...error.refusal, message, outcomeUnknown: true }, { cause: error.cause });
-    });
+    return this.result(client, id, options);
   }
 
-  /** Waits until a run has ended, even one that has not started yet, and gives its result or throws its `Failure`. */
+  /**
+   * Waits until a run has ended, even one that has not started yet, and gives its result or throws its `Failure`. If it is given up,
+   * the run goes on, so the error's outcome is unknown.
+   */
   async result(client: Client, id: string, { signal }: RequestOptions = {}): Promise<Out> {
     let run: RunInfo | undefined;
     while (!run || run.status < RunStatus.COMPLETED) {
       try {
         run = partOf(await client.driver.ask({ waitMs: MAX_WAIT_MS, kind: { case: "describeRun", value: { runId: id } } }, signal), "run");
       } catch (error) {
-        if (codeOf(error) !== Code.NOT_FOUND) throw error;
+        if (codeOf(error) !== Code.NOT_FOUND) throw endUnseen(id, error);
       }
     }
     if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);
@@ -144,4 +143,11 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
       return encode(this.output, await this.#code(run, decode(this.input, input, "the input of the workflow", this.name)));
     });
   }
+}
+
+/** "Not applied" is true of a wait for a run, but a caller would take it to be about the run. */
+function endUnseen(id: string, error: unknown): unknown {
+  if (!(error instanceof KeelsonError) || error.code === "invalid") return error;
+  const message = `the run "${id}" was not seen to end, and client.runs.describe says why: ${error.refusal.message}`;
+  return new KeelsonError({ ...error.refusal, message, outcomeUnknown: true }, { cause: error.cause });
 }

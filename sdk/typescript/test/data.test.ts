@@ -50,6 +50,12 @@ describe("a client", { concurrency: true }, () => {
     await assert.rejects(counts.add(client, "n", 0.5), { code: "invalid" });
     await assert.rejects(counts.put(client, "n", 1, { ttlMs: NaN }), { code: "invalid" });
     await assert.rejects(queue("q").push(client, 1, { priority: -1 }), { code: "invalid" });
+    await assert.rejects(counts.put(client, "😀".slice(0, 1), 1), { code: "invalid" });
+    await assert.rejects(blobs.appendAll(client, "s", Array(100_000).fill(Uint8Array.of(1))), { code: "too_large" });
+    await assert.rejects(
+      blobs.consume(client, "g", () => {}),
+      /has no streams/,
+    );
     await blobs.appendAll(client, "s", [large, large, large]);
     let read = 0;
     for await (const { value } of blobs.read(client, "s")) read += Buffer.compare(value, large) === 0 ? 1 : 0;

@@ -140,6 +140,16 @@ describe("a workflow", { concurrency: true }, () => {
     assert.deepEqual(await asks.execute(client, "r"), [true, false]);
   });
 
+  test("is logged if it races a wait against something that is no step", async (t) => {
+    const [said, timer] = [[] as string[], new EventTarget()];
+    const races = workflow("races", (run) => Promise.race([run.wait(go), once(timer, "due")]));
+    const client = await serve(t, [races], { logger: { warn: (line) => said.push(line), error: (line) => said.push(line) } });
+    await races.start(client, "r");
+    await until(client, "r", (run) => run.status === "waiting");
+    timer.dispatchEvent(new Event("due"));
+    await eventually(() => said.some((line) => line.includes("races/r")));
+  });
+
   test("gets nothing from a commit that ends with a delete", async (t) => {
     const clears = workflow("clears", async (run) => String(await run.commit("c", (tx) => counts.delete(tx, "n"))));
     assert.equal(await clears.execute(await serve(t, [clears]), "r"), "undefined");

@@ -1,6 +1,6 @@
 // Which slot a name, a command or a query belongs to.
 
-import { refuse } from "../errors.js";
+import { invalid, refuse } from "../errors.js";
 import type { Command, Condition, Effect, Query } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import type { Push } from "../gen/api/queues_pb.js";
@@ -8,6 +8,9 @@ import { SLOTS } from "./limits.js";
 
 /** The part of a name that decides where it lives: what is inside its first braces, or else all of it. */
 export function routeOf(name: string): string {
+  // In UTF-8 all halves of surrogate pairs are the same character, so different names would be one.
+  if (typeof name !== "string" || /\p{Cs}/u.test(name))
+    throw invalid(`the name ${JSON.stringify(name)} must be a string of whole characters`);
   const open = name.indexOf("{");
   const close = open < 0 ? -1 : name.indexOf("}", open);
   return close > open + 1 ? name.slice(open + 1, close) : name;

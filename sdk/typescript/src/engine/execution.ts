@@ -95,6 +95,12 @@ export class Execution {
   /** Makes the run back off, so that a fix can be deployed. A text is a misuse of the SDK. */
   panic(bug: unknown): Promise<never> {
     const story = typeof bug === "string" ? bug : inspect(bug);
+    if (this.stopped && !troubleOf(this.#parting)) {
+      const run = `${this.activation.workflow}/${this.id}`;
+      this.lease?.config.warn(
+        `the code of the run ${run} went on, without effect, after it had left this worker. It must await nothing but steps: ${story}`,
+      );
+    }
     return this.leave({ yield: { case: "panic", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
   }
 
