@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
 	"sync"
 	"syscall"
@@ -47,7 +48,10 @@ func (w *worker) pass(point, key string) {
 	defer w.mu.Unlock()
 	if point == w.Name {
 		w.Name = ""
+		woken := make(chan os.Signal, 1)
+		signal.Notify(woken, syscall.SIGCONT)
 		_ = syscall.Kill(os.Getpid(), map[string]syscall.Signal{"kill": syscall.SIGKILL, "freeze": syscall.SIGSTOP}[w.Stop])
+		<-woken // Another thread may take the signal, and this one would meanwhile go on past the point.
 	}
 }
 
