@@ -90,6 +90,10 @@ No one change was large, so the rule of 3% had been the wrong rule. We took them
 | A nap is one system call on a pooled timer. It was three, and the making and closing of the timer | 3% |
 | [The last call and the end are one command](commands-per-booking.md) | less than the noise |
 
+**A stack that only just fitted.** That growth was to 8 KiB. When tokens, limits and traces had made a few frames larger, a booking's read
+no longer fitted, every run copied its stack at its deepest, and a worker cost 5 to 6% more. Any user's deeper code had been paying that all along.
+With 16 KiB, growth fell from 9.3% of the profile to 1.6% (one run each, 20,000 steps a second). Goroutines cannot be kept for the next run, since a run leaves by `Goexit`.
+
 **When to take another thread.** With one more at 60% busy, workers hovered between two and three at 80,000 steps a second, and took
 55 µs. At 75%, the p99 of `charge` was 27 ms in one of four runs at 130,000, and 38 ms in one of two at 160,000, against 14 to 19 ms
 in four runs at 60%. We blame the gateway's single thread. So it uses 60% and the others 75%; that mixture has not been run at this size.

@@ -255,11 +255,12 @@ func (l *lease) execute(activation *api.Activation) {
 	r.play()
 }
 
-// growStack gives a new goroutine the stack that a step needs, while there are no frames to copy.
+// growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
+// about half of that, which leaves the rest for the user's code.
 //
 //go:noinline
 func growStack() {
-	var frame [4 << 10]byte
+	var frame [8 << 10]byte
 	runtime.KeepAlive(&frame)
 }
 
