@@ -494,3 +494,10 @@ with a state of its own, in four cases of six.
 command is enough for two leaps, where the new half of a split is made from its heir's fork.
 
 **Fixed** by keeping the start of the first. `TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed`.
+
+## A repeated recovery changed its heir
+
+**Found by** reading. Of two survivors with the same log the first in the layout is chosen, and the heir was then put last. So a command that was repeated before the heir had
+finished chose the other, and whatever the first acknowledged between its answer and the new layout was lost.
+
+**Fixed** by putting the heir first. `TestARecoveryThatIsRepeatedKeepsItsHeir`.

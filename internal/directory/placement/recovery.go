@@ -159,7 +159,8 @@ func (s *survey) bequeath(stricken []*api.StrickenGroup) {
 			g.Recoveries = max(g.Recoveries, found.Survivors[0].Holding.Recoveries)
 		}
 		g.Recoveries++
-		s.settleOn(g, append(without(g.Hosts(), found.Heir), found.Heir))
+		// The first wins a tie, should the command be repeated just as this heir begins to take writes.
+		s.settleOn(g, append([]uint32{found.Heir}, without(g.Hosts(), found.Heir)...))
 	}
 }
 

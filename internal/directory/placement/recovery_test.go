@@ -65,18 +65,18 @@ func TestWhatIsRecoveredFromWhere(t *testing.T) {
 		change func(*ruin)
 		want   string
 	}{
-		"the longest log wins":       {func(*ruin) {}, "version 8; 1 from 5, time 1, on [4 5]."},
-		"a later term beats length":  {func(r *ruin) { r.replica(4).Holding.LastTerm++ }, "1 from 4, time 1, on [5 4]."},
+		"the longest log wins":       {func(*ruin) {}, "version 8; 1 from 5, time 1, on [5 4]."},
+		"a later term beats length":  {func(r *ruin) { r.replica(4).Holding.LastTerm++ }, "1 from 4, time 1, on [4 5]."},
 		"an earlier heir beats all":  {func(r *ruin) { r.replica(4).Holding.Recoveries = 3 }, "1 from 4, time 4,"},
 		"a blank member has nothing": {func(r *ruin) { r.replica(5).Holding.LastIndex = 0 }, "1 from 4,"},
 		"the heir was leaving": {func(r *ruin) {
 			r.layout.Partitions[0].Nodes, r.layout.Partitions[0].Leaving = []uint32{1, 2, 3}, []uint32{4, 5}
-		}, "1 from 5, time 1, on [4 5]."},
+		}, "1 from 5, time 1, on [5 4]."},
 		"the old voters of a joint table are lost": {func(r *ruin) {
 			r.replica(4).Holding.Table, r.replica(4).Holding.Voters, r.replica(4).Holding.OldVoters = 2, []uint64{3, 4, 5}, []uint64{1, 2, 4}
 		}, "1 from 5,"},
 		"the directory's versions leap": {(*ruin).loseDirectory, "version 1000007; 0 from 5, time 1, on [5]; 1 from 5,"},
-		"a half that is not born yet":   {(*ruin).divide, "1 from 5, time 1, on [4 5]; 2 from 5, time 2, on [4 5]."},
+		"a half that is not born yet":   {(*ruin).divide, "1 from 5, time 1, on [5 4]; 2 from 5, time 2, on [5 4]."},
 		"a split that a lost directory may have decided": {func(r *ruin) {
 			r.loseDirectory()
 			r.layout.Partitions[0].Splitting, r.layout.Partitions[0].SplitAt = true, 100
@@ -112,5 +112,14 @@ func TestOnlyAConfirmedRecoveryRemovesNodes(t *testing.T) {
 	}
 	if r.outcome(); !r.layout.Removed(1) || !r.layout.Removed(3) || r.layout.Removed(4) || r.layout.Recovered != 8 {
 		t.Errorf("the recovery left %v", r.layout)
+	}
+}
+
+// The first heir may have begun to take writes since it was asked.
+func TestARecoveryThatIsRepeatedKeepsItsHeir(t *testing.T) {
+	r := newRuin()
+	r.replica(5).Holding.LastIndex = r.replica(4).Holding.LastIndex
+	if first, second := r.outcome(), r.outcome(); !strings.Contains(first, "1 from 4, time 1") || !strings.Contains(second, "1 from 4, time 2") {
+		t.Errorf("%s And then: %s", first, second)
 	}
 }
