@@ -328,8 +328,12 @@ func (m *Machine) Complete(cmd *api.Command, reply []byte) []byte {
 	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil || decoded.UnmarshalVTUnsafe(reply) != nil || len(decoded.Results) == 0 {
 		return reply
 	}
+	claimed := decoded.Results[0].GetClaim()
+	if claimed == nil { // The client has used the number of another request.
+		return reply
+	}
 	m.tx.Enter(cmd.Namespace)
-	if err := guarded(m.tx, func() *api.Error { return workflow.Complete(m.tx, decoded.Results[0].GetClaim()) }); err != nil {
+	if err := guarded(m.tx, func() *api.Error { return workflow.Complete(m.tx, claimed) }); err != nil {
 		err.OutcomeUnknown = true
 		return err.Encoded()
 	}
