@@ -35,7 +35,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [finding the leader](gateway.md) ·
 [calls and errors](client-api.md) ·
 [one queue over many partitions](pops-across-partitions.md) ·
-[tokens](tokens.md)
+[tokens](tokens.md) ·
+[TLS and trust](trust.md)
 
 **Workflows**
 [how a run is stored](workflow-journaling.md) ·

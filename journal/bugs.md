@@ -501,3 +501,16 @@ command is enough for two leaps, where the new half of a split is made from its 
 finished chose the other, and whatever the first acknowledged between its answer and the new layout was lost.
 
 **Fixed** by putting the heir first. `TestARecoveryThatIsRepeatedKeepsItsHeir`.
+
+## What an attack on a secured cluster found
+
+**Found by** reading, and then by trying. [trust.md](trust.md#what-attacking-it-found) has each with its figures.
+
+- A node that had missed a revocation let the token use the whole cluster, and make another. `TestANodeThatMissesARevocationIsNoWayIntoTheOthers`,
+  `TestAGatewayThatHasMissedARevocationIsGrantedNoLink`.
+- A few megabytes of requests could take gigabytes, by gzip or by empty messages. `TestNoRequestIsUnpacked`, `TestARequestOfCountlessFieldsIsNotDecoded`.
+- Another site's page could start a profile. `TestAPageOfAnotherSiteCannotDriveANode`.
+- A node checked the role of those who called it, but not of those whom it called. `TestWhoIsLetInAsWhatAndWhatTheOthersAreTold`.
+- An operator's connection outlived the certificate. `TestAnOperatorsConnectionsEndWithTheCertificate`.
+- Other users of a machine could read replicas, and own a witness. `TestOtherUsersCanEnterNothingInTheDataFolder`, `TestRefusesAnotherUsersFile`.
+- A claim under the number of another request made a view panic, which a node caught and logged. `TestAClaimUnderAnotherRequestsNumberGetsThatOnesReply`.

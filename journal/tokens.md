@@ -21,6 +21,19 @@ repeat from a misspelled name, and it must be repeated to learn whether a silent
 A node that is cut off goes on accepting a revoked token. The other way, refusing all tokens after some time without
 news, would stop healthy partitions whenever the directory or gossip did. `revoke` names such nodes instead.
 
+We took such a node to be harmless, as it could reach nobody. But it may keep its links and only fail to make new connections, or it may have
+just started. A leader believes the rights that come with a call, so the token still had the whole cluster. Now the layout has the version of the
+last revocation, and a gateway with an older one is granted no link. For the links that are open:
+
+| way | |
+|---|---|
+| The leader looks up each call's token | Not built. A unary call has none by then, and it would cost every call something. |
+| Close all links at each revocation, as at a recovery | Not built. A gateway that hears a moment after the leader would wait 50 ms to dial again. |
+| **Close them only if a node has not confirmed** | All others have heard by then, so they are let in at once. |
+
+With 12 writers on three nodes of one busy machine, the slowest write around a revocation took 8 to 16 ms if all nodes confirmed, and 7 to 21 ms
+if a fourth did not. Without a revocation it took 4 to 11 ms. That is five tries of each.
+
 ## Where a batched call is judged
 
 The gateway knows the token, but looks only at a call's slot. The leader decodes the call, but knows no token.
