@@ -1,4 +1,4 @@
-.PHONY: build chaos demo sim sim-replay mutants save-format test lint vuln generate typescript help
+.PHONY: build chaos verify demo sim sim-replay mutants save-format test lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -19,6 +19,11 @@ CHAOS_SEED ?= 0
 chaos: ## Check every promise on real processes under random faults (CHAOS_SECONDS, CHAOS_SEED)
 	go build -o bin/ ./internal/lab/chaosrun ./internal/lab/faultynode
 	bin/chaosrun --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED)
+
+VERIFY ?= --secure
+verify: ## Check every promise from outside, through the public API alone (VERIFY has the flags of "verify run")
+	go build -o bin/ ./cmd/keelson ./verify
+	bin/verify run "$$(mktemp -d)/record" $(VERIFY)
 
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000

@@ -19,7 +19,7 @@ const module = "keelson.dev/keelson"
 // floors lists folders from the top down. A package may import from its own floor and from those
 // below. The SDK, at ".", stands for itself and not for the folders under it.
 var floors = [][]string{
-	{"cmd", "sdk/conformance"},
+	{"cmd", "verify", "sdk/conformance"},
 	{"internal/cli", "internal/lab", "internal/dev"},
 	{"examples"},
 	{"keelsontest"},
@@ -98,6 +98,8 @@ func TestImportsPointDown(t *testing.T) {
 				t.Errorf("%s imports %s, which is above it", name, target)
 			case within(dir, "examples") && (within(target, "internal") || within(target, "api")):
 				t.Errorf("%s imports %s, and examples use only the public SDK", name, target)
+			case within(dir, "verify") && within(target, "internal"):
+				t.Errorf("%s imports %s, and the independent check knows only what is public", name, target)
 			case within(dir, "internal/replica") && (within(target, "internal/view") || within(target, "api")):
 				t.Errorf("%s imports %s, and a replica knows nothing of what entries mean", name, target)
 			}

@@ -1,0 +1,131 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/verify/record"
+)
+
+var (
+	keys    = keelson.NewKeys[string]("")
+	numbers = keelson.NewKeys[int64]("")
+	streams = keelson.NewStreams[string]("")
+)
+
+// manyAttempts keeps every job from becoming a dead letter.
+const manyAttempts = 1 << 20
+
+// sdkDoor sends operations through the Go SDK.
+type sdkDoor struct{ *keelson.Client }
+
+func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
+	direct := d.With(ctx)
+	switch op.Kind {
+	case record.Get, record.StaleGet:
+		if op.Kind == record.StaleGet {
+			direct = direct.Stale()
+		}
+		entry, err := keys.Lookup(direct, op.Name)
+		op.Value, op.Number = entry.Value, int64(entry.Version)
+		return err
+	case record.Put:
+		return keys.WithTTL(op.Span).Put(direct, op.Name, op.Value)
+	case record.Swap:
+		return keys.SwapValue(direct, op.Name, op.Key, op.Value).Err()
+	case record.Add:
+		op.Number, err = numbers.Add(direct.Once(op.Key), op.Name, 1).Get()
+		return err
+	case record.Scan:
+		return d.scan(ctx, op)
+	case record.Append:
+		var values []string
+		for _, item := range op.Items {
+			values = append(values, item.Value)
+		}
+		first, err := streams.Append(direct, op.Name, values...).Get()
+		op.Number = int64(first)
+		return err
+	case record.Read:
+		return d.read(ctx, op)
+	case record.Start:
+		created, err := keelson.NewWorkflow[string, string](op.Key).Start(direct, op.Name, op.Value, keelson.StartOptions{}).Get()
+		op.Number = oneIf(created)
+		return err
+	case record.Signal:
+		accepted, err := answer.Send(direct, op.Name, op.Value, keelson.SignalOptions{Key: op.Value, BeforeStart: true}).Get()
+		op.Number = oneIf(accepted)
+		return err
+	}
+	return d.sendToQueue(ctx, op)
+}
+
+func (d sdkDoor) sendToQueue(ctx context.Context, op *record.Op) error {
+	queue, lease := keelson.NewQueue[string](op.Name), keelson.Lease(op.Key)
+	switch op.Kind {
+	case record.Push:
+		opts := keelson.PushOptions{Delay: op.Span, MaxAttempts: manyAttempts, FairnessKey: op.Key}
+		if op.Name == record.OrderedQueue {
+			opts.OrderKey = op.Key
+		}
+		return queue.Push(d.With(ctx), op.Value, opts).Err()
+	case record.Pop:
+		job, err := queue.Pop(ctx, d.Client, keelson.PopOptions{Lease: op.Span})
+		op.Value, op.Key, op.Number = job.Payload, string(job.Lease), int64(job.FencingToken)
+		return err
+	case record.Ack:
+		return lease.Ack(d.With(ctx))
+	case record.Extend:
+		return lease.Extend(d.With(ctx), op.Span)
+	case record.Release:
+		return lease.ReleaseAfter(d.With(ctx), nil, 0)
+	}
+	panic(fmt.Sprintf("the SDK's door has no %s", op.Kind))
+}
+
+func (d sdkDoor) scan(ctx context.Context, op *record.Op) error {
+	for entry, err := range keys.Scan(ctx, d.Client, keelson.ScanOptions{Prefix: op.Name}) {
+		if err != nil {
+			return err
+		}
+		op.Items = append(op.Items, record.Item{Name: entry.Key, Value: entry.Value, Number: int64(entry.Version)})
+	}
+	return nil
+}
+
+func (d sdkDoor) read(ctx context.Context, op *record.Op) error {
+	for r, err := range streams.Read(ctx, d.Client, op.Name, keelson.ReadOptions{Offset: new(uint64(op.Number))}) {
+		if err != nil {
+			return err
+		}
+		op.Items = append(op.Items, record.Item{Value: r.Value, Number: int64(r.Offset)})
+	}
+	return nil
+}
+
+// classify notes what an error of either door says about its request.
+func classify(op *record.Op, err error) {
+	op.Outcome = record.OK
+	if err == nil {
+		return
+	}
+	op.Outcome, op.Error = record.Unknown, err.Error()
+	if refusal, ok := errors.AsType[*keelson.Error](err); ok {
+		op.Code = refusal.Code
+	}
+	switch notApplied := errors.Is(err, keelson.ErrNotApplied); {
+	case notApplied == errors.Is(err, keelson.ErrOutcomeUnknown):
+		op.Code = record.Unclassified
+	case notApplied:
+		op.Outcome = record.NotApplied
+	}
+}
+
+func oneIf(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,96 @@
+// Verify checks Keelson's promises from outside. It records what clients and workers send and get
+// back while nodes fail, and then holds that record to each promise. docs/verification.md has more.
+package main
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/verify/check"
+	"keelson.dev/keelson/verify/load"
+	"keelson.dev/keelson/verify/record"
+	"keelson.dev/keelson/verify/rig"
+)
+
+var errBroken = errors.New("a promise is broken")
+
+func main() {
+	root := &cobra.Command{Use: "verify", Short: "Check Keelson's promises from outside", SilenceUsage: true}
+	root.AddCommand(runCommand(), checkCommand(), workerCommand())
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func runCommand() *cobra.Command {
+	var r run
+	cmd := &cobra.Command{
+		Use: "run FOLDER", Short: "Make a record in a new folder, and check it", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !cmd.Flags().Changed("faults") {
+				r.faults = rig.Faults(r.addrs == nil)
+			}
+			r.dir = args[0]
+			return r.recordAndCheck(cmd.Context())
+		},
+	}
+	self, _ := os.Executable() // without it, the default is whichever keelson is on the path
+	flags := cmd.Flags()
+	flags.StringVar(&r.program, "keelson", filepath.Join(filepath.Dir(self), "keelson"), "the program to check")
+	flags.DurationVar(&r.length, "for", 2*time.Minute, "how long the load and the faults go on")
+	flags.Uint64Var(&r.seed, "seed", 1, "decides the faults and the clients' choices, but not their timing")
+	flags.IntVar(&r.shape.Nodes, "nodes", 5, "nodes to start")
+	flags.IntVar(&r.shape.Partitions, "partitions", 2, "partitions to begin with")
+	flags.BoolVar(&r.shape.Secure, "secure", false, "start the nodes with TLS, and check tokens too")
+	flags.StringSliceVar(&r.addrs, "addr", nil, "every node of a running cluster without TLS, to use in place of a new one")
+	flags.DurationVar(&r.skew, "clock-skew", 0, "how far the clocks of that cluster's machines may be from this one's")
+	flags.StringSliceVar(&r.faults, "faults", nil, "only these, of "+strings.Join(rig.Faults(true), ", "))
+	flags.StringVar(&r.beside, "beside", "", "a shell command to run meanwhile, with $KEELSON_ADDR set; it must succeed")
+	return cmd
+}
+
+func checkCommand() *cobra.Command {
+	var outside map[string]int
+	cmd := &cobra.Command{
+		Use: "check FOLDER...", Short: "Check records, and add up their verdicts", Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, dirs []string) error { return judge(dirs, outside) },
+	}
+	cmd.Flags().StringToIntVar(&outside, "outside", nil, "count faults that somebody else made, such as "+record.PowerLoss+"=9,"+record.WrongTime+"=2")
+	return cmd
+}
+
+func judge(dirs []string, outside map[string]int) error {
+	report := check.NewReport(outside)
+	for _, dir := range dirs {
+		if err := report.Add(dir); err != nil {
+			return err
+		}
+	}
+	report.Print(os.Stdout)
+	if report.Broken() {
+		return errBroken
+	}
+	return nil
+}
+
+func workerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "worker FOLDER NAMESPACE", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGTERM)
+			defer stop()
+			log, err := record.Create(args[0])
+			if err != nil {
+				return err
+			}
+			return load.Work(ctx, load.Target{Nodes: strings.Split(os.Getenv("KEELSON_ADDR"), ","), Namespace: args[1]}, log)
+		},
+	}
+}

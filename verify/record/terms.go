@@ -1,0 +1,80 @@
+package record
+
+import (
+	"strings"
+	"time"
+)
+
+// The load and the check agree on these names. Each prefix is one experiment.
+const (
+	Auditor = "audit" // the client that reads everything once all is quiet
+
+	Registers = "register/" // keys that everybody writes, always with a new value
+	Entries   = "entry/"    // keys that are written once
+	Expiring  = "expiring/" // keys with a TTL
+	Counters  = "counter/"  // keys that are added to under idempotency keys
+	Heartbeat = "{tick}/up" // a key that shows when the schedule's partition was serving
+
+	Logs     = "log/"     // streams that are kept, and read by a consumer group
+	Banks    = "bank/"    // streams that are appended to in transactions
+	Trimmed  = "trimmed/" // streams that keep their records for MaxAge
+	Effects  = "effect/"  // streams that steps append their results to
+	Sent     = "sent/"    // streams that the step Home sends its result to
+	Ticks    = "{tick}/runs"
+	Schedule = "tick"
+
+	PlainQueue   = "plain"
+	OrderedQueue = "ordered" // its keys are order keys
+	NarrowQueue  = "narrow"  // QueueConcurrency at once, and one for each fairness key
+	SlowQueue    = "slow"    // QueueRate a second
+
+	Order = "order" // a workflow with every kind of step
+	Child = "child"
+	Gated = "gated" // RunConcurrency at once
+	Tick  = "tick"  // started each second
+	Brief = "brief" // started once ended runs are kept only for MaxAge
+)
+
+// The inputs of an order, which say how it ends.
+const (
+	Plain     = "plain"
+	WithChild = "child"
+	Failing   = "fail"
+)
+
+// The steps of the workflows.
+const (
+	Home   = "home"   // a commit on the run's route
+	Away   = "away"   // a commit on another
+	Nap    = "nap"    // a sleep for NapTime
+	Charge = "charge" // a call
+	Answer = "answer" // a wait for WaitTime
+	Last   = "last"   // a commit
+	Undo   = "undo"   // the compensation of Away
+	Enter  = "enter"  // Gated counts itself in, and returns the count
+)
+
+// The times and limits that the load asks for.
+const (
+	MaxAge           = 3 * time.Second
+	NapTime          = 700 * time.Millisecond
+	WaitTime         = time.Second
+	QueueConcurrency = 3
+	QueueRate        = 40
+	QueueBurst       = 5
+	RunConcurrency   = 2
+)
+
+// What a token is used for. It has the right to read in the load's namespace.
+const (
+	ToRead      = "read"
+	ToWrite     = "write"
+	ToReadOther = "read another namespace"
+	Forged      = "read with a changed token"
+)
+
+// StepOf names the step that made a result.
+func StepOf(result string) string {
+	step, _, _ := strings.Cut(result, ":")
+	return step
+}

@@ -1,0 +1,156 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/verify/record"
+)
+
+// Keelson assumes that fewer than half of a partition's replicas have lost their data at any time.
+// So each fault here begins with a cluster that is well, and spoils one disk.
+var errUnwell = errors.New("the cluster was not well enough to begin")
+
+func wipe(h *hand, op *record.Op) error {
+	n := h.nodes[h.victim(op)]
+	if !h.Settle() {
+		return errUnwell
+	}
+	defer h.Settle()
+	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process)
+}
+
+func rewind(h *hand, op *record.Op) error {
+	n := h.nodes[h.victim(op)]
+	if !h.Settle() {
+		return errUnwell
+	} else if err := n.copyDisk(); err != nil {
+		return err
+	}
+	h.linger(500*time.Millisecond, 4*time.Second)
+	defer h.Settle()
+	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
+}
+
+func (n *node) oldDisk() string { return n.disk + ".old" }
+
+func (n *node) copyDisk() error {
+	n.signal(syscall.SIGSTOP)
+	defer n.signal(syscall.SIGCONT)
+	time.Sleep(50 * time.Millisecond) // for its system calls to end
+	if err := os.RemoveAll(n.oldDisk()); err != nil {
+		return err
+	}
+	return exec.Command("cp", "-a", n.disk, n.oldDisk()).Run()
+}
+
+// spoil gives a stopped node its old disk or none. Half of the time its machine has rebooted too.
+func (h *hand) spoil(n *node, old bool) error {
+	err := os.RemoveAll(n.disk)
+	if old {
+		err = errors.Join(err, os.Rename(n.oldDisk(), n.disk))
+	}
+	if h.IntN(2) == 0 {
+		err = errors.Join(err, os.RemoveAll(n.witness))
+	}
+	return errors.Join(err, os.RemoveAll(n.oldDisk()))
+}
+
+const (
+	baitNamespace = "verify-trap"
+	baitKey       = "bait"
+)
+
+// trap is the case that the sixth promise is for. Of a key's three replicas, one is cut off while
+// the other two take a write. Then one of those stays down, and one returns without the write.
+// The two that are up are a majority, and neither knows what it lacks.
+func trap(h *hand, op *record.Op) error {
+	if !h.Settle() {
+		return errUnwell
+	}
+	places, err := h.replicasOf(api.NameSlot(baitNamespace, baitKey))
+	if err != nil || len(places) != 3 {
+		return errors.Join(err, fmt.Errorf("the key is on the nodes %v", places))
+	}
+	h.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	knowing, forgetful := h.nodes[places[0]], h.nodes[places[1]]
+	op.Node = forgetful.addr
+	if err := forgetful.copyDisk(); err != nil {
+		return err
+	}
+	everywhere, err := h.raiseBait()
+	if err != nil || !h.Settle() {
+		return errors.Join(err, errUnwell)
+	}
+	h.net.sever(apart(places[2]))
+	latest, err := h.raiseBait()
+	if err != nil {
+		h.net.heal(false)
+		return err
+	}
+	defer h.Settle()
+	return h.bounce(syscall.SIGKILL, func() error {
+		err := h.bounce(syscall.SIGKILL, func() error { return h.spoil(forgetful, h.IntN(3) > 0) }, &forgetful.process)
+		h.net.heal(true)
+		var probes sync.WaitGroup
+		probes.Go(func() { h.probe(forgetful.addr, true, everywhere) })
+		probes.Go(func() { h.probe(forgetful.addr, false, latest) })
+		probes.Go(func() { h.probe(h.Addrs[places[2]], false, latest) })
+		probes.Wait()
+		return err
+	}, &knowing.process)
+}
+
+var bait = keelson.NewKeys[string]("")
+
+// withClient makes a new one each time, so that no session keeps a stale read from being old.
+func (h *hand) withClient(addr string, patience time.Duration, use func(keelson.Direct) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	client, err := keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: baitNamespace, CA: h.CA, Token: h.Token})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return use(client.With(ctx))
+}
+
+func (h *hand) raiseBait() (number int64, err error) {
+	for _, addr := range h.Addrs {
+		if err = h.withClient(addr, 5*time.Second, func(d keelson.Direct) (err error) {
+			number, err = bait.Add(d, baitKey, 1).Get()
+			return err
+		}); err == nil {
+			break
+		}
+	}
+	return number, err
+}
+
+// probe reads the key for long enough that an election could be held.
+func (h *hand) probe(addr string, stale bool, least int64) {
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		op := record.Op{Kind: record.Probe, Node: addr, Value: fmt.Sprint("stale: ", stale), Start: record.Now(), Outcome: record.OK, Items: []record.Item{{Number: least}}}
+		if err := h.withClient(addr, 300*time.Millisecond, func(d keelson.Direct) error {
+			if stale {
+				d = d.Stale()
+			}
+			entry, err := bait.Lookup(d, baitKey)
+			op.Number, _ = strconv.ParseInt(entry.Value, 10, 64) // an absent key counts as 0
+			return err
+		}); err != nil {
+			op.Outcome, op.Error = record.NotApplied, err.Error()
+		}
+		op.End = record.Now()
+		h.Log.Add(op)
+	}
+}

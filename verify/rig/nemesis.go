@@ -1,0 +1,157 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"keelson.dev/keelson/verify/record"
+)
+
+// A fault is done and undone by one call. It narrows op's time to when it was surely in force, if
+// a check depends on that. If it fails, it counts for nothing.
+type fault func(h *hand, op *record.Op) error
+
+// hand deals out faults, one at a time.
+type hand struct {
+	*Cluster
+	*rand.Rand
+	workers []*process
+}
+
+var (
+	nodeFaults = map[string]fault{
+		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
+		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire,
+	}
+	networkFaults = map[string]fault{
+		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients, record.Trap: trap,
+	}
+	workerFaults   = map[string]fault{"kill-worker": killWorker, "restart-worker": restartWorker, "pause-worker": pauseWorker}
+	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
+)
+
+// Faults names those that can be made: all, or those that need no hold on the nodes' processes.
+func Faults(local bool) (names []string) {
+	kinds := []map[string]fault{workerFaults, operatorFaults}
+	if local {
+		kinds = append(kinds, nodeFaults, networkFaults)
+	}
+	for _, faults := range kinds {
+		names = append(names, slices.Sorted(maps.Keys(faults))...)
+	}
+	return names
+}
+
+// NeedProxies tells whether any of the faults is in the network.
+func NeedProxies(faults []string) bool {
+	return slices.ContainsFunc(faults, func(name string) bool { return networkFaults[name] != nil })
+}
+
+// Workers are some processes of this program.
+type Workers []*process
+
+// StartWorkers runs this program with the given arguments, a few times.
+func (c *Cluster) StartWorkers(args ...string) (workers Workers, err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	for i := range 3 {
+		w := &process{words: append([]string{self}, args...), env: c.Env(), log: c.Log, output: filepath.Join(c.Dir, fmt.Sprintf("worker%d.log", i+1))}
+		workers = append(workers, w)
+		if err := w.start(); err != nil {
+			return workers, err
+		}
+	}
+	return workers, nil
+}
+
+// Stop kills them.
+func (workers Workers) Stop() {
+	for _, w := range workers {
+		w.stop(syscall.SIGKILL)
+	}
+}
+
+// Harm deals the named faults until ctx ends, and returns once the last is undone. Three hands work
+// side by side: on the nodes and their network, on the workers, and as an operator.
+func (c *Cluster) Harm(ctx context.Context, workers Workers, names []string, seed uint64) {
+	machines := maps.Clone(nodeFaults)
+	maps.Copy(machines, networkFaults)
+	var hands sync.WaitGroup
+	for i, faults := range []map[string]fault{machines, workerFaults, operatorFaults} {
+		h := &hand{Cluster: c, Rand: rand.New(rand.NewPCG(seed, uint64(i))), workers: workers}
+		deck := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return faults[name] == nil })
+		hands.Go(func() { h.deal(ctx, deck, faults) })
+	}
+	hands.Wait()
+	<-ctx.Done()
+}
+
+// deal goes through a shuffled deck, so that a short run has every kind of fault.
+func (h *hand) deal(ctx context.Context, deck []string, faults map[string]fault) {
+	for len(deck) > 0 {
+		h.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		for _, name := range deck {
+			if h.linger(500*time.Millisecond, 2500*time.Millisecond); ctx.Err() != nil {
+				return
+			}
+			op := record.Op{Kind: record.Fault, Name: name, Start: record.Now(), Outcome: record.OK}
+			if err := faults[name](h, &op); err != nil {
+				op.Outcome, op.Error = record.Unknown, err.Error()
+			}
+			if op.End == 0 {
+				op.End = record.Now()
+			}
+			h.Log.Add(op)
+		}
+	}
+}
+
+func (h *hand) linger(least, most time.Duration) {
+	time.Sleep(least + time.Duration(h.Int64N(int64(most-least))))
+}
+
+func (h *hand) worker() *process { return h.workers[h.IntN(len(h.workers))] }
+
+func killWorker(h *hand, _ *record.Op) error    { return h.bounce(syscall.SIGKILL, nil, h.worker()) }
+func restartWorker(h *hand, _ *record.Op) error { return h.bounce(syscall.SIGTERM, nil, h.worker()) }
+
+// pauseWorker often outlasts the worker's leases.
+func pauseWorker(h *hand, _ *record.Op) error {
+	h.freeze(h.worker(), 7*time.Second)
+	return nil
+}
+
+func (h *hand) freeze(p *process, most time.Duration) {
+	p.signal(syscall.SIGSTOP)
+	h.linger(300*time.Millisecond, most)
+	p.signal(syscall.SIGCONT)
+}
+
+// bounce stops processes together, does something while they are down, and starts them again.
+func (h *hand) bounce(sig syscall.Signal, meanwhile func() error, processes ...*process) (err error) {
+	var stopping sync.WaitGroup
+	for _, p := range processes {
+		stopping.Go(func() { p.stop(sig) })
+	}
+	stopping.Wait()
+	if meanwhile != nil {
+		err = meanwhile()
+	}
+	for _, p := range processes {
+		h.linger(0, 2*time.Second/time.Duration(len(processes)))
+		if failed := p.start(); failed != nil {
+			err = failed
+		}
+	}
+	return err
+}

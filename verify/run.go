@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/verify/load"
+	"keelson.dev/keelson/verify/record"
+	"keelson.dev/keelson/verify/rig"
+)
+
+// run makes one record: load under faults, an audit once they have ended, and then an audit of a
+// cluster that is restored from one of the backups.
+type run struct {
+	program, dir, beside string
+	length, skew         time.Duration
+	seed                 uint64
+	shape                rig.Shape
+	addrs, faults        []string
+
+	namespace string
+}
+
+func (r *run) recordAndCheck(ctx context.Context) error {
+	for _, name := range r.faults {
+		if !slices.Contains(rig.Faults(r.addrs == nil), name) {
+			return fmt.Errorf("the fault %q is not one of %v", name, rig.Faults(r.addrs == nil))
+		}
+	}
+	if err := os.Mkdir(r.dir, 0o755); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "recording in", r.dir)
+	r.namespace, r.shape.Proxied = fmt.Sprint("verify-", time.Now().UnixMilli()), rig.NeedProxies(r.faults)
+	cluster, err := r.newCluster(r.dir)
+	if err != nil {
+		return err
+	}
+	if cluster.Addrs = r.addrs; r.addrs == nil {
+		if err = cluster.Start(r.shape); err == nil {
+			err = cluster.Found("cluster", "init", "--partitions", fmt.Sprint(r.shape.Partitions))
+		}
+	}
+	if err == nil {
+		err = r.withClients(ctx, cluster, r.underFaults)
+	}
+	cluster.Stop(true)
+	if err == nil {
+		err = r.restore(ctx, cluster.Log)
+	}
+	if err == nil {
+		err = judge([]string{r.dir}, nil)
+	}
+	if err == nil { // otherwise they may be needed
+		cluster.Stop(false)
+		err = os.RemoveAll(filepath.Join(r.dir, "backups"))
+	}
+	return err
+}
+
+func (r *run) newCluster(dir string) (*rig.Cluster, error) {
+	log, err := record.Create(dir)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &rig.Cluster{Program: r.program, Dir: dir, Log: log}
+	build, now := cluster.Build(), time.Now()
+	log.Add(record.Op{Kind: record.Begin, Start: record.At(now), End: record.At(now), Number: now.UnixNano(), Span: r.skew, Value: build})
+	return cluster, nil
+}
+
+type phase func(context.Context, *rig.Cluster, rig.Workers, *load.Load) error
+
+func (r *run) withClients(ctx context.Context, c *rig.Cluster, do phase) error {
+	workers, err := c.StartWorkers("worker", c.Dir, r.namespace)
+	defer workers.Stop()
+	if err != nil {
+		return err
+	}
+	clients, err := load.Connect(ctx, load.Target{Nodes: c.Addrs, Namespace: r.namespace, CA: c.CA, Token: c.Token}, c.Log, r.seed)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	return do(ctx, c, workers, clients)
+}
+
+func (r *run) underFaults(ctx context.Context, c *rig.Cluster, workers rig.Workers, clients *load.Load) error {
+	setUp, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := clients.Start(setUp); err != nil {
+		return err
+	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	if r.beside != "" {
+		beside.Go(func() { c.Log.Expect(r.beside, func() error { return r.runBeside(c) }) })
+	}
+	harm, cancel := context.WithTimeout(ctx, r.length)
+	defer cancel()
+	c.Harm(harm, workers, r.faults, r.seed)
+	clients.StopWriting()
+	c.Settle()
+	clients.Audit()
+	if r.addrs == nil && r.beside == "" { // the setting is the whole cluster's, so nobody else may be using it
+		if err := c.Configure("--run-retention", record.MaxAge.String()); err != nil {
+			return err
+		}
+		time.Sleep(time.Second) // for every partition to hear of it
+		clients.WatchRunsGo()
+	}
+	return nil
+}
+
+func (r *run) runBeside(c *rig.Cluster) error {
+	cmd := exec.Command("sh", "-c", r.beside)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), c.Env()...), os.Stderr, os.Stderr
+	return cmd.Run()
+}
+
+// restore founds a cluster on this machine from one of the run's backups, if it has any, and audits that.
+func (r *run) restore(ctx context.Context, log *record.Log) error {
+	ops, err := record.Load(r.dir)
+	ops = slices.DeleteFunc(ops, func(op *record.Op) bool {
+		return op.Kind != record.Fault || op.Name != record.Backup || op.Outcome != record.OK
+	})
+	if err != nil || len(ops) == 0 {
+		return err
+	}
+	folder := ops[rand.New(rand.NewPCG(r.seed, 0)).IntN(len(ops))].Value
+	cluster, err := r.newCluster(filepath.Join(r.dir, record.RestoredDir))
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop(false)
+	if !log.Expect("a backup can be restored", func() error {
+		return errors.Join(cluster.Start(rig.Shape{Nodes: 3}), cluster.Found("restore", folder))
+	}) {
+		return nil
+	}
+	log.Note(record.Op{Kind: record.Fault, Name: record.Restore, Value: folder, Outcome: record.OK})
+	return r.withClients(ctx, cluster, func(_ context.Context, _ *rig.Cluster, _ rig.Workers, clients *load.Load) error {
+		clients.Audit()
+		return nil
+	})
+}
