@@ -493,7 +493,8 @@ with a state of its own, in four cases of six.
 **Found by** reading. The views remembered only the last leap of their counter, so a watch that had seen changes from before the first was not told that they were lost. One
 command is enough for two leaps, where the new half of a split is made from its heir's fork.
 
-**Fixed** by keeping the start of the first. `TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed`.
+**Fixed** by keeping every leap. We first kept one range over all of them, and a second recovery that lost nothing then ended every watch.
+`TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed`.
 
 ## A repeated recovery changed its heir
 

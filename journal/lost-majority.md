@@ -44,7 +44,7 @@ heir's log, or from a second fork.
 | an outcome for a step that home has lost | It pauses the run. It used to be a bug. |
 | parents | They follow their children again, which is always answered. |
 | workers' leases | Void at once, and their runs are freed a full length later. |
-| watches | A position in the gap is `truncated`, and after a second recovery so is any since the first. |
+| watches | A position in the gap is `truncated`. |
 | stored replies | They are lost with their effects, so a retry rightly applies again. |
 | permits | Gates count afresh, and asks are repeated. |
 | stream offsets | **Reused.** They could leap only by breaking the promise of no gaps. |

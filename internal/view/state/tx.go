@@ -157,15 +157,20 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 
 // Leap passes over numbers that lost entries may have given out.
 func (tx *Tx) Leap(by uint64) {
-	if tx.head.LeaptTo == 0 {
-		tx.head.LeaptFrom = tx.head.Counter
-	}
+	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	tx.head.Counter += by
-	tx.head.LeaptTo = tx.head.Counter
+	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
 }
 
-// Lost is true of every number that a Leap has passed over, and to keep that simple, of those between two leaps.
-func (tx *Tx) Lost(number uint64) bool { return tx.head.LeaptFrom < number && number < tx.head.LeaptTo }
+// Lost tells whether a number is one that a Leap has passed over.
+func (tx *Tx) Lost(number uint64) bool {
+	for i, from := range tx.head.LeaptFrom {
+		if from < number && number < tx.head.LeaptTo[i] {
+			return true
+		}
+	}
+	return false
+}
 
 // Atomically keeps fn's writes only if it succeeds.
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {

@@ -362,9 +362,9 @@ type Head struct {
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
-	// The counter leapt from the one at the first recovery, and to the other at the last.
-	LeaptFrom uint64 `protobuf:"varint,20,opt,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
-	LeaptTo   uint64 `protobuf:"varint,21,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
+	// At each recovery, the counter leapt from the one to the other.
+	LeaptFrom []uint64 `protobuf:"varint,20,rep,packed,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
+	LeaptTo   []uint64 `protobuf:"varint,21,rep,packed,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	// That of the last entry.
 	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -464,18 +464,18 @@ func (x *Head) GetLimited() bool {
 	return false
 }
 
-func (x *Head) GetLeaptFrom() uint64 {
+func (x *Head) GetLeaptFrom() []uint64 {
 	if x != nil {
 		return x.LeaptFrom
 	}
-	return 0
+	return nil
 }
 
-func (x *Head) GetLeaptTo() uint64 {
+func (x *Head) GetLeaptTo() []uint64 {
 	if x != nil {
 		return x.LeaptTo
 	}
-	return 0
+	return nil
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -892,8 +892,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\alimited\x18\n" +
 	" \x01(\bR\alimited\x12\x1d\n" +
 	"\n" +
-	"leapt_from\x18\x14 \x01(\x04R\tleaptFrom\x12\x19\n" +
-	"\bleapt_to\x18\x15 \x01(\x04R\aleaptTo\x12\x16\n" +
+	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
+	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +
 	"\x06format\x18\t \x01(\rR\x06format\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +

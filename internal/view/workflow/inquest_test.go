@@ -215,10 +215,10 @@ func TestAWatchIsToldOfALossThatAnotherRecoveryHasFollowed(t *testing.T) {
 	recoverHome := c.survivor(home)
 	lost := c.do(&api.Put{Key: key}).GetPut().Version
 	recoverHome()
+	kept := c.do(&api.Put{Key: key}).GetPut().Version
 	c.survivor(home)()
-	offset := c.ask(&api.Changes{Key: key}).GetChanges().Position
 	c.refused(c.ask(&api.Changes{Key: key, After: &lost}), api.Code_CODE_TRUNCATED)
-	c.ok(c.ask(&api.Changes{Key: key, After: &offset}))
+	c.ok(c.ask(&api.Changes{Key: key, After: &kept}))
 }
 
 // Whichever partition loses whichever of the messages, all work is handed out in the end, and the limit then holds again.
