@@ -5,10 +5,11 @@ import { once } from "node:events";
 import { connect as dial, createServer, type AddressInfo, type Socket } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
-import { bytes, keys, workflow, type KeelsonError, type Tx } from "keelson";
-import { Halt, Room } from "../src/async.js";
-import { parseAddr } from "../src/driver/link.js";
-import { open, serve } from "./fixture.js";
+import { keys, workflow, type Tx } from "keelson";
+import { Halt, ignore, Room } from "../src/async.js";
+import type { Call } from "../src/driver/frames.js";
+import { Link, parseAddr } from "../src/driver/link.js";
+import { serve } from "./fixture.js";
 
 /** A way to the cluster that can stop reading what the client sends, while it keeps pinging. */
 async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
@@ -16,7 +17,7 @@ async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
   const server = createServer((near) => {
     const far = dial(parseAddr(process.env.KEELSON_ADDR!));
     pairs.push([near, far]);
-    for (const socket of [near, far]) socket.on("error", () => {});
+    for (const socket of [near, far]) socket.on("error", ignore);
     near.pipe(far).pipe(near);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -25,19 +26,19 @@ async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
 }
 
 describe("a connection", () => {
-  test("does not pile up abandoned requests for a node that reads none", async (t) => {
+  test("holds calls back from a node that reads none, so that they can still be given up", async (t) => {
     const way = await clog(t);
-    const [client, blobs, large] = [await open(t, { addr: way.addr }), keys("", bytes), new Uint8Array(1 << 20)];
+    const link = await Link.open(way.addr, {}, t.signal);
+    t.after(() => link.close());
     way.stop();
-    let written = 0;
-    for (let i = 0; i < 100; i++) {
-      const stop = new AbortController();
-      const put = blobs.put(client, "k", large, stop).catch((error: KeelsonError) => void (error.outcomeUnknown && written++));
+    const [unsent, body] = [new Map<number, Call>(), new Uint8Array(1 << 20)];
+    link.serve(unsent, ignore, ignore);
+    for (let tag = 1; tag <= 100; tag++) {
+      unsent.set(tag, { kind: "command", slot: 0, body });
+      link.wake();
       await setImmediate();
-      stop.abort();
-      await put;
     }
-    assert.ok(written < 50, `${written} MiB were left to the socket`);
+    assert.ok(unsent.size > 50 && unsent.size < 100, `${unsent.size} of 100 MiB were held back`);
   });
 
   test("lets those behind a request that gives up have its place in line", async () => {
