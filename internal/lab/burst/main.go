@@ -42,6 +42,7 @@ var (
 	rate           = flag.Float64("rate", 0, "likewise")
 	keyConcurrency = flag.Uint("key-concurrency", 0, "the limit for each shipper")
 	keyRate        = flag.Float64("key-rate", 0, "likewise")
+	late           = flag.Bool("late", false, "set the limits only once the burst has been pushed")
 
 	orders = keelson.NewQueue[order]("orders")
 	haul   = keelson.NewWorkflow[order, struct{}]("haul")
@@ -82,15 +83,22 @@ func run(ctx context.Context) (err error) {
 		}
 		defer (*c).Close()
 	}
-	if err := setLimits(ctx, operator); err != nil {
-		return err
+	if !*late {
+		if err := setLimits(ctx, operator); err != nil {
+			return err
+		}
 	}
 
 	t, cpu := newTally(*burst), nodes.Usage().CPU
 	all, ctx := errgroup.WithContext(ctx)
 	workCtx, stopWork := context.WithCancel(ctx)
 	all.Go(func() error { return work(workCtx, working, t) })
-	all.Go(func() error { return pushBurst(ctx, bursting) })
+	all.Go(func() error {
+		if err := pushBurst(ctx, bursting); err != nil || !*late {
+			return err
+		}
+		return setLimits(ctx, operator)
+	})
 	all.Go(func() error {
 		defer stopWork()
 		pushed, err := pushTrickle(ctx, trickling, t.burstDone)
