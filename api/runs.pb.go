@@ -1125,7 +1125,7 @@ type RunInfo struct {
 	CancelRequested bool   `protobuf:"varint,11,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	// The name of the worker that holds it.
 	Worker string `protobuf:"bytes,12,opt,name=worker,proto3" json:"worker,omitempty"`
-	// Whether any live worker serves its workflow.
+	// Whether any live worker serves its workflow. One that dies while it is idle counts for up to 33 s more.
 	Served      bool   `protobuf:"varint,13,opt,name=served,proto3" json:"served,omitempty"`
 	ParentRunId string `protobuf:"bytes,14,opt,name=parent_run_id,json=parentRunId,proto3" json:"parent_run_id,omitempty"`
 	// How often it has continued as new.
@@ -1698,7 +1698,7 @@ type CountRunsResult_Entry struct {
 	Paused   uint64                 `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Those of the others that are backing off after a panic, or repeating a step that has failed.
 	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
-	// Whether any live worker serves it.
+	// Whether any live worker serves it. One that dies while it is idle counts for up to 33 s more.
 	Served bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
 	// Those of the failing ones that have failed five times in a row.
 	Stuck uint64 `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`

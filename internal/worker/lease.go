@@ -30,6 +30,9 @@ type lease struct {
 	// The partition had the slots from slot to below slotEnd when the lease was opened. That is its own
 	// word, since the worker's layout may be ahead of it.
 	slot, slotEnd uint32
+	// early says that it was meant for the upper half of a split that has yet to happen. Only a renewal
+	// will tell when that half needs a lease of its own, so this one never dozes.
+	early bool
 	// split is closed once it is known to have fewer.
 	split     chan struct{}
 	noteSplit sync.Once
@@ -69,6 +72,7 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 		return nil, false, err
 	}
 	l.id, l.slot, l.slotEnd = result.GetLease(), result.GetSlot(), result.GetSlotEnd()
+	l.early = l.slot != slot
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
 }
@@ -153,9 +157,9 @@ const leaseSlack = 50 * time.Millisecond
 
 func (l *lease) keepRenewing(canSpare func() bool) error {
 	for idle := dozeAfter; ; { // It counts renewals, and a lease is opened dozing.
-		l.awaitRenewal(idle >= dozeAfter)
+		l.awaitRenewal(idle >= dozeAfter && !l.early)
 		claimed, empty := l.claimed.Swap(0), isClosed(l.runs.none())
-		if idle++; claimed > 0 || !empty {
+		if idle++; claimed > 0 || !empty || l.early {
 			idle = 0
 		}
 		renew := &api.Renew{Lease: l.id, Spare: claimed < busyRuns && empty && !isClosed(l.split) && canSpare()}

@@ -77,16 +77,20 @@ func work(t *testing.T, d *driver.Driver) (begun *atomic.Int64) {
 	return begun
 }
 
+func aheadOfASplit(cluster *nodetest.Cluster) *api.Layout {
+	ahead := proto.CloneOf(cluster.Layout)
+	ahead.Version += 1000
+	ahead.Partitions[0].SlotEnd = api.Slots / 2
+	ahead.Partitions = slices.Insert(ahead.Partitions, 1, &api.Partition{Id: 2, Parent: 1, Slot: api.Slots / 2, SlotEnd: api.Slots})
+	return ahead
+}
+
 // The worker has heard of the split from a node that has since failed, and means the lease for the new
 // half. But it takes runs of both, and must be renewed in both.
 func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := nodetest.Start(t, nodetest.Options{}), t.Context()
-	ahead := proto.CloneOf(cluster.Layout)
-	ahead.Version += 1000
-	ahead.Partitions[0].SlotEnd = api.Slots / 2
-	ahead.Partitions = slices.Insert(ahead.Partitions, 1, &api.Partition{Id: 2, Parent: 1, Slot: api.Slots / 2, SlotEnd: api.Slots})
-	d := connect(t, cluster, ahead, func(*api.Command) {})
+	d := connect(t, cluster, aheadOfASplit(cluster), func(*api.Command) {})
 	begun := work(t, d)
 	start := func(start *api.Start) {
 		_, err := d.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Start{Start: start}}}})
@@ -106,6 +110,23 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	want(t, "runs that were begun", begun.Load(), runs)
 }
 
+// Nothing but its renewals tells the worker when the new half has come to be, and has nobody.
+func TestALeaseThatIsOpenedAheadOfASplitDoesNotDoze(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	var dozes sync.Map
+	var dozing, awake atomic.Int64
+	work(t, connect(t, cluster, aheadOfASplit(cluster), func(cmd *api.Command) {
+		if renew := cmd.Effects[0].GetRenew(); renew.GetLease() != 0 && renew.DozeMs == 0 {
+			awake.Add(1)
+		} else if _, again := dozes.LoadOrStore(renew.GetLease(), true); renew.GetLease() != 0 && !again {
+			dozing.Add(1)
+		}
+	}))
+	cluster.Await("renewals", func() bool { return awake.Load() > 0 || dozing.Load() == 2 })
+	want(t, "both leases doze", dozing.Load() == 2, false)
+}
+
 // If the new half ended it, the old one would go on giving runs to its waiting claims, which nobody reads.
 func TestALeaseIsNeverCalledSpareInTheNewHalf(t *testing.T) {
 	t.Parallel()
@@ -113,7 +134,7 @@ func TestALeaseIsNeverCalledSpareInTheNewHalf(t *testing.T) {
 	first := cluster.Layout.Partitions[0]
 	var inherited atomic.Uint64
 	var inNewHalf atomic.Pointer[api.Renew]
-	work(t, connect(t, cluster, cluster.Layout, func(cmd *api.Command) {
+	d := connect(t, cluster, cluster.Layout, func(cmd *api.Command) {
 		switch renew := cmd.Effects[0].GetRenew(); {
 		case renew.GetLease() == 0:
 		case cmd.Slot == first.Slot && renew.Spare:
@@ -121,9 +142,19 @@ func TestALeaseIsNeverCalledSpareInTheNewHalf(t *testing.T) {
 		case cmd.Slot == (first.Slot+first.SlotEnd)/2 && renew.Lease == inherited.Load():
 			inNewHalf.CompareAndSwap(nil, renew)
 		}
-	}))
+	})
+	work(t, d)
+	rouse := func(id string) { // with a run in the lower half
+		for api.NameSlot(api.DefaultNamespace, id) >= first.SlotEnd/2 {
+			id += "+"
+		}
+		_, err := d.Do(t.Context(), &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Start{Start: &api.Start{RunId: id, Workflow: "end"}}}}})
+		check(t, err)
+	}
+	rouse("before")
 	cluster.Await("a spare lease", func() bool { return inherited.Load() != 0 })
 	cluster.Split(first.Id)
+	rouse("after")
 	cluster.Await("its renewal in the new half", func() bool { return inNewHalf.Load() != nil })
 	want(t, "spare", inNewHalf.Load().Spare, false)
 }

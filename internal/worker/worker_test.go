@@ -382,3 +382,30 @@ func TestResumedRunWaitsForTheWorkerThatItWasTakenFrom(t *testing.T) {
 	close(resumed)
 	want(t, "result", s.await(id), "paid")
 }
+
+// A stall of a second may rightly cost a roused lease, so the test is content with one try of three.
+func TestARunThatRousesADozingLeaseStaysWithItsWorker(t *testing.T) {
+	t.Parallel()
+	cluster := newSite(t)
+	for try := range 3 {
+		s := cluster.in(t, fmt.Sprint("try", try))
+		var activations atomic.Int64
+		s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, input string) (string, error) {
+			if input == "clock" {
+				return "", nil
+			}
+			activations.Add(1)
+			return keelson.Call(run, "slow", func(ctx context.Context, _ string) (string, error) {
+				return flow.Await(ctx, s.client, s.name("clock", 1))
+			})
+		})
+		// The run comes after the lease's own end, and its call outlasts what a claim leaves of a doze.
+		for id, delay := range map[string]time.Duration{"late": 4 * time.Second, "clock": 6 * time.Second} {
+			check(t, flow.Start(s.client.With(t.Context()), s.name(id, 1), id, keelson.StartOptions{Delay: delay}).Err())
+		}
+		if s.await(s.name("late", 1)); activations.Load() == 1 {
+			return
+		}
+	}
+	t.Fatal("each time, the run was claimed anew")
+}

@@ -3,7 +3,19 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { describe, test } from "node:test";
-import { checkHistory, type Failure, keys, PermanentError, queue, runWorker, signal, streams, workflow, type Run } from "keelson";
+import {
+  checkHistory,
+  type Client,
+  type Failure,
+  keys,
+  PermanentError,
+  queue,
+  runWorker,
+  signal,
+  streams,
+  workflow,
+  type Run,
+} from "keelson";
 import { eventually, open, serve, until } from "./fixture.js";
 
 const counts = keys<number>("");
@@ -28,6 +40,24 @@ describe("a workflow", { concurrency: true }, () => {
     await go.send(client, "r", undefined);
     await greedy.result(client, "r");
     assert.match(seen.join(" "), /^top top (top )*finally( top finally)*$/);
+  });
+
+  test("stays with a worker whose lease it has roused", async (t) => {
+    const clock = workflow("clock", async () => {});
+    // A stall of a second may rightly cost a roused lease, so the test is content with one try of three.
+    for (let tries = 1, activations = 0; activations !== 1; tries++) {
+      assert.ok(tries <= 3, "each time, the run was claimed anew");
+      activations = 0;
+      const late = workflow("late", async (run) => {
+        activations++;
+        await run.call("slow", () => clock.result(client, "{r}clock"));
+      });
+      const client: Client = await serve(t, [clock, late]);
+      // The run comes after the last renewal has run out, and its call outlasts what a claim leaves of a doze.
+      await late.start(client, "r", undefined, { delayMs: 9000 });
+      await clock.start(client, "{r}clock", undefined, { delayMs: 11_000 });
+      await late.result(client, "r");
+    }
   });
 
   test("cannot catch its fencing", async (t) => {

@@ -7,6 +7,10 @@ import type { Step } from "./step.js";
 /** How long the runs of a dead or frozen worker stay with it. */
 export const LEASE_MS = 3000;
 export const RENEW_EVERY_MS = 1000;
+/** A lease that has had no run for so many renewals dozes, and is renewed only as often as its claims end. */
+export const DOZE_AFTER = 5;
+/** How long after those renewals the claims end, so that the partition is still awake, and has seen them waiting. */
+export const CLAIM_LAG_MS = 100;
 /** Covers clocks that run at different rates, and log time's rounding. */
 export const LEASE_SLACK_MS = 50;
 /** More than one, so that a claim still waits at the leader while another's answer is on its way. */

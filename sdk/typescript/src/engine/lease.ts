@@ -1,11 +1,21 @@
 import { Bell, childOf, ignore, onAbort, sleep, within } from "../async.js";
 import type { EffectInit } from "../driver/driver.js";
-import { MAX_WAIT_MS } from "../driver/limits.js";
+import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { isRetryable, KeelsonError } from "../errors.js";
 import { refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Activation, RenewResult } from "../gen/api/workers_pb.js";
-import { CLAIM_LIMIT, LEASE_MS, LEASE_SLACK_MS, PARKED_CLAIMS, RENEW_EVERY_MS, STOP_GRACE_MS, type Config } from "./config.js";
+import {
+  CLAIM_LAG_MS,
+  CLAIM_LIMIT,
+  DOZE_AFTER,
+  LEASE_MS,
+  LEASE_SLACK_MS,
+  PARKED_CLAIMS,
+  RENEW_EVERY_MS,
+  STOP_GRACE_MS,
+  type Config,
+} from "./config.js";
 import { Execution, HAND_BACK, troubleOf, type Parting } from "./execution.js";
 
 /** Whether a refusal means that the worker does not hold the run. */
@@ -26,6 +36,7 @@ export function isFinal({ code, outcomeUnknown }: Refusal): boolean {
  * - While a lease lives, nobody else can take its runs. So each run that was claimed under it is finished or yielded, even one
  *   that is said to be lost. If the worker cannot be sure of that, it ends the lease.
  * - The lease ends here before the partition is told so.
+ * - An idle lease dozes. The worker counts none of that time, so the next run that it claims waits for a renewal.
  * - If the partition is split, both halves have the lease, and a renewal counts once both have granted it. The lease then claims
  *   no more, and ends with its last run.
  */
@@ -38,6 +49,12 @@ export class Lease {
   readonly #runs = new Set<Execution>();
   /** Rings when a run has left, or has lent its credit. */
   readonly #freed = new Bell();
+  /** Rings when a claim has brought runs, which ends a doze. */
+  readonly #roused = new Bell();
+  /** Renewals since it last had a run. */
+  #idle = 0;
+  /** False if it was asked for in the middle of its partition. Then only a renewal tells when a split has taken that slot. */
+  #mayDoze = false;
   #id = 0n;
   /** The partition's slots when the lease was opened. That is its own word, since the worker's layout may be ahead of it. */
   #slot: number;
@@ -54,6 +71,7 @@ export class Lease {
     const lease = new Lease(config, slot);
     const opened = await lease.#renew({ worker: config.name, workflows: [...config.handlers.keys()].sort() }, config.stopping);
     [lease.#id, lease.#slot, lease.#slotEnd] = [opened.lease, opened.slot, opened.slotEnd];
+    lease.#mayDoze = opened.slot === slot;
     return lease;
   }
 
@@ -118,14 +136,22 @@ export class Lease {
   }
 
   async #keepRenewing(): Promise<never> {
-    for (const { signal } = this.#life; ; await this.#renew({}, signal)) {
-      await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
+    for (const { signal } = this.#life; ;) {
+      if (this.#idle >= DOZE_AFTER) await within(this.#untilMoment(0), signal, (limit) => this.#roused.next(limit));
+      else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
+      this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
+      await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
     }
   }
 
-  async #renew(opening: { worker?: string; workflows?: string[] }, signal: AbortSignal): Promise<RenewResult> {
+  /** Each partition has its own moment on the wall clock, so that all its idle workers wake it at once. */
+  #untilMoment(lagMs: number): number {
+    return MAX_WAIT_MS - ((Date.now() - lagMs + Math.floor((MAX_WAIT_MS * this.#slot) / SLOTS)) % MAX_WAIT_MS);
+  }
+
+  async #renew(rest: { worker?: string; workflows?: string[]; dozeMs?: bigint }, signal: AbortSignal): Promise<RenewResult> {
     const sent = performance.now();
-    const result = await this.#tellAll({ ...opening, leaseMs: BigInt(LEASE_MS) }, signal);
+    const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
     this.changed.ring();
     return result;
@@ -150,7 +176,7 @@ export class Lease {
       const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), CLAIM_LIMIT);
       this.#credit -= limit;
       const claim = { case: "claim", value: { lease: this.#id, sources, limit } } as const;
-      const result = await driver.applyOne(claim, { slot: this.#slot, waitMs: MAX_WAIT_MS }, this.#life.signal);
+      const result = await driver.applyOne(claim, { slot: this.#slot, waitMs: this.#untilMoment(CLAIM_LAG_MS) }, this.#life.signal);
       const activations = result.case === "claim" && !this.#life.signal.aborted ? result.value.runs : [];
       this.#free(limit - activations.length);
       for (const activation of activations) this.#execute(activation);
@@ -162,6 +188,8 @@ export class Lease {
       void this.#release(run, parting).then(() => (this.#runs.delete(run), this.#free(1)));
     });
     this.#runs.add(run);
+    this.#idle = 0;
+    this.#roused.ring();
     void run.play(this.config.handlers.get(activation.workflow)!);
   }
 

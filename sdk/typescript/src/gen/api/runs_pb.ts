@@ -606,7 +606,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   worker: string;
 
   /**
-   * Whether any live worker serves its workflow.
+   * Whether any live worker serves its workflow. One that dies while it is idle counts for up to 33 s more.
    *
    * @generated from field: bool served = 13;
    */
@@ -863,7 +863,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
   failing: bigint;
 
   /**
-   * Whether any live worker serves it.
+   * Whether any live worker serves it. One that dies while it is idle counts for up to 33 s more.
    *
    * @generated from field: bool served = 7;
    */
