@@ -20,10 +20,6 @@ x-node: &node
   tmpfs: ["/run/keelson:uid=65532,gid=65532,mode=0700"]
   restart: on-failure # A node that has been removed ends with status 0.
   stop_grace_period: 30s
-  ulimits: {nofile: 65536}
-  healthcheck:
-    test: [CMD, curl, --fail, --silent, --cacert, /etc/keelson/certs/ca.crt, "https://localhost:7420/readyz"]
-    interval: 5s
 
 # Each node sees only its own folder of the certificates, and so not the CA's key.
 x-certs: &certs {type: volume, source: certs, target: /etc/keelson/certs, read_only: true}
@@ -31,17 +27,14 @@ x-certs: &certs {type: volume, source: certs, target: /etc/keelson/certs, read_o
 services:
   db1:
     <<: *node
-    environment: {KEELSON_ADVERTISE: "db1:7420"}
     ports: ["127.0.0.1:7421:7420"]
     volumes: ["db1:/var/lib/keelson", {<<: *certs, volume: {subpath: db1}}]
   db2:
     <<: *node
-    environment: {KEELSON_ADVERTISE: "db2:7420"}
     ports: ["127.0.0.1:7422:7420"]
     volumes: ["db2:/var/lib/keelson", {<<: *certs, volume: {subpath: db2}}]
   db3:
     <<: *node
-    environment: {KEELSON_ADVERTISE: "db3:7420"}
     ports: ["127.0.0.1:7423:7420"]
     volumes: ["db3:/var/lib/keelson", {<<: *certs, volume: {subpath: db3}}]
 

@@ -21,6 +21,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [how a layout spreads](layouts.md) ·
 [placement](placement.md) ·
 [backups](backups.md) ·
+[metrics, readiness and logs](monitoring.md) ·
 [many partitions](many-partitions.md) ·
 [10,000 nodes](ten-thousand-nodes.md), on paper
 
@@ -43,7 +44,8 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [steps across partitions](steps-across-partitions.md) ·
 [fencing](fencing.md) ·
 [timers](timers.md) ·
-[the worker](worker.md)
+[the worker](worker.md) ·
+[traces](traces.md)
 
 **Checking**
 [every bug, and how it was found](bugs.md) ·

@@ -515,3 +515,23 @@ finished chose the other, and whatever the first acknowledged between its answer
 - An operator's connection outlived the certificate. `TestAnOperatorsConnectionsEndWithTheCertificate`.
 - Other users of a machine could read replicas, and own a witness. `TestOtherUsersCanEnterNothingInTheDataFolder`, `TestRefusesAnotherUsersFile`.
 - A claim under the number of another request made a view panic, which a node caught and logged. `TestAClaimUnderAnotherRequestsNumberGetsThatOnesReply`.
+
+## Three addresses founded a cluster with one copy of everything
+
+**Found by** reading the help while following docs/operations.md. With three nodes in `KEELSON_ADDR` and no `--nodes`, `keelson cluster init` and
+`keelson restore` used only the first that answered, and so chose one replica. The other two would then join by themselves, and the status would show three nodes that are up.
+
+**Fixed** by founding on every address that is given, and `init` now prints the number of replicas. `cluster.txtar` shows that all addresses are passed on.
+
+## The worst outage raised only warnings
+
+**Found by** reading the alert rules. `KeelsonNoLeader` looks at replicas' series, and a node that is down has none. So it fired when a partition had lost
+most of its nodes, and not when it had lost all. With the whole cluster down there was no critical alert.
+
+**Fixed** by `KeelsonClusterDown`, and by `KeelsonPartitionsMissing`, which compares the partitions that report with the number in the layout. Both are in `alerts_test.yml`.
+
+## gRPC's health check said SERVING without a majority
+
+It only asked whether the node had a cluster, so a balancer would go on sending requests to a node that was cut off.
+
+**Fixed:** it says `NOT_SERVING` while none of the node's replicas knows a leader. `TestHealthIsNotServingWithoutAMajority`.

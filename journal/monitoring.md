@@ -51,7 +51,7 @@ That shows only that the cost is below the noise. In the nodes' profiles of two 
 counters. That leaves out what their garbage costs the collector.
 
 With `peak.json` and up to 419,000 runs in the partition, 1,665 scrapes took 1.6 ms at p50 and 4.5 at p99. Their turns on the loop took under 10 µs at p50, 0.2 ms at p99, and 1.9 ms
-at worst. ABTEXT
+at worst.
 
 An idle node has 36.4 to 38.6 MiB before and 36.8 to 39.1 after (three of each, on the Xeon). Scraped each second it has 43, and uses 0.45% of a core more.
 
@@ -62,6 +62,8 @@ Kubernetes uses one probe for two things: whether a rolling restart may go on, a
 - *Ready once it listens* lets a restart take the second replica of a partition while the first is still catching up.
 - *Ready while all its replicas have leaders* takes the last node of a partition that has lost its majority out of service, though it is a gateway to all the others.
 - **Ready once it has caught up, and from then on.** So it does not protect a restart that begins while the cluster is already short of a replica. `keelson cluster wait` does.
+
+gRPC's health check has only the second use, so it is taken back while *none* of a node's replicas knows a leader. One partition's loss does not do that, unless it is the node's only one.
 
 A follower cannot tell by itself that it has caught up, since a heartbeat names no commit beyond what that follower holds. So the node asks its leaders, by the rule
 that `keelson cluster wait` uses. It asks only when it is probed, so a thousand nodes that nobody probes pay nothing. The first version gave up with the probe, after 0.8 s. Two rounds of

@@ -10,6 +10,23 @@ groups:
           summary: "{{ $labels.instance }} does not answer"
           runbook: docs/monitoring.md#keelsonnodedown
 
+      # A node that is down has no series, so the other alerts are blind to what only such nodes hold.
+      - alert: KeelsonClusterDown
+        expr: max by (job) (up{job=~"keelson.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers"
+          runbook: docs/monitoring.md#keelsonclusterdown
+
+      - alert: KeelsonPartitionsMissing
+        expr: max by (job) (keelson_partitions) - (count by (job) (max by (job, partition) (keelson_replica_leads)) or 0 * max by (job) (keelson_partitions)) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no replica on a node that answers"
+          runbook: docs/monitoring.md#keelsonpartitionsmissing
+
       - alert: KeelsonNodeNotReady
         expr: keelson_ready == 0
         for: 15m

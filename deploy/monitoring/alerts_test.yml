@@ -12,6 +12,31 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'up{instance="a",job="keelson-bad"}', values: 0x30}
+      - {series: 'up{instance="a",job="keelson-good"}', values: 0x30}
+      - {series: 'up{instance="b",job="keelson-good"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonClusterDown",job="keelson-bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelson_partitions{job="bad"}', values: 2x30}
+      - {series: 'keelson_replica_leads{job="bad",partition="0"}', values: 1x30}
+      - {series: 'keelson_partitions{job="worse"}', values: 2x30}
+      - {series: 'keelson_partitions{job="good"}', values: 2x30}
+      - {series: 'keelson_replica_leads{job="good",partition="0"}', values: 1x30}
+      - {series: 'keelson_replica_leads{job="good",partition="1"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelsonPartitionsMissing",job="bad"}', value: 1}
+          - {labels: '{alertname="KeelsonPartitionsMissing",job="worse"}', value: 1}
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_ready{instance="bad"}', values: 0x30}
       - {series: 'keelson_ready{instance="good"}', values: 0x10 1x19}
     promql_expr_test:

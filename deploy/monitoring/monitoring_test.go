@@ -158,7 +158,8 @@ func TestPrometheusScrapesASecuredCluster(t *testing.T) {
 
 	// Counters may miss an entry if a busy machine makes a lead move.
 	for _, fact := range []string{
-		`sum(up) == 3`, `sum(keelson_ready) == 3`, `sum(keelson_replica_leads) == 3`, `sum(keelson_replica_role{role="follower"}) == 6`,
+		`sum(up) == 3`, `sum(keelson_ready) == 3`, `min(keelson_partitions) == 3`, `sum(keelson_replica_leads) == 3`,
+		`sum(keelson_replica_role{role="follower"}) == 6`,
 		`sum(keelson_runs_started_total) > 0 <= 8`, `sum(keelson_steps_total) > 0 <= 10`,
 		`sum(keelson_runs_ended_total{status=~"completed|failed"}) > 0 <= 3`,
 		`sum(keelson_runs{workflow="errand"}) == 4`, `sum(keelson_runs_failing) == 2`, `sum(keelson_runs_stuck) == 1`,

@@ -65,11 +65,9 @@ func (g *globals) restoreCommand() *cobra.Command {
 	var nodes []string
 	var replicas uint32
 	cmd := g.bareVerb("restore FOLDER", cobra.ExactArgs(1), "Found a new cluster from a backup, on running, empty nodes",
-		"  keelson restore /backups/monday --nodes db1:7420,db2:7420,db3:7420",
+		"  keelson restore /backups/monday --addr db1:7420,db2:7420,db3:7420",
 		func(s *session, args []string) error {
-			if len(nodes) > 0 && !s.cmd.Flags().Changed("addr") {
-				s.addr = nodes[0]
-			}
+			nodes = s.founders(nodes)
 			job, err := s.backupJob(args[0])
 			if err != nil {
 				return err
@@ -91,7 +89,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
 is verified before anything is sent. If the command is interrupted, run it again.`
-	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, "every node, by the address that it advertises (default: only the one at --addr)")
+	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default: as before, given enough nodes)")
 	return cmd
 }

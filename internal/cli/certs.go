@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"keelson.dev/keelson/internal/trust"
 )
 
-const nodeNames = `A NODE is the host that it advertises, or several of its names and addresses with commas between them.
+const nodeNames = `A NODE is the host that it will advertise, and then any other names and addresses, with commas between them.
 Copy its folder to its machine, and start it with --certs. Nothing is ever overwritten.`
 
 // certsFlags are those of both verbs.
@@ -65,8 +66,11 @@ func (f *certsFlags) issue(s *session, open func(dir string) (*trust.Authority, 
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(s.out, "%s: for %s, until %s\n", dir, choose(h.Role == trust.Node, "the node "+strings.Join(h.Names, ", "), "an operator"),
-			time.Now().Add(f.lifetime).Format(time.DateOnly))
+		holder, until := choose(h.Role == trust.Node, "the node "+strings.Join(h.Names, ", "), "an operator"), time.Now().Add(f.lifetime).Format(time.DateOnly)
+		issued := &structpb.Struct{Fields: map[string]*structpb.Value{"dir": structpb.NewStringValue(dir), "until": structpb.NewStringValue(until)}}
+		if err := s.print(issued, "%s: for %s, until %s", dir, holder, until); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -81,21 +81,33 @@ func callAny[Service, Request, Response any](
 func (g *globals) clusterInit() *cobra.Command {
 	var init api.Init
 	cmd := g.bareVerb("init", cobra.NoArgs, "Found a cluster on running, empty nodes",
-		"  keelson cluster init --nodes db1:7420,db2:7420,db3:7420 --partitions 4",
+		"  keelson cluster init --addr db1:7420,db2:7420,db3:7420 --partitions 4",
 		func(s *session, _ []string) error {
-			if len(init.Addrs) > 0 && !s.cmd.Flags().Changed("addr") {
-				s.addr = init.Addrs[0]
-			}
+			init.Addrs = s.founders(init.Addrs)
 			layout, err := administer(s, apiconnect.ClusterClient.Init, &init)
 			if err != nil {
 				return err
 			}
-			return s.print(layout, "founded %s", summary(layout))
+			return s.print(layout, "founded %s, %s of each", summary(layout), counted(len(layout.Partitions[0].Nodes), "replica"))
 		})
-	cmd.Flags().StringSliceVar(&init.Addrs, "nodes", nil, "every node, by the address that it advertises (default: only the one at --addr)")
+	cmd.Flags().StringSliceVar(&init.Addrs, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&init.Partitions, "partitions", 1, "partitions")
 	cmd.Flags().Uint32Var(&init.Replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default 3, given three nodes)")
 	return cmd
+}
+
+const foundersUsage = "every node, by the address that it advertises (default: those at --addr)"
+
+// founders gives the nodes of a new cluster, and turns to the first unless --addr is given. A lone
+// address is left out: that node knows what it advertises, which need not be what it was called.
+func (s *session) founders(named []string) []string {
+	if addrs := driver.ParseAddrs(s.addr); len(named) == 0 && len(addrs) > 1 {
+		named = addrs
+	}
+	if len(named) > 0 && !s.cmd.Flags().Changed("addr") {
+		s.addr = named[0]
+	}
+	return named
 }
 
 func summary(layout *api.Layout) string {

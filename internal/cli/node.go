@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ or joins the cluster of the nodes in --join. If its address is part of that alre
 that place and rebuilds its replicas from their peers. A node that is removed says so and exits.
 
 On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stopping the next one.`,
-		Example: `  keelson node --dir /var/lib/keelson --certs /etc/keelson/certs --listen 0.0.0.0:7420 --advertise db1:7420 --join db2:7420,db3:7420`,
+		Example: `  keelson node --dir /var/lib/keelson --certs /etc/keelson/certs --listen 0.0.0.0:7420 --join db1:7420,db2:7420,db3:7420`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if err := readEnvironment(cmd.LocalFlags()); err != nil {
@@ -48,6 +49,12 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 			if cfg.Logger, err = logs.New(os.Stderr, format, level); err != nil {
 				return err
 			}
+			defer func() {
+				if err != nil && format == "json" { // The line that says why must not be the one that a collector cannot read.
+					cfg.Logger.Error("the node has failed", "error", err)
+					err = errLogged
+				}
+			}()
 			view.OnBug = func(cause any, stack []byte) {
 				cfg.Logger.Error("a request met a bug in a view, and was refused", "error", cause, "stack", string(stack))
 			}
@@ -74,7 +81,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "the data folder (required)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
-	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default --listen)")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default: --listen, with the certificate's name for 0.0.0.0)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "nodes of the cluster to join, if the folder is empty")
 	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")
@@ -117,17 +124,18 @@ func listenFor(cfg *node.Config, addr string) (net.Listener, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a node needs a data folder: give --dir, or try `keelson dev`")
 	}
-	host, port, err := net.SplitHostPort(addr)
+	host, _, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if cfg.Advertise == "" {
-		if host == "" || net.ParseIP(host).IsUnspecified() {
-			return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)
-		}
-		if port != "0" {
-			cfg.Advertise = addr
-		}
+	if everywhere := host == "" || net.ParseIP(host).IsUnspecified(); everywhere && cfg.Certs != nil {
+		host = cfg.Certs.Own().Subject.CommonName
+	} else if everywhere && cfg.Advertise == "" {
+		return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)
 	}
-	return net.Listen("tcp", addr)
+	listener, err := net.Listen("tcp", addr)
+	if err == nil && cfg.Advertise == "" {
+		cfg.Advertise = net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	}
+	return listener, err
 }

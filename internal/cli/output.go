@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -109,16 +110,33 @@ func listOf[T any](items []T) iter.Seq2[T, error] {
 }
 
 // table lines up columns. Nothing is written before Flush.
-type table struct{ *tabwriter.Writer }
+type table struct {
+	out     io.Writer
+	columns *tabwriter.Writer
+	text    *bytes.Buffer
+}
 
-func newTable(out io.Writer) table { return table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)} }
+func newTable(out io.Writer) table {
+	text := new(bytes.Buffer)
+	return table{out, tabwriter.NewWriter(text, 0, 0, 2, ' ', 0), text}
+}
 
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
 		texts[i] = fmt.Sprint(cell)
 	}
-	_, _ = fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t")) // Flush tells
+	fmt.Fprintln(t.columns, strings.Join(texts, "\t"))
+}
+
+// padding is what empty cells leave at the end of a line.
+var padding = regexp.MustCompile(`(?m) +$`)
+
+func (t table) Flush() error {
+	defer t.text.Reset()
+	_ = t.columns.Flush() // a buffer takes everything
+	_, err := t.out.Write(padding.ReplaceAll(t.text.Bytes(), nil))
+	return err
 }
 
 // printable quotes data that could break a line or steer a terminal.

@@ -4,6 +4,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
@@ -24,6 +26,9 @@ const (
 	exitFailed  = 1
 	exitUnknown = 3
 )
+
+// errLogged fails a command that has said why in its log.
+var errLogged = errors.New("see the log")
 
 const defaultTimeout = 15 * time.Second
 
@@ -41,18 +46,29 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	root := newRoot()
-	err := root.ExecuteContext(ctx)
+	err := newRoot().ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
-	if asJSON, _ := root.PersistentFlags().GetBool("json"); !asJSON || printJSON(os.Stderr, asMessage(err)) != nil {
+	if errors.Is(err, errLogged) {
+		return exitFailed
+	}
+	if !wantsJSON(os.Args[1:]) || printJSON(os.Stderr, asMessage(err)) != nil {
 		fmt.Fprintln(os.Stderr, "keelson:", err)
 	}
 	if driver.Refusal(err).GetOutcomeUnknown() {
 		return exitUnknown
 	}
 	return exitFailed
+}
+
+// wantsJSON reads the arguments anew, since the command's own reading ends at the first mistake.
+func wantsJSON(args []string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	flags.BoolP("help", "h", false, "") // or the set would print its own
+	asJSON := flags.Bool("json", false, "")
+	return flags.Parse(args) == nil && *asJSON
 }
 
 // asMessage is the refusal in err, with err's whole text. An error of the command's own has no code.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/grpchealth"
 	"golang.org/x/sync/singleflight"
 
 	"keelson.dev/keelson/api"
@@ -94,6 +95,28 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
 // a restart would mend neither a lost majority nor a slow disk.
 func serveLive(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
+}
+
+// health tells a gRPC client whether to send its requests here. Unlike readiness it is taken back,
+// while none of the node's partitions has a leader: then the node is cut off, or its peers are down.
+type health struct{ *Node }
+
+func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	status, _, _ := h.readiness.looking.Do("health", func() (any, error) {
+		if h.Layout() == nil || h.stopping.Load() || !h.hearsLeader() {
+			return grpchealth.StatusNotServing, nil
+		}
+		return grpchealth.StatusServing, nil
+	})
+	return &grpchealth.CheckResponse{Status: status.(grpchealth.Status)}, nil
+}
+
+// hearsLeader is also true of a node without replicas, which has no way to tell.
+func (n *Node) hearsLeader() bool {
+	ctx, cancel := context.WithTimeout(n.ctx, probeTime)
+	defer cancel()
+	status, _ := clusterService{n}.LocalStatus(ctx, &api.Empty{}) // it never fails
+	return len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Leader != 0 })
 }
 
 // refuse turns a request away at the door.

@@ -89,6 +89,31 @@ func TestReadyMeansThatTheNodeHasCaughtUpOnce(t *testing.T) {
 	}
 }
 
+func TestHealthIsNotServingWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
+	await := func(want string) {
+		cluster.Await(want, func() bool {
+			client, url := trust.Client{}.At(cluster.Addrs[0])
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/grpc.health.v1.Health/Check", strings.NewReader("{}"))
+			request.Header.Set("Content-Type", "application/json")
+			response, err := client.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			text, _ := io.ReadAll(response.Body)
+			return strings.Contains(string(text), want)
+		})
+	}
+	await("STATUS_SERVING")
+	cluster.Stop(1)
+	cluster.Stop(2)
+	await("STATUS_NOT_SERVING")
+	cluster.Restart(1)
+	await("STATUS_SERVING")
+}
+
 func TestManyNamesMakeFewSeriesAndHideNobody(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{})

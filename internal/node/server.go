@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/grpchealth"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
@@ -99,14 +97,4 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 			m.gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals})
 		}()
 	}
-}
-
-// health is serving while the node can take requests for a cluster.
-type health struct{ *Node }
-
-func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	if h.Layout() == nil || h.stopping.Load() {
-		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
-	}
-	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
 }
