@@ -93,7 +93,8 @@ func (c *courier) deal() {
 			ch.movedAt = c.host.Mono()
 		}
 		if message.Number > ch.last && !ch.overflowed {
-			if ch.overflowed = len(ch.queue) >= channelMessages || ch.bytes >= channelBytes; !ch.overflowed {
+			ch.overflowed = len(ch.queue) >= channelMessages || ch.bytes >= channelBytes
+			if !ch.overflowed {
 				ch.queue, ch.bytes, ch.last = append(ch.queue, message), ch.bytes+len(message.Body), message.Number
 			}
 		}
@@ -147,7 +148,8 @@ func (c *courier) arrived(ch *channel, through uint64) {
 	}
 	ch.queue, ch.sent = slices.Delete(ch.queue, 0, n), max(ch.sent-n, 0)
 	ch.movedAt = c.host.Mono()
-	if ch.refused = ch.refused && ch.sent > 0; !ch.refused {
+	ch.refused = ch.refused && ch.sent > 0
+	if !ch.refused {
 		ch.restartAt = ch.movedAt + relayTimeout
 	}
 	if ch.overflowed && len(ch.queue) <= channelMessages/2 && ch.bytes <= channelBytes/2 {

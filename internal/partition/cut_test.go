@@ -21,7 +21,8 @@ func (d *desk) cut(term, index uint64) uint64 {
 func TestAPausedLeaderLogsTheCutBeforeAllThatCameMeanwhile(t *testing.T) {
 	d := newDesk(t)
 	paused, write := d.pause(), d.send(push())
-	if d.pass(400 * time.Millisecond); d.reply(write) != nil {
+	d.pass(400 * time.Millisecond)
+	if d.reply(write) != nil {
 		t.Fatal("a write was answered during the pause")
 	}
 	cut := d.cut(paused.Term, paused.Index)
@@ -36,7 +37,8 @@ func TestAPausedLeaderLogsTheCutBeforeAllThatCameMeanwhile(t *testing.T) {
 func TestAPauseEndsByItselfAndItsCutIsThenRefused(t *testing.T) {
 	d := newDesk(t)
 	paused, write := d.pause(), d.send(push())
-	if d.pass(time.Second); d.reply(write) == nil {
+	d.pass(time.Second)
+	if d.reply(write) == nil {
 		t.Fatal("the pause has not ended")
 	}
 	again := d.pause() // as a late copy of the first order would

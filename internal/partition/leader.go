@@ -102,7 +102,8 @@ func (l *leader) propose() time.Duration {
 	for len(l.inFlight) < entriesInFlight {
 		if l.next == nil {
 			var wait time.Duration
-			if l.next, wait = l.gather(); l.next == nil {
+			l.next, wait = l.gather()
+			if l.next == nil {
 				return wait
 			}
 		}
@@ -111,7 +112,8 @@ func (l *leader) propose() time.Duration {
 		if errors.Is(err, replica.ErrBusy) {
 			break // It stays first, or small entries could keep out a large one for ever.
 		}
-		if l.next = nil; err != nil {
+		l.next = nil
+		if err != nil {
 			l.turnAway(b, err)
 			break
 		}
@@ -183,7 +185,8 @@ func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
 		if l.polls.len() == 0 {
 			continue
 		}
-		if fed = view.Feeds(fed, r.command); view.CountsCrew(r.command) {
+		fed = view.Feeds(fed, r.command)
+		if view.CountsCrew(r.command) {
 			crews = append(crews, state.WorkTopic(r.command.Namespace))
 		}
 	}
@@ -271,7 +274,8 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		}
 		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Polls[i]), Index: index})
 		// It may have left work for the next in line.
-		if l.stir(r.topic); l.polls.has(r.topic) {
+		l.stir(r.topic)
+		if l.polls.has(r.topic) {
 			l.served[r.sum] = true
 		}
 	}

@@ -51,7 +51,8 @@ func (r *rate) update(count uint64, now time.Duration) uint64 {
 		kept := math.Exp(-passed / rateTime.Seconds())
 		r.sum, r.weight = r.sum*kept+float64(count-r.count)/passed*(1-kept), r.weight*kept+1-kept
 	}
-	if r.count, r.at = count, now; r.weight == 0 {
+	r.count, r.at = count, now
+	if r.weight == 0 {
 		return 0
 	}
 	return uint64(math.Round(r.sum / r.weight))

@@ -45,7 +45,8 @@ func (l *lot) park(r *Request) {
 
 func (l *lot) remove(r *Request) {
 	line := l.lines[r.topic]
-	if line.Remove(r.inLine); line.Len() == 0 {
+	line.Remove(r.inLine)
+	if line.Len() == 0 {
 		delete(l.lines, r.topic)
 	}
 	delete(l.byTag, callerTag{r.caller, r.tag})

@@ -209,7 +209,8 @@ func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 }
 
 func (m *machine) Lead(leading bool) {
-	if m.leader = nil; leading {
+	m.leader = nil
+	if leading {
 		m.leader = newLeader((*Partition)(m))
 	}
 	m.host.Leading(leading)

@@ -122,7 +122,8 @@ func (d *desk) submit(call *api.Call) (tag uint64) {
 }
 
 func (d *desk) send(cmd *api.Command) (tag uint64) {
-	if cmd.Namespace = cmp.Or(cmd.Namespace, "test"); cmd.Id == nil {
+	cmd.Namespace = cmp.Or(cmd.Namespace, "test")
+	if cmd.Id == nil {
 		cmd.Id = &api.RequestId{Session: bytes.Repeat([]byte{1}, api.SessionBytes), Number: d.tags + 1, FirstSentMs: d.Wall().UnixMilli()}
 	}
 	if err := cmd.Address(func() string { return "any" }); err != nil {

@@ -106,7 +106,8 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 				if !known {
 					work = l.views.Work(r.command) + coming[topic]
 				}
-				if left[from] = work - r.limit; work <= 0 {
+				left[from] = work - r.limit
+				if work <= 0 {
 					return false
 				}
 			}

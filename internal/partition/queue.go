@@ -101,7 +101,8 @@ func (q *queue) take() []*Request {
 			l.requests[0], l.requests, l.bytes = nil, l.requests[1:], l.bytes-len(r.body)
 			taken, size = append(taken, r), size+len(r.body)
 		}
-		if q.order = q.order[1:]; len(l.requests) > 0 {
+		q.order = q.order[1:]
+		if len(l.requests) > 0 {
 			q.order = append(q.order, l)
 		} else {
 			delete(q.lines, l.name)

@@ -53,7 +53,8 @@ func TestASlowLineRefusesOnlyItsOwnClient(t *testing.T) {
 	}
 	d.commit()
 	next := d.send(push())
-	if d.commit(); d.reply(waiting) == nil || d.reply(next) == nil {
+	d.commit()
+	if d.reply(waiting) == nil || d.reply(next) == nil {
 		t.Fatal("the partition did not recover")
 	}
 }

@@ -151,7 +151,8 @@ func (p *Partition) browse(wait time.Duration) time.Duration {
 			continue
 		}
 		reply, topic, draft := p.views.Browse(r.query, r.draft, late)
-		if r.draft = nil; draft == nil || rs.browsing.len() >= drafts && !draft.Empty() {
+		r.draft = nil
+		if draft == nil || rs.browsing.len() >= drafts && !draft.Empty() {
 			p.answerOrPark(r, reply, topic, now)
 		} else {
 			r.draft, r.answeredBefore = draft, rs.answered
@@ -180,7 +181,8 @@ func (p *Partition) mayAnswer(r *Request, since int) bool {
 }
 
 func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
-	if r.topic = topic; topic != 0 && now < r.deadline {
+	r.topic = topic
+	if topic != 0 && now < r.deadline {
 		p.reads.parked.park(r)
 		return
 	}

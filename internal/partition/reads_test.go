@@ -44,7 +44,8 @@ func TestAWriteCommitsWhileAPageIsRead(t *testing.T) {
 	cmd.Namespace, cmd.Id = "test", &api.RequestId{Session: make([]byte, api.SessionBytes), Number: 1, FirstSentMs: d.Wall().UnixMilli()}
 	want(t, "error", cmd.Address(func() string { return "any" }), nil)
 	const write = 1000
-	for d.p.Submit(partition.Decode(d, &api.Call{Tag: write, Command: api.Encode(cmd)})); d.reply(write) == nil; {
+	d.p.Submit(partition.Decode(d, &api.Call{Tag: write, Command: api.Encode(cmd)}))
+	for d.reply(write) == nil {
 		d.turn()
 	}
 	want(t, "the page came first", d.reply(readers[0]) != nil, false)

@@ -74,12 +74,14 @@ func Decode(caller Caller, call *api.Call) *Request {
 			len(call.Command), api.MaxCommandBytes)
 	case len(call.Command) > 0:
 		command := new(api.Command)
-		if r.format, r.refusal = decode(call.Command, commandShape, command, call); r.refusal == nil {
+		r.format, r.refusal = decode(call.Command, commandShape, command, call)
+		if r.refusal == nil {
 			r.command, r.body, r.line = command, call.Command, lineOf(command)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
-		if _, r.refusal = decode(call.Query, queryShape, query, call); r.refusal == nil {
+		_, r.refusal = decode(call.Query, queryShape, query, call)
+		if r.refusal == nil {
 			r.query = query
 		}
 	case len(call.Relay) > 0:

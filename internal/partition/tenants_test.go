@@ -78,7 +78,8 @@ func BenchmarkACallOnItsWayToTheLog(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			sent := &api.Call{Tag: 1, Command: api.Encode(tokenPush(grant, "tidewell", 1)), Grant: grant}
 			wire := make([]byte, sent.SizeVT())
-			for b.ReportAllocs(); b.Loop(); {
+			b.ReportAllocs()
+			for b.Loop() {
 				var received api.Call
 				_, _ = sent.MarshalToSizedBufferVT(wire[:sent.SizeVT()])
 				if err := received.UnmarshalVTUnsafe(wire); err != nil {

@@ -43,7 +43,8 @@ func TestABusyLeaderHoldsBackReceiptsForAWhileButNotRefusals(t *testing.T) {
 		d.pass(time.Second)
 		applied := d.p.Applied()
 		tag = d.submit(call)
-		for d.send(push()); d.p.Applied() == applied; d.advance() {
+		d.send(push())
+		for ; d.p.Applied() == applied; d.advance() {
 			d.work[0]()
 			d.work = d.work[1:]
 		}

@@ -57,7 +57,8 @@ func (p *Partition) Backlog() *Backlog {
 		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].queuedAt)
 	}
 	for _, ch := range l.courier.channels {
-		if b.Relay += len(ch.queue); len(ch.queue) > 0 {
+		b.Relay += len(ch.queue)
+		if len(ch.queue) > 0 {
 			b.RelayFor = max(b.RelayFor, now-ch.movedAt)
 		}
 	}

@@ -34,7 +34,8 @@ func TestTheBacklogSaysWhatWaitsAndForHowLong(t *testing.T) {
 	want(t, "the slow commit is counted", d.p.Work().Commits.Sum >= time.Second, true)
 
 	d.now += time.Minute
-	for d.advance(); len(d.work) > 0 && d.p.Backlog().Deadlines == 0; d.advance() {
+	d.advance()
+	for ; len(d.work) > 0 && d.p.Backlog().Deadlines == 0; d.advance() {
 		next := d.work[0]
 		d.work = d.work[1:]
 		next()

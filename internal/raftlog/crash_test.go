@@ -90,7 +90,8 @@ func TestErrorAtEveryStep(t *testing.T) {
 		mem, steps := vfs.NewCrashableMem(), 0
 		h := &history{rng: rand.New(rand.NewPCG(1, 0))}
 		l, err := Open(beforeEachChange(mem, func() error {
-			if steps++; steps == failAt {
+			steps++
+			if steps == failAt {
 				return syscall.ENOSPC
 			}
 			return nil

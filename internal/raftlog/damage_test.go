@@ -42,7 +42,8 @@ func (s sample) edit(t testing.TB, name string, change func([]byte) []byte) vfs.
 	data, err := f.readFile(name, 0, toEnd)
 	must(t, err)
 	must(t, f.fs.Remove(f.path(name)))
-	if data = change(data); data != nil {
+	data = change(data)
+	if data != nil {
 		file, err := f.fs.Create(f.path(name), writeCategory)
 		must(t, err)
 		_, err = file.Write(data)

@@ -77,7 +77,8 @@ func (d *disk) write(w *Write) error {
 func (d *disk) encode(headers []header, entries []*raftpb.Entry, size int64) []byte {
 	buf := d.buffer
 	if int64(len(buf)) < size {
-		if buf = alignedBuffer(size); size <= maxIdleBufferBytes {
+		buf = alignedBuffer(size)
+		if size <= maxIdleBufferBytes {
 			d.buffer = buf
 		}
 	}

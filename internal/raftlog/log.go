@@ -153,7 +153,8 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 			read += s.size()
 		}
 		for _, e := range run[lo-first : min(hi-first, uint64(len(run)))] {
-			if size += uint64(weight(e)); size > maxSize && len(entries) > 0 {
+			size += uint64(weight(e))
+			if size > maxSize && len(entries) > 0 {
 				return entries, nil
 			}
 			entries = append(entries, e)

@@ -47,7 +47,8 @@ func TestWriteIsOneWriteAndOneSync(t *testing.T) {
 	l := open(t, beforeEachChange(vfs.NewMem(), func() error { steps++; return nil }), Options{})
 	grow(t, l, 1, 10)
 	steps = 0
-	if grow(t, l, 10, 10); steps != 20 {
+	grow(t, l, 10, 10)
+	if steps != 20 {
 		t.Fatalf("10 Writes took %d operations", steps)
 	}
 }
@@ -95,13 +96,15 @@ func TestLongLogIsHeldAndReadInBoundedParts(t *testing.T) {
 		return nil
 	}))
 	l := open(t, fs, opts)
-	if grow(t, l, entries, entrySize); len(l.tail)*entrySize > defaultCacheBytes {
+	grow(t, l, entries, entrySize)
+	if len(l.tail)*entrySize > defaultCacheBytes {
 		t.Fatalf("%d entries are still in memory", len(l.tail))
 	}
 	if _, err := l.Entries(entries-2, entries+1, math.MaxUint64); err != nil || reads > 0 {
 		t.Fatalf("the newest entries took %d reads and gave %v", reads, err)
 	}
-	if l = open(t, fs, opts); reads > maxVerifyBytes/entrySize+3 {
+	l = open(t, fs, opts)
+	if reads > maxVerifyBytes/entrySize+3 {
 		t.Fatalf("Open made %d reads", reads)
 	}
 	got, err := l.Entries(1, entries+1, math.MaxUint64)
@@ -115,7 +118,8 @@ func BenchmarkWrite(b *testing.B) {
 	must(b, err)
 	defer l.Close()
 	for b.Loop() {
-		if grow(b, l, 1, 5000); l.last%1000 == 0 {
+		grow(b, l, 1, 5000)
+		if l.last%1000 == 0 {
 			l.Truncate(l.last - 500)
 		}
 	}

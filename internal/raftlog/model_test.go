@@ -169,7 +169,8 @@ func TestAgainstModel(t *testing.T) {
 			"advance": advance,
 			"change and write": func(t *rapid.T) {
 				change(t)
-				for advance(t); write != nil; {
+				advance(t)
+				for write != nil {
 					advance(t)
 				}
 			},
@@ -197,7 +198,8 @@ func checkRead(t failer, l *Log, m model, pick func(int) int) {
 		wantErr = raft.ErrUnavailable
 	default:
 		for _, e := range m.entries[lo-m.Base-1 : hi-m.Base-1] {
-			if maxSize -= weight(e); maxSize < 0 && want != nil {
+			maxSize -= weight(e)
+			if maxSize < 0 && want != nil {
 				break
 			}
 			want = append(want, e)

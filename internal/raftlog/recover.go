@@ -114,7 +114,8 @@ func (d *disk) replay() (lastWrite []byte, err error) {
 		headers, size := l.nextWrite(*rest)
 		if headers == nil && rest == &head {
 			rest = &spare
-			if headers, size = l.nextWrite(spare); headers != nil {
+			headers, size = l.nextWrite(spare)
+			if headers != nil {
 				l.roll()
 			}
 		}

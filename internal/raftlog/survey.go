@@ -78,7 +78,8 @@ func (s *Survey) replay(end summary, found []located) {
 		for previous = r.header; len(s.records) > 0 && s.records[len(s.records)-1].First >= r.First; {
 			s.records = s.records[:len(s.records)-1]
 		}
-		if s.records = append(s.records, r); r.Write >= end.Writes {
+		s.records = append(s.records, r)
+		if r.Write >= end.Writes {
 			end.State, end.Last = r.State, r.First+uint64(r.Count)-1
 		}
 	}

@@ -71,7 +71,8 @@ func (r *Replica) readAhead(lo uint64) {
 		run, _ = read() // an error means something only if the entries are still in the log
 		return nil
 	}, func() {
-		if c.reading = false; !r.forFollower(lo) {
+		c.reading = false
+		if !r.forFollower(lo) {
 			return
 		}
 		if run == nil {
@@ -103,7 +104,8 @@ func (c *catchUp) allow(bytes int) { c.debt = max(c.debt-bytes, -catchUpAppendBy
 func (r *Replica) tickCatchUp() {
 	c := &r.catchUp
 	c.unpaced, c.commit = c.commit == r.commit, r.commit
-	if c.allow(catchUpBytesPerTick); c.unpaced {
+	c.allow(catchUpBytesPerTick)
+	if c.unpaced {
 		c.debt = 0
 	}
 	if r.ticks-c.usedAt > second {

@@ -46,7 +46,8 @@ func TestCatchingUpNeitherHoldsUpNorFloods(t *testing.T) {
 	g.start(3)
 	g.await("node 3 to catch up", func() bool { return g.procs[3].count > 200 })
 	stop()
-	if g.settle(); sent > 16<<20 {
+	g.settle()
+	if sent > 16<<20 {
 		t.Errorf("%d bytes were sent", sent)
 	}
 }
@@ -69,7 +70,8 @@ func TestCatchingUpIsNotPacedWhileCommitsWaitForIt(t *testing.T) {
 	g.kill(2)
 	g.start(3)
 	start := g.Now()
-	if g.write(1); g.Now()-start > 400*time.Millisecond { // the pace would make it 750
+	g.write(1)
+	if g.Now()-start > 400*time.Millisecond { // the pace would make it 750
 		t.Errorf("a write took %v", g.Now()-start)
 	}
 }
@@ -103,7 +105,8 @@ func TestALeaderThatIsFarBehindDoesNotHandOverToTheDead(t *testing.T) {
 	g.kill(1)
 	g.Run(200 * time.Millisecond)
 	g.procs[2].holdFlushes, g.procs[3].holdFlushes = false, false
-	if g.write(1); len(g.refused) > 0 {
+	g.write(1)
+	if len(g.refused) > 0 {
 		t.Error("the new leader had caught up, and refused a write")
 	}
 	g.start(1)

@@ -16,7 +16,8 @@ func TestChaosWhileMoving(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { arrivals += runMovingChaos(t, seed) })
 	}
-	if t.Logf("%d moves arrived", arrivals); arrivals == 0 {
+	t.Logf("%d moves arrived", arrivals)
+	if arrivals == 0 {
 		t.Error("the group never moved")
 	}
 }
@@ -84,7 +85,8 @@ func (c *movingChaos) control() {
 		return
 	}
 	hosted := c.hosts(id)
-	if c.tell(id); hosted && !c.hosts(id) {
+	c.tell(id)
+	if hosted && !c.hosts(id) {
 		c.note("node %d deletes its folder", id)
 		c.Node(id).SwapDisk(nil)
 	}
@@ -122,10 +124,12 @@ func (c *movingChaos) rewind(id uint32) {
 	}
 	n := c.Rand.IntN(len(c.backups[id]))
 	old := c.backups[id][n]
-	if c.note("give %d its backup %d", id, n+1); c.Chance(0.2) {
+	c.note("give %d its backup %d", id, n+1)
+	if c.Chance(0.2) {
 		old.disk = nil
 	}
-	if c.Node(id).SwapDisk(old.disk); c.Chance(0.5) {
+	c.Node(id).SwapDisk(old.disk)
+	if c.Chance(0.5) {
 		c.powerCut(id)
 	}
 	c.told[id] = old.told

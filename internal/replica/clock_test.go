@@ -42,7 +42,8 @@ func TestOneWrongClockNeitherDragsNorFreezesLogTime(t *testing.T) {
 			if timeLag > 250*time.Millisecond || steadyLoss > 250*time.Millisecond {
 				t.Errorf("node %d off by %v: time lags by %v, and steady time lost %v", wrong, skew, timeLag, steadyLoss)
 			}
-			if timeLag, _ = g.across(func() { g.Run(time.Second) }); timeLag > 2*time.Millisecond {
+			timeLag, _ = g.across(func() { g.Run(time.Second) })
+			if timeLag > 2*time.Millisecond {
 				t.Errorf("node %d off by %v: with all clocks heard, time still lags by %v", wrong, skew, timeLag)
 			}
 		}

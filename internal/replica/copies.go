@@ -84,7 +84,8 @@ func (r *Replica) KeepCopy(id, index uint64, life time.Duration) (dir string, er
 		return "", ErrCopyNotYet
 	}
 	c := r.copies.kept[i]
-	if c.until = r.host.Mono() + min(life, CopyLife); !c.made {
+	c.until = r.host.Mono() + min(life, CopyLife)
+	if !c.made {
 		return "", ErrCopyNotYet
 	}
 	return c.dir, nil

@@ -104,7 +104,8 @@ func TestAPowerCutAtAnyStepOfARestoreLeavesItToBeRepeated(t *testing.T) {
 		if err := replica.Restore(watched, dataDir, 1, g.ids, "staged"); err != nil {
 			t.Fatal(err)
 		}
-		if crashed = after != nil; crashed {
+		crashed = after != nil
+		if crashed {
 			disk = after
 		}
 		if err := replica.Restore(disk, dataDir, 1, g.ids, "staged"); err != nil && !errors.Is(err, replica.ErrFounded) {

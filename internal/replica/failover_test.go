@@ -115,7 +115,8 @@ func TestNothingIsAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
 			g.Node(id).StallDisk(time.Minute)
 		}
 		g.procs[1].Do(g.procs[1].propose)
-		if g.Run(10 * time.Second); len(g.history) != 1 {
+		g.Run(10 * time.Second)
+		if len(g.history) != 1 {
 			t.Fatalf("a group of %d applied a write that only a minority has synced", size)
 		}
 	}
@@ -167,7 +168,8 @@ func TestSlowFlushHoldsBackApplyingAndCostsTheLead(t *testing.T) {
 	if took := g.await("a new leader", func() bool { return g.leading(2, 3) != 0 }); took > 5*time.Second {
 		t.Fatalf("took %v", took)
 	}
-	if g.Run(2 * time.Second); p.store.Dirty() > 34<<10 {
+	g.Run(2 * time.Second)
+	if p.store.Dirty() > 34<<10 {
 		t.Fatalf("%d bytes are waiting for a flush", p.store.Dirty())
 	}
 	p.holdFlushes = false
@@ -223,7 +225,8 @@ func TestBarriersShareOneRound(t *testing.T) {
 	for range 100 {
 		g.procs[1].Do(g.procs[1].read)
 	}
-	if g.await("the reads", func() bool { return g.barriers == 100 }); heartbeats != 2 {
+	g.await("the reads", func() bool { return g.barriers == 100 })
+	if heartbeats != 2 {
 		t.Fatalf("100 barriers took %d heartbeats", heartbeats)
 	}
 }

@@ -206,7 +206,8 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	path := r.folder().path(incomingName, file.Name)
 	r.background(func() error { return writeAt(r.cfg.FS, path, chunk.Data, fetch.GetOffset()) }, func() {
 		s.writing, s.askAt, in.heardAt = false, 0, r.ticks
-		if s.at += size; s.at == file.Size {
+		s.at += size
+		if s.at == file.Size {
 			in.streams = slices.DeleteFunc(in.streams, func(other *stream) bool { return other == s })
 		}
 		r.fetch()

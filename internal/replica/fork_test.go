@@ -143,7 +143,8 @@ func TestBlankFoundersElectNobody(t *testing.T) {
 	f.settle()
 	f.wipe(leader)
 	f.becomeChild(f.ids...)
-	if f.noProgress(); f.leading(f.ids...) != 0 || f.procs[away].r.Serving() {
+	f.noProgress()
+	if f.leading(f.ids...) != 0 || f.procs[away].r.Serving() {
 		t.Fatal("a blank member leads, or answers reads")
 	}
 }
@@ -222,7 +223,8 @@ func TestAParentThatFoundedABlankFoundsNoMemberThatIsTrusted(t *testing.T) {
 	away, keeper := f.others(leader)[0], f.others(leader)[1]
 	tune := f.tune
 	f.tune = func(cfg *replica.Config) {
-		if tune(cfg); cfg.Node == keeper {
+		tune(cfg)
+		if cfg.Node == keeper {
 			cfg.KeepLogBytes = 0
 		}
 	}

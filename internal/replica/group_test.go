@@ -230,7 +230,8 @@ func (g *group) noProgress() {
 	g.t.Helper()
 	acked, barriers, stop := g.acked, g.barriers, g.load(50*time.Millisecond)
 	g.Run(20 * time.Second)
-	if stop(); g.acked != acked || g.barriers != barriers {
+	stop()
+	if g.acked != acked || g.barriers != barriers {
 		g.t.Fatalf("%d writes and %d reads got through", g.acked-acked, g.barriers-barriers)
 	}
 }
@@ -316,7 +317,8 @@ func (p *proc) open() {
 	}
 	p.g.tune(&cfg)
 	r, err := replica.Open(cfg, h, p)
-	if p.r = r; err != nil {
+	p.r = r
+	if err != nil {
 		p.err = err
 		p.g.note("node %d cannot open: %v", p.id, err)
 		p.After(reopenDelay, p.open)

@@ -26,7 +26,8 @@ func (s jointStory) begin(t *testing.T, seed uint64) (*group, map[uint32]*vfs.Me
 	}
 	g.write(5)
 	for _, id := range s.gone {
-		if g.Node(id).SwapDisk(nil); slices.Contains(s.new, id) {
+		g.Node(id).SwapDisk(nil)
+		if slices.Contains(s.new, id) {
 			g.start(id)
 		}
 	}

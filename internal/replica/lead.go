@@ -59,7 +59,8 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 		err = r.raft.Propose(l.scratch)
 	}
 	if err == nil {
-		if l.proposed++; k == kindMembers {
+		l.proposed++
+		if k == kindMembers {
 			l.lastTable = l.proposed
 		}
 		r.stir()

@@ -182,7 +182,8 @@ func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) 
 // hearOf takes note of a committed table, which may be ahead of the log here.
 func (r *Replica) hearOf(members *replicapb.Members) {
 	if members.GetVersion() > r.newest.GetVersion() {
-		if r.newest = members; r.doubt != nil {
+		r.newest = members
+		if r.doubt != nil {
 			r.startRound()
 		} else if !r.isRemoved(r.home.member) {
 			r.checkStrayed(members.Version)

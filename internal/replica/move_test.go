@@ -144,7 +144,8 @@ func TestTargetThatNeverComesHoldsUpNoOther(t *testing.T) {
 	g.place(1, 4, 5)
 	g.kill(5)
 	g.awaitVoters(1, 1, 3, 4) // the dead one goes first
-	if g.Run(time.Minute); g.status(1).Placed != 0 || !slices.Equal(g.voters(1), []uint32{1, 3, 4}) {
+	g.Run(time.Minute)
+	if g.status(1).Placed != 0 || !slices.Equal(g.voters(1), []uint32{1, 3, 4}) {
 		t.Fatal("the group went on without node 5")
 	}
 	g.move(1, 4, 6)
@@ -174,7 +175,8 @@ func TestGroupDoesNotShrinkOntoADeadNode(t *testing.T) {
 	g.write(1)
 	g.Run(time.Second)
 	g.place(1, 2, 3)
-	if g.Run(20 * time.Second); len(g.voters(1)) != 5 {
+	g.Run(20 * time.Second)
+	if len(g.voters(1)) != 5 {
 		t.Fatal("the group gave up sound voters for a dead one")
 	}
 	g.start(2)
@@ -221,7 +223,8 @@ func TestRemovedMemberThatMissedItDisturbsNobody(t *testing.T) {
 	term := g.status(2).Term
 	g.Net.Heal()
 	g.await("node 1 to learn of it", func() bool { return g.status(1).Role == replica.RoleRemoved })
-	if g.Run(10 * time.Second); g.status(1).Serving || g.status(2).Term != term {
+	g.Run(10 * time.Second)
+	if g.status(1).Serving || g.status(2).Term != term {
 		t.Fatal("node 1 still takes part")
 	}
 }
@@ -232,7 +235,8 @@ func TestNodeReturnsBeforeItHasDeletedItsFolder(t *testing.T) {
 	g.place(1, 2, 4)
 	g.await("node 3 to be removed", func() bool { return g.status(3).Role == replica.RoleRemoved })
 	g.write(5)
-	if g.move(1, 2, 3); g.isFounder(3) {
+	g.move(1, 2, 3)
+	if g.isFounder(3) {
 		t.Fatal("a member came back from its removal")
 	}
 }
@@ -276,7 +280,8 @@ func TestReadThatAwaitsAnOldVoterEndsWhenThatIsRemoved(t *testing.T) {
 	})
 	g.await("the new leader", func() bool { return g.leading(2) != 0 })
 	g.procs[2].Do(g.procs[2].read)
-	if g.Run(time.Millisecond); g.barriers > 0 {
+	g.Run(time.Millisecond)
+	if g.barriers > 0 {
 		t.Fatal("the story needs a read that waits")
 	}
 	g.await("the read", func() bool { return g.barriers == 1 })
@@ -293,7 +298,8 @@ func TestHandOverTo(t *testing.T) {
 			t.Error("only node 3 can take over")
 		}
 	})
-	if g.Run(100 * time.Millisecond); g.leading(g.ids...) != 3 {
+	g.Run(100 * time.Millisecond)
+	if g.leading(g.ids...) != 3 {
 		t.Fatal("node 3 does not lead")
 	}
 }

@@ -245,7 +245,8 @@ func TestOldDiskOfANodeThatLeftAndReturned(t *testing.T) {
 	g.start(2)
 	g.staysAside(3)
 	g.start(1)
-	if g.settle(); g.isFounder(3) {
+	g.settle()
+	if g.isFounder(3) {
 		t.Fatal("a member came back from its removal")
 	}
 }
@@ -326,7 +327,8 @@ func TestRollCallShutsOutRemovedMembers(t *testing.T) {
 	g.Run(time.Second)
 	beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: removed, To: g.status(2).Member, Term: 99}
 	g.procs[2].Do(func() { g.procs[2].r.Receive(3, &replicapb.Message{Raft: beat}) })
-	if g.Run(time.Millisecond); g.status(2).Term == 99 || len(g.voters(2)) != 3 || g.voters(2)[2] != 3 {
+	g.Run(time.Millisecond)
+	if g.status(2).Term == 99 || len(g.voters(2)) != 3 || g.voters(2)[2] != 3 {
 		t.Fatal("node 2 follows a removed member, or has applied the removal, which spoils the story")
 	}
 }

@@ -85,12 +85,14 @@ func TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter(t *testing.T) {
 			if how == "empty" {
 				backup, waiting = nil, "waiting for a leader"
 			}
-			if g.Node(2).SwapDisk(backup); how == "old and rebooted" {
+			g.Node(2).SwapDisk(backup)
+			if how == "old and rebooted" {
 				g.powerCut(2)
 			}
 			g.start(2, 3)
 			g.noProgress()
-			if g.requireWaiting(2, waiting); g.status(2).Serving {
+			g.requireWaiting(2, waiting)
+			if g.status(2).Serving {
 				t.Fatal("the old disk serves reads")
 			}
 			g.start(1)
@@ -145,12 +147,14 @@ func TestOldDiskDoesNotVoteTwiceInATerm(t *testing.T) {
 	g.await("node 3 to resume", func() bool { return g.status(3).Role != replica.RoleUnproven })
 	vote := &replicapb.Raft{Type: uint32(raftpb.MsgVote), From: g.status(1).Member, To: g.status(3).Member, Term: 3, LogTerm: 2, Index: 100}
 	g.procs[3].Do(func() { g.procs[3].r.Receive(1, &replicapb.Message{Raft: vote}) })
-	if g.Run(time.Second); granted {
+	g.Run(time.Second)
+	if granted {
 		t.Fatal("node 3 voted again in term 3")
 	}
 	vote.Term++
 	g.procs[3].Do(func() { g.procs[3].r.Receive(1, &replicapb.Message{Raft: vote}) })
-	if g.Run(time.Second); !granted {
+	g.Run(time.Second)
+	if !granted {
 		t.Fatal("node 3 refuses the same request in term 4, so its refusal in term 3 shows nothing")
 	}
 }
@@ -276,7 +280,8 @@ func TestGroupOfOneRefusesAnEmptyOrDamagedDisk(t *testing.T) {
 		}
 	}
 	g.start(1)
-	if g.requireWaiting(1, "no other replica to repair"); len(g.files(1, "damaged")) > 0 {
+	g.requireWaiting(1, "no other replica to repair")
+	if len(g.files(1, "damaged")) > 0 {
 		t.Fatal("its only copy was moved")
 	}
 	g.Node(1).SwapDisk(nil)
@@ -305,7 +310,8 @@ func TestDamagedDiskIsKeptUntilItIsRebuilt(t *testing.T) {
 					p := g.procs[1]
 					return g.status(1).Role == replica.RoleJoining || p.r != nil && !p.checkRows()
 				})
-				if g.Run(time.Minute); len(g.files(1, "damaged-")) == 0 {
+				g.Run(time.Minute)
+				if len(g.files(1, "damaged-")) == 0 {
 					t.Fatal("the damaged data is gone")
 				}
 				g.start(2, 3)
@@ -364,7 +370,8 @@ func TestNewerEntryFormatStopsTheReplicaAndKeepsItsData(t *testing.T) {
 	g.Net.Isolate(2)
 	g.procs[2].Do(func() { g.procs[2].r.Receive(1, &replicapb.Message{Raft: future}) })
 	g.await("node 2 to stop", func() bool { return g.procs[2].r == nil })
-	if g.requireWaiting(2, "upgrade this program"); len(g.files(2, "damaged")) > 0 {
+	g.requireWaiting(2, "upgrade this program")
+	if len(g.files(2, "damaged")) > 0 {
 		t.Fatal("a newer format was taken for damage")
 	}
 }
@@ -451,7 +458,8 @@ func TestLearnerWithAnOldDiskJoinsAgain(t *testing.T) {
 		t.Fatal("the story needs a learner")
 	}
 	g.start(3)
-	if g.Run(3 * time.Second); g.status(3).Member <= learner.ID { // long before the leader would drop it for its silence
+	g.Run(3 * time.Second)
+	if g.status(3).Member <= learner.ID { // long before the leader would drop it for its silence
 		t.Fatal("it has not joined again")
 	}
 	g.settle()

@@ -21,7 +21,8 @@ func newBuilds(t *testing.T, old ...uint32) builds {
 	}
 	b.group = newGroup(t, 1, 3, func(cfg *replica.Config) {
 		cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 256<<10
-		if cfg.Knows = 2; b.old[cfg.Node] {
+		cfg.Knows = 2
+		if b.old[cfg.Node] {
 			cfg.Knows = 1
 		}
 	})

@@ -101,7 +101,8 @@ func (l *loop) run(quit chan struct{}) {
 // await polls a condition on the loop.
 func (l *loop) await(done func() bool) {
 	for answer := make(chan bool); ; time.Sleep(replica.TickInterval) {
-		if l.inbox <- func() { answer <- done() }; <-answer {
+		l.inbox <- func() { answer <- done() }
+		if <-answer {
 			return
 		}
 	}

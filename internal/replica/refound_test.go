@@ -75,7 +75,8 @@ func TestLostMembersThatReturnAreNoPartOfTheNewGroup(t *testing.T) {
 	g.kill(1, 2)
 	g.start(3)
 	g.recover(3)
-	if g.write(1); g.status(3).Applied <= lostIndex {
+	g.write(1)
+	if g.status(3).Applied <= lostIndex {
 		t.Errorf("the log is at %d, and readers may have seen %d", g.status(3).Applied, lostIndex)
 	}
 	// They hear of it only from the heir, and from each other. Two that come back at once are for their nodes to stop.
@@ -163,7 +164,8 @@ func TestAnHeirMayLoseItsPowerAtAnyMoment(t *testing.T) {
 		if g.procs[3].r.Holding().Recoveries == 0 {
 			g.recover(3)
 		}
-		if g.write(1); len(g.history) != 6 {
+		g.write(1)
+		if len(g.history) != 6 {
 			t.Fatalf("after a cut at %v, there are %d of 6 writes", cut, len(g.history))
 		}
 		g.settle()

@@ -84,7 +84,8 @@ func TestFailoverAtRest(t *testing.T) {
 				sum, worst = sum+took, max(worst, took)
 				g.kill(g.ids...)
 			}
-			if t.Logf("mean %v, worst %v", sum/runs, worst); worst > fault.limit {
+			t.Logf("mean %v, worst %v", sum/runs, worst)
+			if worst > fault.limit {
 				t.Errorf("a new leader took %v, over %v", worst, fault.limit)
 			}
 		})
@@ -143,7 +144,8 @@ func pesterALeader(t *testing.T, g *group) {
 func TestARestingGroupMovesPromptly(t *testing.T) {
 	g := restingGroup(t, 1, 3)
 	start := g.Now()
-	if g.move(2, 3, 4); g.Now()-start > 2*time.Second {
+	g.move(2, 3, 4)
+	if g.Now()-start > 2*time.Second {
 		t.Errorf("took %v", g.Now()-start)
 	}
 	g.await("a rest", func() bool { return g.resting(g.ids...) })
@@ -181,7 +183,8 @@ func TestChaosAtRest(t *testing.T) {
 			c.settle()
 		})
 	}
-	if t.Logf("%d faults met a resting leader", struckAtRest); struckAtRest == 0 {
+	t.Logf("%d faults met a resting leader", struckAtRest)
+	if struckAtRest == 0 {
 		t.Error("no fault met a resting leader")
 	}
 }

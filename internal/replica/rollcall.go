@@ -143,7 +143,8 @@ func (r *Replica) newestPlacement() *Placement {
 			newest = p
 		}
 	}
-	if consider(r.newest.GetPlacement()); r.doubt != nil {
+	consider(r.newest.GetPlacement())
+	if r.doubt != nil {
 		for _, node := range slices.Sorted(maps.Keys(r.doubt.reports)) {
 			consider(r.doubt.reports[node].Placement)
 		}

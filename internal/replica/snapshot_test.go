@@ -23,7 +23,8 @@ func (g *group) leaveBehind(writes int) {
 	last := g.status(1).LastIndex
 	g.kill(3)
 	g.Run(11 * time.Second)
-	if g.write(writes); g.status(1).FirstIndex <= last+1 {
+	g.write(writes)
+	if g.status(1).FirstIndex <= last+1 {
 		g.t.Fatal("the log was not truncated")
 	}
 }
@@ -35,7 +36,8 @@ func TestShortAbsenceNeedsNoSnapshot(t *testing.T) {
 	g.Run(time.Minute)
 	g.write(300)
 	g.start(3)
-	if g.settle(); g.procs[3].loads != 1 {
+	g.settle()
+	if g.procs[3].loads != 1 {
 		t.Fatal("it was sent a snapshot")
 	}
 }
@@ -66,7 +68,8 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	target := g.acked
 	g.await("node 3 to catch up", func() bool { return g.procs[3].count > target+200 })
 	stop()
-	if g.settle(); g.procs[3].loads != 2 {
+	g.settle()
+	if g.procs[3].loads != 2 {
 		t.Fatalf("it took %d snapshots", g.procs[3].loads-1)
 	}
 }
@@ -89,7 +92,8 @@ func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	target := g.acked
 	g.await("node 3 to catch up", func() bool { return g.procs[3].count > target+200 })
 	stop()
-	if g.settle(); strings.Count(g.trace.String(), "fetching a snapshot") != 1 {
+	g.settle()
+	if strings.Count(g.trace.String(), "fetching a snapshot") != 1 {
 		t.Fatal("it fetched more than one snapshot")
 	}
 }
@@ -123,7 +127,8 @@ func TestSnapshotGoesOnFromTheFilesThatArrived(t *testing.T) {
 		var offer *replicapb.Offer
 		fetched, hold := map[string]int{}, true
 		g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-			if offer = cmp.Or(m.Offer, offer); m.Chunk == nil {
+			offer = cmp.Or(m.Offer, offer)
+			if m.Chunk == nil {
 				return false
 			}
 			if name := offer.Files[m.Chunk.Fetch.File].Name; strings.HasSuffix(name, ".sst") {
@@ -176,7 +181,8 @@ func TestASnapshotThatFillsTheDiskIsRemovedAtOnce(t *testing.T) {
 		}
 		return nil
 	})
-	if g.await("it to stop", func() bool { return g.procs[3].r == nil }); len(g.files(3, "incoming")) > 0 {
+	g.await("it to stop", func() bool { return g.procs[3].r == nil })
+	if len(g.files(3, "incoming")) > 0 {
 		t.Errorf("it keeps %v", g.files(3, "incoming"))
 	}
 	g.procs[3].OnDisk(nil)
@@ -229,7 +235,8 @@ func TestAnOfferOutlastsALongLookAtTheFilesThatAreThere(t *testing.T) {
 		}
 		return false
 	})
-	if g.settle(); len(offers) != 1 {
+	g.settle()
+	if len(offers) != 1 {
 		t.Errorf("it took %d offers", len(offers))
 	}
 }
@@ -241,7 +248,8 @@ func TestCrashAtEveryStepOfAnInstall(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			for n, crashed := 1, true; crashed; n++ {
 				g := newGroup(t, 1, 3, smallLog)
-				if g.leaveBehind(150); c.empty {
+				g.leaveBehind(150)
+				if c.empty {
 					g.Node(3).SwapDisk(nil)
 				}
 				g.start(3)
@@ -253,12 +261,14 @@ func TestCrashAtEveryStepOfAnInstall(t *testing.T) {
 					return left == 0
 				})
 				g.await("a crash or the end", func() bool { return g.procs[3] == nil || g.procs[3].count == g.acked && g.status(3).Serving })
-				if crashed = g.procs[3] == nil; !crashed {
+				crashed = g.procs[3] == nil
+				if !crashed {
 					t.Logf("%d steps", n-1)
 				}
 				g.start(3)
 				g.procs[3].OnDisk(nil)
-				if g.settle(); strings.Contains(g.trace.String(), "damaged") || !c.empty && !g.isFounder(3) {
+				g.settle()
+				if strings.Contains(g.trace.String(), "damaged") || !c.empty && !g.isFounder(3) {
 					t.Fatalf("a crash at step %d cost the disk", n)
 				}
 				g.kill(g.ids...)
@@ -282,7 +292,8 @@ func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 	})
 	g.start(3)
 	g.settle()
-	if g.requireFounder(3); spoiled == 0 {
+	g.requireFounder(3)
+	if spoiled == 0 {
 		t.Fatal("no chunk was damaged")
 	}
 }

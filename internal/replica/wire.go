@@ -67,7 +67,8 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || r.isRemoved(w.From) || !wellFormed(w) {
 		return
 	}
-	if r.checkStrayed(addedBy(w.From)); r.err != nil {
+	r.checkStrayed(addedBy(w.From))
+	if r.err != nil {
 		return
 	}
 	switch raftpb.MessageType(w.Type) {

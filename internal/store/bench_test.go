@@ -194,7 +194,8 @@ func (l *load) answer(n uint64) {
 func (l *load) peek(table byte, before uint64) {
 	seen := 0
 	for range l.span(table, []uint64{0}, []uint64{before}) {
-		if seen++; seen == 4 {
+		seen++
+		if seen == 4 {
 			break
 		}
 	}

@@ -85,7 +85,8 @@ func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known boo
 	if r.store != c.store || !bytes.Equal(r.key, key) {
 		return nil, false, false
 	}
-	if r.key, r.value = key, bytes.Clone(r.value); age > s.capacity()/2 && r.size() <= maxReadRow {
+	r.key, r.value = key, bytes.Clone(r.value)
+	if age > s.capacity()/2 && r.size() <= maxReadRow {
 		s.write(slot, hash, r)
 	}
 	return r.value, r.exists, true

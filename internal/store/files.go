@@ -27,7 +27,8 @@ type leash struct {
 }
 
 func (l *leash) step(key []byte) (skip bool) {
-	if l.rows--; l.rows == 0 {
+	l.rows--
+	if l.rows == 0 {
 		l.reached = append(bytes.Clone(key), 0)
 		clear(l.limit)
 	}

@@ -99,7 +99,8 @@ func (s *Store) Finish(f *Flush) {
 	s.closeIterators()
 	for _, p := range f.parts {
 		t := s.tables[p.table]
-		if t.frozen = new(layer); p.sieve != nil {
+		t.frozen = new(layer)
+		if p.sieve != nil {
 			t.filter = p.sieve.ready
 		}
 	}

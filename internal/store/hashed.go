@@ -70,7 +70,8 @@ func (h *hashed) grow() {
 func (h *hashed) set(i int, hash uint64, r *row) {
 	switch was := h.slots[i].row; {
 	case r != nil:
-		if h.slots[i] = (slot{hash, r}); was == nil {
+		h.slots[i] = slot{hash, r}
+		if was == nil {
 			h.count++
 		}
 	case was != nil:

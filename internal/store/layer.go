@@ -93,7 +93,8 @@ func (l *layer) sort(rows int) bool {
 	}
 	for ; rows > 0 && len(l.unsorted) > 0; rows-- {
 		r := l.unsorted[0]
-		if l.unsorted = l.unsorted[1:]; r.exists() && l.get(hashOf(r.key()), r.key()) == r {
+		l.unsorted = l.unsorted[1:]
+		if r.exists() && l.get(hashOf(r.key()), r.key()) == r {
 			l.order.put(r)
 		}
 	}
@@ -124,7 +125,8 @@ func (m *merge) upTo(key []byte) *row {
 // until visits the rows before key.
 func (m *merge) until(key []byte, visit visitor) bool {
 	for r := m.upTo(key); r != nil && bytes.Compare(r.key(), key) < 0; r = m.at.row() {
-		if m.at.index++; !visit(r.key(), r.value()) {
+		m.at.index++
+		if !visit(r.key(), r.value()) {
 			return false
 		}
 	}

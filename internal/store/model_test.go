@@ -198,11 +198,13 @@ func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
 		if string(value) != m.rows[string(key)] {
 			t.Fatalf("Scan gave %q = %q, want %q", key, value, m.rows[string(key)])
 		}
-		if got = append(got, string(key)); len(got) == limit {
+		got = append(got, string(key))
+		if len(got) == limit {
 			break
 		}
 	}
-	if want = want[:min(limit, len(want))]; !slices.Equal(got, want) {
+	want = want[:min(limit, len(want))]
+	if !slices.Equal(got, want) {
 		t.Fatalf("Scan(%q, %q) gave %q, want %q", from, to, got, want)
 	}
 }
@@ -266,7 +268,8 @@ func (m *model) AdvanceFlush(t *rapid.T) {
 }
 
 func (m *model) CompleteFlush(t *rapid.T) {
-	for m.AdvanceFlush(t); m.flush != nil; {
+	m.AdvanceFlush(t)
+	for m.flush != nil {
 		m.AdvanceFlush(t)
 	}
 }
@@ -276,7 +279,8 @@ func (m *model) Reopen(t *rapid.T) {
 	if rapid.IntRange(0, 3).Draw(t, "rarely") != 3 {
 		return
 	}
-	if m.awaitWrite(t); m.flush != nil && m.flush.written {
+	m.awaitWrite(t)
+	if m.flush != nil && m.flush.written {
 		m.dir = fmt.Sprint(m.dir, "+")
 		if err := m.flush.Checkpoint(m.dir); err != nil {
 			t.Fatal(err)

@@ -183,7 +183,8 @@ func (l *leaf) moveTo(other *leaf, from int) {
 // remark makes a leaf's marks for its present bounds.
 func (s *sorted) remark(at int) {
 	l := s.leaves[at]
-	if l.shared = 0; at > 0 && at < len(s.bounds.keys) {
+	l.shared = 0
+	if at > 0 && at < len(s.bounds.keys) {
 		l.shared = sharedBytes(s.bounds.keys[at-1], s.bounds.keys[at])
 	}
 	for i := range l.count {

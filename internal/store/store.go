@@ -103,7 +103,8 @@ func (s *Store) Get(key []byte) (value []byte, ok bool) {
 		r = t.frozen.get(hash, key)
 	}
 	if r == nil {
-		if value, ok = s.read(t, key); len(value) == 0 {
+		value, ok = s.read(t, key)
+		if len(value) == 0 {
 			value = nil
 		}
 		return value, ok

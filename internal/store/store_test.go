@@ -100,7 +100,8 @@ func TestQueueHeadIsFoundWithoutWalking(t *testing.T) {
 			head = string(key)
 			break
 		}
-		if steps += table.walked() - before; head != string(numbered(n)) {
+		steps += table.walked() - before
+		if head != string(numbered(n)) {
 			t.Fatalf("the head is %q, want row %d", head, n)
 		}
 		s.Delete(numbered(n))
@@ -203,7 +204,8 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 func TestScanOfOldRowsSortsNoLayer(t *testing.T) {
 	s := memory(t)
 	for n := range 20 {
-		if s.Put(numbered(n), nil); n == 9 {
+		s.Put(numbered(n), nil)
+		if n == 9 {
 			mustFlush(t, s)
 		}
 	}
@@ -217,7 +219,8 @@ func TestScanOfOldRowsSortsNoLayer(t *testing.T) {
 func TestOnlyAnOrderThatAScanHadToMakeOutlivesItsLayer(t *testing.T) {
 	for _, ahead := range []bool{false, true} {
 		s := memory(t)
-		if s.Put(numbered(1), nil); ahead {
+		s.Put(numbered(1), nil)
+		if ahead {
 			s.SortSome(numbered(0), 10)
 		}
 		for range s.Scan(numbered(0), numbered(2)) {
@@ -238,7 +241,8 @@ func TestKeptRowIsNotReadFromDisk(t *testing.T) {
 	if got, _ := s.Get(numbered(1)); len(got) != len(value) || s.tables[1].files.points != nil {
 		t.Errorf("the kept row has %d bytes, or was read from disk", len(got))
 	}
-	if s.Get(numbered(2)); s.tables[1].files.points == nil {
+	s.Get(numbered(2))
+	if s.tables[1].files.points == nil {
 		t.Error("the other row was not read from disk")
 	}
 }
@@ -265,7 +269,8 @@ func TestFilterSparesVainReadsAndHidesNoRow(t *testing.T) {
 				t.Fatalf("round %d: the filter lacks %q", round, key)
 			}
 		}
-		if s.tables[1].gaps = (gaps{}); round == rounds/2 {
+		s.tables[1].gaps = (gaps{})
+		if round == rounds/2 {
 			vainAtHalf = s.tables[1].vainReads
 		}
 	}
@@ -330,7 +335,8 @@ func TestValuesThatGoInOrderAreWrittenOnce(t *testing.T) {
 	key := func(round, i int) []byte { return numbered(i*rounds + round) }
 	for round := range rounds {
 		for i := range perRound {
-			if s.Put(key(round, i), make([]byte, separateValues)); round >= life {
+			s.Put(key(round, i), make([]byte, separateValues))
+			if round >= life {
 				s.Delete(key(round-life, i))
 			}
 		}

@@ -85,7 +85,8 @@ func (s *Survey) Rows(from, to []byte) iter.Seq2[Row, error] {
 // scan returns the last key that it read, or else from.
 func (s *Survey) scan(from, to []byte, yield func(Row, error) bool) (last []byte, err error) {
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	if last = bytes.Clone(from); err != nil {
+	last = bytes.Clone(from)
+	if err != nil {
 		return last, err
 	}
 	for more := it.First(); more; more = it.Next() {
@@ -105,7 +106,8 @@ func (s *Survey) scan(from, to []byte, yield func(Row, error) bool) (last []byte
 func (s *Survey) readableAfter(key, to []byte) []byte {
 	for n := len(key); n > 0; n-- {
 		for try := bytes.Clone(key[:n]); try[n-1] < 0xFF; {
-			if try[n-1]++; bytes.Compare(try, to) >= 0 {
+			try[n-1]++
+			if bytes.Compare(try, to) >= 0 {
 				return nil
 			}
 			if _, err := s.scan(try, to, func(Row, error) bool { return false }); err == nil {

@@ -42,7 +42,8 @@ func newTable(db *pebble.DB, id int) *table {
 
 // restore undoes a write, which may uncover a row of the base.
 func (t *table) restore(key []byte, before *row) {
-	if t.active.restore(key, before); before == nil {
+	t.active.restore(key, before)
+	if before == nil {
 		t.gaps.reopen(key, key)
 	}
 }

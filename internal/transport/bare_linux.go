@@ -53,7 +53,8 @@ func (c *rawCall) make(trap, fd uintptr) syscall.Errno {
 func (s *bareSocket) Read(buf []byte) (int, error) {
 	s.read.buf = buf
 	err := s.raw.Read(s.read.try)
-	switch s.read.buf = nil; {
+	s.read.buf = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case s.read.errno != 0:

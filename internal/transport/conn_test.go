@@ -179,7 +179,8 @@ func fill(t *testing.T, c *Conn) (sent int) {
 func sendWaiting(t *testing.T, ctx context.Context, c *Conn) <-chan error {
 	result := make(chan error, 1)
 	go func() { result <- c.SendWait(ctx, blob("waited")) }()
-	if synctest.Wait(); len(result) > 0 {
+	synctest.Wait()
+	if len(result) > 0 {
 		t.Fatalf("SendWait returned %v without room", <-result)
 	}
 	return result
@@ -194,7 +195,8 @@ func TestSendWaitGetsRoomWhenThePeerReads(t *testing.T) {
 			t.Fatal("the message that waited is not last")
 		}
 		wantErr(t, <-result, nil)
-		if synctest.Wait(); a.Queued() != 0 {
+		synctest.Wait()
+		if a.Queued() != 0 {
 			t.Fatalf("%d bytes still count as queued", a.Queued())
 		}
 	})

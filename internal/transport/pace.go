@@ -44,7 +44,8 @@ func (p *pace) nextPing() []byte {
 // paceSend counts a send, and returns what must follow it. The caller holds mu.
 func (c *Conn) paceSend() (ping []byte) {
 	p := &c.pace
-	if p.sends++; !p.slow {
+	p.sends++
+	if !p.slow {
 		return nil
 	}
 	if time.Since(p.since) >= slowBeat {

@@ -45,7 +45,8 @@ func TestASideWithLittleToSayPingsSeldom(t *testing.T) {
 			t.Errorf("%d writes in 100 slow beats", n)
 		}
 		before := p.far.writes.Load()
-		if p.talk(t, time.Second, 100); p.far.writes.Load()-before > 101 {
+		p.talk(t, time.Second, 100)
+		if p.far.writes.Load()-before > 101 {
 			t.Errorf("%d writes for 100 heartbeats", p.far.writes.Load()-before)
 		}
 	})
@@ -61,7 +62,8 @@ func TestSilenceIsNoticedAtEitherPace(t *testing.T) {
 			p.talk(t, gap, fewSends+1)
 			p.far.cut.Store(true)
 			start := time.Now()
-			if wantErr(t, <-broken, ErrSilent); time.Since(start) > limit {
+			wantErr(t, <-broken, ErrSilent)
+			if time.Since(start) > limit {
 				t.Errorf("after messages %v apart, silence was noticed in %v", gap, time.Since(start))
 			}
 		})
@@ -73,7 +75,8 @@ func TestNoChangeOfPaceIsTakenForSilence(t *testing.T) {
 		p, broken := newSlowPair(t)
 		for i := range 2000 {
 			p.talk(t, time.Duration(i*i%29)*13*time.Millisecond, i%11)
-			if p.awaiting.Store(i%3 > 0); i%4 > 0 {
+			p.awaiting.Store(i%3 > 0)
+			if i%4 > 0 {
 				wantErr(t, p.dialer.Send(blob("call")), nil)
 			}
 			select {

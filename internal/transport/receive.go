@@ -142,7 +142,8 @@ func (r *reader) split() ([][]byte, error) {
 	msgs := make([][]byte, 0, count)
 	for len(msgs) < count {
 		size, n := binary.Uvarint(batch)
-		if batch = batch[n:]; size > 0 {
+		batch = batch[n:]
+		if size > 0 {
 			msgs, batch = append(msgs, batch[:size:size]), batch[size:]
 		}
 	}
@@ -153,7 +154,8 @@ func (r *reader) split() ([][]byte, error) {
 func (r *reader) measure() (count, end int, err error) {
 	for {
 		size, n := binary.Uvarint(r.buf[end:])
-		if r.awaited = 0; n > 0 {
+		r.awaited = 0
+		if n > 0 {
 			r.resting = size == 0 && n == len(restBytes)
 			if size == 0 && !r.resting {
 				r.slow = n == len(slowPingBytes)
@@ -167,10 +169,12 @@ func (r *reader) measure() (count, end int, err error) {
 		case size > MaxMessageBytes:
 			return count, end, tooLarge(size)
 		}
-		if r.awaited = n + int(size); end+r.awaited > len(r.buf) {
+		r.awaited = n + int(size)
+		if end+r.awaited > len(r.buf) {
 			return count, end, nil
 		}
-		if end += r.awaited; size > 0 {
+		end += r.awaited
+		if size > 0 {
 			count++
 		}
 	}

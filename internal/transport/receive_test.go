@@ -21,7 +21,8 @@ type recording struct {
 func (r *recording) Read(buf []byte) (int, error) {
 	r.largestRead = max(r.largestRead, len(buf))
 	n := copy(buf, r.stream[:min(r.piece, len(r.stream))])
-	if r.stream = r.stream[n:]; len(r.stream) == 0 {
+	r.stream = r.stream[n:]
+	if len(r.stream) == 0 {
 		return n, io.EOF // as TLS does
 	}
 	return n, nil

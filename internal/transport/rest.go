@@ -35,7 +35,8 @@ func (c *Conn) setRest(r rest) {
 		return
 	}
 	var deadline time.Time
-	if c.rest = r; r == awake {
+	c.rest = r
+	if r == awake {
 		deadline = time.Now().Add(beat)
 		c.pinger.Reset(beat)
 	} else {

@@ -16,7 +16,8 @@ type tapped struct {
 }
 
 func (s *tapped) Write(buf []byte) (int, error) {
-	if s.writes.Add(1); s.cut.Load() {
+	s.writes.Add(1)
+	if s.cut.Load() {
 		return len(buf), nil
 	}
 	return s.Conn.Write(buf)

@@ -149,7 +149,8 @@ func (c *Conn) gather() {
 		if batch == nil {
 			return
 		}
-		if c.write(batch, 0); busy {
+		c.write(batch, 0)
+		if busy {
 			nap.Sleep(gatherTime)
 		}
 	}
@@ -209,14 +210,16 @@ func (c *Conn) ping() {
 	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow) && !c.writing && c.queued == 0
 	if idle {
 		c.dropBuffers()
-		if c.writing = true; mayRest {
+		c.writing = true
+		if mayRest {
 			c.setRest(restAsked)
 			signal = restBytes
 		} else {
 			signal = c.pace.nextPing()
 		}
 	}
-	if c.sent = false; c.err == nil && c.rest == awake {
+	c.sent = false
+	if c.err == nil && c.rest == awake {
 		c.pinger.Reset(beatOf(c.pace.slow))
 	}
 	c.mu.Unlock()

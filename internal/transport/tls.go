@@ -87,7 +87,8 @@ func (c *carrier) Read(buf []byte) (int, error) {
 	}
 	n, err := c.in.Read(buf)
 	if c.rationed {
-		if c.received += n; c.received > maxHandshakeBytes {
+		c.received += n
+		if c.received > maxHandshakeBytes {
 			return 0, fmt.Errorf("the handshake has more than %d bytes", maxHandshakeBytes)
 		}
 	}
@@ -160,7 +161,8 @@ func (s *sealedSocket) Write(buf []byte) (n int, err error) {
 
 func (s *sealedSocket) tryWrite(buf []byte) (n int) {
 	for n < len(buf) && s.seal(buf[n:]) == nil {
-		if s.sent = s.eagerSocket.tryWrite(*s.sealed); s.sent < len(*s.sealed) {
+		s.sent = s.eagerSocket.tryWrite(*s.sealed)
+		if s.sent < len(*s.sealed) {
 			break
 		}
 		n += s.release()
