@@ -18,6 +18,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -82,7 +83,7 @@ func (t *taking) finish() error {
 	if err := t.FS.Rename(t.draft, t.Dir); err != nil {
 		return err
 	}
-	return archive.SyncDir(t.FS, t.FS.PathDir(t.Dir))
+	return durable.SyncDir(t.FS, t.FS.PathDir(t.Dir))
 }
 
 func (t *taking) fetchAll(ctx context.Context) error {

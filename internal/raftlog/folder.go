@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/durable"
 )
 
 const (
@@ -131,7 +133,7 @@ func (f folder) createSegment(s segment) error {
 	if err := syncAndClose(file, err); err != nil {
 		return err
 	}
-	return f.syncDir(f.dir)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 // adoptSegment makes an unused file's size durable, in case it is left from a
@@ -156,15 +158,7 @@ func (f folder) saveManifest(l layout) error {
 	if err := f.fs.Rename(f.path(newManifestName), f.path(manifestName)); err != nil {
 		return err
 	}
-	return f.syncDir(f.dir)
-}
-
-func (f folder) syncDir(dir string) error {
-	file, err := f.fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return syncAndClose(file, nil)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 // syncAndClose finishes a file, given the outcome of the writes to it.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+
+	"keelson.dev/keelson/internal/durable"
 )
 
 // maxVerifyBytes bounds the entries that Open reads only to check them.
@@ -30,7 +32,7 @@ func openDisk(f folder, segmentBytes int64) (*disk, error) {
 
 func (d *disk) create() error {
 	d.layout.Salt = rand.Uint32()
-	if err := d.syncDir(d.fs.PathDir(d.dir)); err != nil {
+	if err := durable.SyncDir(d.fs, d.fs.PathDir(d.dir)); err != nil {
 		return err
 	}
 	return d.saveManifest(d.layout)
@@ -75,7 +77,7 @@ func (d *disk) recover(segments []segment) error {
 			return err
 		}
 	}
-	return d.syncDir(d.dir)
+	return durable.SyncDir(d.fs, d.dir)
 }
 
 func checkSizes(needs map[uint64]int64, segments []segment) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -139,40 +140,10 @@ func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Opti
 	if err := errors.Join(log.Take().Run(), log.Close()); err != nil {
 		return err
 	}
-	if err := f.move(stateDir, f.fs.PathJoin(draft, stateName(at.index))); err != nil {
+	if err := durable.Rename(f.fs, stateDir, f.fs.PathJoin(draft, stateName(at.index))); err != nil {
 		return err
 	}
-	return f.move(draft, f.path(h.name()))
-}
-
-// move renames durably.
-func (f folder) move(from, to string) error {
-	if err := f.fs.Rename(from, to); err != nil {
-		return err
-	}
-	return errors.Join(syncDir(f.fs, f.fs.PathDir(to)), syncDir(f.fs, f.fs.PathDir(from)))
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
-
-// makeDir creates dir durably, with any parents that are missing.
-func makeDir(fs vfs.FS, dir string) error {
-	if _, err := fs.Stat(dir); err == nil || fs.PathDir(dir) == dir {
-		return nil
-	}
-	if err := makeDir(fs, fs.PathDir(dir)); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(fs, fs.PathDir(dir))
+	return durable.Rename(f.fs, draft, f.path(h.name()))
 }
 
 // prepare empties the scratch folder, and lists the members' folders, oldest first.
@@ -181,7 +152,7 @@ func (f folder) prepare() (homes []home, damaged []string, err error) {
 		return nil, nil, err
 	}
 	// The process may have been killed between a rename and its sync.
-	if err := errors.Join(makeDir(f.fs, f.path(scratchName)), syncDir(f.fs, f.dir)); err != nil {
+	if err := errors.Join(durable.MakeDir(f.fs, f.path(scratchName)), durable.SyncDir(f.fs, f.dir)); err != nil {
 		return nil, nil, err
 	}
 	names, err := f.fs.List(f.dir)
@@ -200,7 +171,7 @@ func (f folder) prepare() (homes []home, damaged []string, err error) {
 // openState opens the newest store in a member's folder, and deletes those that it replaced.
 func (f folder) openState(h home, opts store.Options) (*store.Store, string, error) {
 	names, err := f.fs.List(f.path(h.name()))
-	if err = cmp.Or(err, syncDir(f.fs, f.path(h.name()))); err != nil {
+	if err = cmp.Or(err, durable.SyncDir(f.fs, f.path(h.name()))); err != nil {
 		return nil, "", err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "state-") })
@@ -342,7 +313,7 @@ func (r *Replica) hasPeers() bool {
 func (r *Replica) setAside(h home) error {
 	f := r.folder()
 	// The same folder can be damaged twice, if a backup brings it back.
-	return f.move(f.path(h.name()), f.path(fmt.Sprintf("%s%s-%08x", damagedPrefix, h.name(), r.rand.Uint32())))
+	return durable.Rename(f.fs, f.path(h.name()), f.path(fmt.Sprintf("%s%s-%08x", damagedPrefix, h.name(), r.rand.Uint32())))
 }
 
 // removeLeftovers deletes what was set aside, once this replica is a voter with all the data.

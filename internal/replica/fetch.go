@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -97,7 +98,7 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 
 // sift leaves in the incoming folder only whole and synced copies of the files, and returns which it lacks.
 func (f folder) sift(files []*replicapb.File) (missing []int, err error) {
-	if err := makeDir(f.fs, f.path(incomingName)); err != nil {
+	if err := durable.MakeDir(f.fs, f.path(incomingName)); err != nil {
 		return nil, err
 	}
 	names, err := f.fs.List(f.path(incomingName))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/witness"
@@ -40,11 +41,11 @@ func (r *Replica) startInstall() {
 				return err
 			}
 		}
-		if err = syncDir(f.fs, dir); err != nil {
+		if err = durable.SyncDir(f.fs, dir); err != nil {
 			return err
 		}
 		if !joining {
-			err = f.move(dir, stateDir)
+			err = durable.Rename(f.fs, dir, stateDir)
 		} else if err = f.makeHome(h, dir, at, r.cfg.Log); err == nil {
 			in.opened.log, err = raftlog.Open(f.fs, f.path(h.name(), logName), r.cfg.Log)
 		}

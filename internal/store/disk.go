@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"keelson.dev/keelson/internal/durable"
 )
 
 // stampKey's row is written by every flush: the number of flushes so far, then the digest.
@@ -46,7 +48,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
 	d := &disk{dir: dir, guard: g, idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.fs = newGuardedFS(fs, g, &d.leisure)
-	if err := makeDir(fs, dir); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
 	}
 	if d.lock, err = pebble.LockDirectory(dir, fs); err != nil {

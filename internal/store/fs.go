@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/durable"
 )
 
 const tableSuffix, blobSuffix = ".sst", ".blob"
@@ -51,7 +53,7 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	quiet := quietFile{f, fs.guard}
 	if manifest { // Pebble would point to it before its name is durable
-		return quiet, quiet.hide(syncDir(fs.FS, fs.PathDir(name)))
+		return quiet, quiet.hide(durable.SyncDir(fs.FS, fs.PathDir(name)))
 	}
 	return quiet, nil
 }
@@ -119,24 +121,4 @@ func (f quietFile) SyncTo(length int64) (fullSync bool, err error) {
 func (f quietFile) Write(p []byte) (int, error) {
 	_, err := f.File.Write(p)
 	return len(p), f.hide(err)
-}
-
-// makeDir creates dir and its missing parents, durably.
-func makeDir(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err == nil || parent == dir {
-		return nil
-	}
-	if err := errors.Join(makeDir(fs, parent), fs.MkdirAll(dir, 0o700)); err != nil {
-		return err
-	}
-	return syncDir(fs, parent)
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	f, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

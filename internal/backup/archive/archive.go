@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 )
 
@@ -69,7 +70,7 @@ func Seal(disk vfs.FS, dir string, manifest *api.Manifest) error {
 	if err := writeFile(disk, disk.PathJoin(dir, sumFile), sumLine(text.Bytes())); err != nil {
 		return err
 	}
-	return SyncDir(disk, dir)
+	return durable.SyncDir(disk, dir)
 }
 
 func sumLine(manifest []byte) []byte {
@@ -151,7 +152,7 @@ func Describe(disk vfs.FS, dir string) ([]*api.CopyFile, error) {
 			return nil, err
 		}
 	}
-	return files, SyncDir(disk, dir)
+	return files, durable.SyncDir(disk, dir)
 }
 
 // Tidy leaves only such files in a folder as belong to the copy and are sound, and lists those that it then lacks.
@@ -244,13 +245,4 @@ func syncFile(disk vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
-}
-
-// SyncDir makes the names in a folder durable.
-func SyncDir(disk vfs.FS, dir string) error {
-	folder, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }

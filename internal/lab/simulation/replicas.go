@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/lab/sim"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
@@ -37,16 +38,8 @@ func numbersIn(fs vfs.FS, dir string) (numbers []uint32) {
 	return numbers
 }
 
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
-
 func saveLayout(fs vfs.FS, layout *api.Layout) error {
-	return errors.Join(fs.MkdirAll(fmt.Sprint(layoutsDir, "/", layout.Version), 0o755), syncDir(fs, layoutsDir), syncDir(fs, "/"))
+	return errors.Join(fs.MkdirAll(fmt.Sprint(layoutsDir, "/", layout.Version), 0o755), durable.SyncDir(fs, layoutsDir), durable.SyncDir(fs, "/"))
 }
 
 // savedLayout is the newest on the disk. An empty disk gets any, from a peer that may be behind.
@@ -103,7 +96,7 @@ func (s *server) deleteStray(partition uint32) {
 	s.c.note("  node %d deletes its folder of partition %d", s.id, partition)
 	s.c.counts["folders deleted"]++
 	sim.Host{Process: s.Process, Group: partition}.Store(witness.Mark{})
-	if s.FS.Rename(folderOf(partition), trashDir) == nil && syncDir(s.FS, dataDir) == nil {
+	if s.FS.Rename(folderOf(partition), trashDir) == nil && durable.SyncDir(s.FS, dataDir) == nil {
 		_ = s.FS.RemoveAll(trashDir)
 	}
 }
