@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -35,7 +36,7 @@ func runCommand() *cobra.Command {
 		Use: "run FOLDER", Short: "Make a record in a new folder, and check it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("faults") {
-				r.faults = rig.Faults(r.addrs == nil)
+				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), func(name string) bool { return name == rig.Betray })
 			}
 			r.dir = args[0]
 			return r.recordAndCheck(cmd.Context())

@@ -36,14 +36,16 @@ func aRestoredClusterGoesOn(h *history, f *finding) {
 		return
 	}
 	for _, check := range []func(*history, *finding){
-		effectsMatchHistories, compensationsRunOnce, recordedStepsNeverRunAgain, workflowsKeepToTheirConcurrency, transactionsAreAtomic, streamsHaveOneOrder,
+		effectsMatchHistories, branchesAndGenerationsRunOnce,
+		compensationsRunOnce, recordedStepsNeverRunAgain, workflowsKeepToTheirConcurrency, transactionsAreAtomic, streamsHaveOneOrder,
 	} {
 		check(h.restored, f)
 	}
 	// A job that was not yet a run keeps its keys too, since they come from the job.
-	before := first(charges(h), name)
+	before := first(charges(h), stepOf)
 	for _, call := range charges(h.restored) {
-		f.require(before[call.Name] == nil || before[call.Name].Value == call.Value, "%v has another key than %v", call, before[call.Name])
+		same := before[stepOf(call)]
+		f.require(same == nil || same.Value == call.Value, "%v has another key than %v", call, same)
 	}
 	originals := first(h.audited(record.Logs, record.Read), name)
 	for _, final := range h.restored.audited(record.Logs, record.Read) {

@@ -63,6 +63,18 @@ var writeForgeries = []forgery{
 	{"half of a transfer is seen", transactionsAreAtomic, func(s *story) {
 		s.then(record.Op{Kind: record.Balance, Name: record.Banks, Items: []record.Item{{Number: -1}, {Number: either[int64](s, 1, 0)}, {Number: 1}}})
 	}},
+	{"a misuse is let through", misuseIsRefused, func(s *story) {
+		s.then(record.Op{Kind: record.Misuse, Key: "too_large", Code: either(s, "too_large", ""), Outcome: either(s, record.NotApplied, record.OK)})
+	}},
+	{"a transaction applies without its ack", receiptsAreWrittenOnce, func(s *story) {
+		s.then(record.Op{Kind: record.Ack, Name: record.ReceiptQueue, Value: "j", Outcome: either(s, record.Unknown, record.NotApplied)})
+		s.audit(record.Read, record.Receipts, "j")
+	}},
+	{"a transaction with a key applies twice", receiptsAreWrittenOnce, func(s *story) {
+		s.then(record.Op{Kind: record.Once, Value: "k", Outcome: record.Unknown})
+		s.then(record.Op{Kind: record.Once, Value: "k", Number: 1})
+		s.audit(record.Read, record.Receipts, "k", either(s, "other", "k"))
+	}},
 	{"a scan misses a key", scansAreComplete, func(s *story) {
 		s.enter("y")
 		s.audit(record.Scan, record.Entries, "x", either(s, "y", "z"))
@@ -105,6 +117,13 @@ var keyForgeries = []forgery{
 	{"a watch skips a change", watchesSeeEveryChangeInOrder, watchOf(2)},
 	{"a watch repeats a change", watchesSeeEveryChangeInOrder, watchOf(1, 1, 2)},
 	{"a watch stops short", watchesSeeEveryChangeInOrder, watchOf(1)},
+	{"a deleted key returns", deletedKeysStayDeleted, func(s *story) {
+		s.then(record.Op{Kind: record.Delete, Name: record.Deleted})
+		s.then(record.Op{Kind: record.Scan, Client: record.Auditor, Name: record.Deleted, Items: either(s, nil, []record.Item{{Name: record.Deleted}})})
+	}},
+	{"an add passes its bound", guardedAddsKeepTheirBounds, func(s *story) {
+		s.then(record.Op{Kind: record.Guarded, Value: "-1", Number: either[int64](s, 0, -1)})
+	}},
 	{"a key expires early", keysExpireNoSooner, func(s *story) {
 		s.put(record.Expiring, "x").Span = time.Second
 		s.now += either(s, time.Second, 900*time.Millisecond)
@@ -203,6 +222,13 @@ var queueForgeries = []forgery{
 	{"a job vanishes", noJobIsLost, func(s *story) {
 		s.push("q", "j", "")
 		s.under(record.Ack, s.pop("q", "j"), either(s, record.Unknown, record.NotApplied))
+	}},
+	{"a job outlives its attempts", jobsEndAsDeadLetters, func(s *story) {
+		s.push(record.DoomedQueue, "j", "")
+		for range record.Attempts + either(s, 0, 1) {
+			s.pop(record.DoomedQueue, "j")
+		}
+		s.audit(record.Dead, record.DoomedQueue, "j")
 	}},
 	{"a delay is cut short", delaysAreKept, func(s *story) {
 		s.push("q", "j", "").Span = either(s, time.Millisecond, time.Second)

@@ -199,3 +199,31 @@ func keysExpireNoSooner(h *history, f *finding) {
 		}
 	}
 }
+
+func deletedKeysStayDeleted(h *history, f *finding) {
+	for _, final := range h.audited(record.Deleted, record.Scan) {
+		left := map[string]bool{}
+		for _, item := range final.Items {
+			left[item.Name] = true
+		}
+		for _, op := range h.ops[record.Delete] {
+			f.require(op.Outcome == record.Unknown || left[op.Name] == (op.Outcome == record.NotApplied), "the audit contradicts %v", op)
+		}
+	}
+}
+
+func guardedAddsKeepTheirBounds(h *history, f *finding) {
+	least, most := 0, 0
+	for _, add := range possible(h.ops[record.Guarded]) {
+		delta := number(add.Value)
+		if add.Outcome == record.Unknown {
+			least, most = least+min(delta, 0), most+max(delta, 0)
+			continue
+		}
+		least, most = least+delta, most+delta
+		f.require(add.Number >= 0 && add.Number <= record.Seats, "%v is out of bounds", add)
+	}
+	for _, final := range h.audited(record.Guard, record.Get) {
+		f.require(least <= number(final.Value) && number(final.Value) <= most, "%v is not between %d and %d", final, least, most)
+	}
+}

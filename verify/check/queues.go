@@ -79,8 +79,22 @@ func anAckIsFinal(h *history, f *finding) {
 func noJobIsLost(h *history, f *finding) {
 	jobs := byJob(leases(h, ""))
 	for _, push := range h.ops[record.Push] {
-		if all := jobs[push.Value]; push.Outcome == record.OK || all != nil {
+		if all := jobs[push.Value]; push.Name != record.DoomedQueue && (push.Outcome == record.OK || all != nil) {
 			f.require(all != nil && all[len(all)-1].ack != nil, "the job of %v went without an ack", push)
+		}
+	}
+}
+
+func jobsEndAsDeadLetters(h *history, f *finding) {
+	jobs := byJob(leases(h, record.DoomedQueue))
+	for _, final := range h.audited(record.DoomedQueue, record.Dead) {
+		dead := map[string]int{}
+		for _, item := range final.Items {
+			dead[item.Value]++
+		}
+		for _, push := range acked(h.of(record.DoomedQueue, record.Push)) {
+			f.require(dead[push.Value] == 1 && len(jobs[push.Value]) <= record.Attempts,
+				"%v led to %d leases and %d dead letters", push, len(jobs[push.Value]), dead[push.Value])
 		}
 	}
 }

@@ -67,18 +67,19 @@ func effectsMatchHistories(h *history, f *finding) {
 }
 
 func charges(h *history) []*record.Op {
-	return where(h.ops[record.Executed], func(op *record.Op) bool { return op.Key == record.Charge })
+	return where(h.ops[record.Executed], func(op *record.Op) bool { return strings.HasPrefix(op.Key, record.Charge) })
 }
 
 func callsHaveOneKeyEach(h *history, f *finding) {
-	byRun, byKey := first(charges(h), name), first(charges(h), value)
+	byStep, byKey := first(charges(h), stepOf), first(charges(h), value)
 	for _, call := range charges(h) {
-		f.require(byRun[call.Name].Value == call.Value && byKey[call.Value].Name == call.Name, "%v against %v and %v", call, byRun[call.Name], byKey[call.Value])
+		same, other := byStep[stepOf(call)], byKey[call.Value]
+		f.require(same.Value == call.Value && stepOf(other) == stepOf(call), "%v against %v and %v", call, same, other)
 	}
 }
 
 func runsStartOnceAndEndRightly(h *history, f *finding) {
-	all := runs(h, record.Order, record.Gated)
+	all := runs(h, record.Order, record.Gated, record.Rounds)
 	if len(all) == 0 {
 		return
 	}
@@ -196,6 +197,19 @@ func controlsTakeEffect(h *history, f *finding) {
 		}
 		f.require(!ranAfter(record.Home, control.End) && (run.Value != "completed" || !ranAfter(record.Away, control.End-record.NapTime/2)),
 			"%v went on after %v", run, control)
+	}
+}
+
+// Each branch adds one to a key of its own in each generation. The history is that of the last.
+func branchesAndGenerationsRunOnce(h *history, f *finding) {
+	for _, run := range runs(h, record.Rounds) {
+		var counts []int
+		for _, item := range run.Items {
+			if strings.HasPrefix(item.Name, record.Count) {
+				counts = append(counts, number(item.Value))
+			}
+		}
+		f.require(slices.Equal(counts, slices.Repeat([]int{record.Generations}, 3)), "%v counted to %v", run, counts)
 	}
 }
 

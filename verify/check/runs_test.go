@@ -117,6 +117,10 @@ var runForgeries = []forgery{
 		s.step(record.Executed, "r", record.Home, either(s, "home:2", home.Value))
 		s.ended("r", "terminated", home)
 	}},
+	{"a branch counts twice", branchesAndGenerationsRunOnce, func(s *story) {
+		right := record.Item{Name: record.Count, Value: "3"}
+		s.ended("r", "completed", right, right, record.Item{Name: record.Count, Value: either(s, "3", "4")}).Key = record.Rounds
+	}},
 	{"too many runs are under way", workflowsKeepToTheirConcurrency, func(s *story) {
 		s.ended("r", "completed", record.Item{Name: record.Enter, Value: either(s, "2", "3")}).Key = record.Gated
 	}},

@@ -133,3 +133,27 @@ func everythingGoesOn(h *history, f *finding) {
 		}
 	}
 }
+
+// A cluster that cannot be reached may say that instead.
+func misuseIsRefused(h *history, f *finding) {
+	for _, op := range h.ops[record.Misuse] {
+		if !slices.Contains([]string{"unavailable", "overloaded", "no_answer"}, op.Code) {
+			f.require(op.Code == op.Key && op.Outcome == record.NotApplied, "%v has the code %q", op, op.Code)
+		}
+	}
+}
+
+// A receipt is there once if a transaction that appends it was acknowledged, and never if all were refused.
+func receiptsAreWrittenOnce(h *history, f *finding) {
+	for _, final := range h.audited(record.Receipts, record.Read) {
+		count := map[string]int{}
+		for _, item := range final.Items {
+			count[item.Value]++
+		}
+		for receipt, tries := range groupBy(slices.Concat(h.ops[record.Once], h.of(record.ReceiptQueue, record.Ack)), value) {
+			applied := where(acked(tries), func(op *record.Op) bool { return op.Number == 1 })
+			f.require(len(applied) <= 1 && min(1, len(acked(tries))) <= count[receipt] && count[receipt] <= min(1, len(possible(tries))),
+				"%q is there %d times after %v", receipt, count[receipt], tries)
+		}
+	}
+}

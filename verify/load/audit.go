@@ -154,9 +154,11 @@ func (l *Load) readData() error {
 		}
 	}
 	a := l.auditor
-	read(record.Scan, a.door.send, record.Registers, record.Entries)
+	read(record.Scan, a.door.send, record.Registers, record.Entries, record.Deleted)
+	read(record.Get, a.door.send, record.Guard)
+	read(record.Dead, a.deadLetters, record.DoomedQueue)
 	read(record.Get, a.door.send, counters...)
-	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, []string{record.Ticks})...)
+	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, []string{record.Ticks, record.Receipts})...)
 	read(record.Balance, a.transact, banks...)
 	return errors.Join(all...)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -71,6 +72,8 @@ func request(op *record.Op) (method string, body object) {
 		return "Keys/Put", object{"key": op.Name, "value": value, "ttlMs": ms}
 	case record.Swap:
 		return "Keys/Put", object{"key": op.Name, "value": value, "ifValue": []byte(op.Key)}
+	case record.Delete:
+		return "Keys/Delete", object{"key": op.Name}
 	case record.Add:
 		return "Keys/Add", object{"key": op.Name, "delta": 1}
 	case record.Append:
@@ -82,7 +85,7 @@ func request(op *record.Op) (method string, body object) {
 	case record.Read:
 		return "Streams/Read", object{"stream": op.Name, "offset": op.Number}
 	case record.Push:
-		body = object{"queue": op.Name, "payload": value, "delayMs": ms, "maxAttempts": manyAttempts, "fairnessKey": op.Key}
+		body = object{"queue": op.Name, "payload": value, "delayMs": ms, "maxAttempts": attempts(op.Name), "fairnessKey": op.Key}
 		if op.Name == record.OrderedQueue {
 			body["orderKey"] = op.Key
 		}
@@ -112,7 +115,7 @@ func (d *httpDoor) send(ctx context.Context, op *record.Op) error {
 	switch op.Kind {
 	case record.Get, record.StaleGet:
 		op.Value, op.Number = string(r.Value), int64(r.Version)
-		if refusal, ok := err.(*keelson.Error); ok && refusal.Code == "not_found" { //nolint:errorlint // call wraps none
+		if errors.Is(err, keelson.ErrNotFound) {
 			return nil
 		}
 	case record.Add:

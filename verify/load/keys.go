@@ -39,10 +39,16 @@ func (l *Load) startKeys(ctx context.Context) error {
 		a.do(record.Op{Kind: record.Scan, Name: fmt.Sprint(record.Entries, a.IntN(10))})
 	})
 	l.repeat(l.writers, 4, 40*time.Millisecond, func(a *actor) {
-		// All actors make up the same few keys at about the same time.
-		a.do(record.Op{Kind: record.Add, Name: a.pick(counters), Key: fmt.Sprint(record.Now() / (200 * time.Millisecond))})
+		a.do(record.Op{Kind: record.Add, Name: a.pick(counters), Key: sharedKey()})
 	})
 	l.repeat(l.writers, 6, 0, watchAKeyExpire)
+	l.repeat(l.writers, 2, 60*time.Millisecond, func(a *actor) {
+		if put := a.do(record.Op{Kind: record.Put, Name: record.Deleted + a.unique(), Value: a.unique()}); put.Outcome == record.OK {
+			a.do(record.Op{Kind: record.Delete, Name: put.Name})
+		}
+	})
+	l.repeat(l.writers, 3, 60*time.Millisecond, takeOrGiveASeat)
+	l.repeat(l.writers, 1, 100*time.Millisecond, misuse)
 	return nil
 }
 
@@ -59,6 +65,14 @@ func useARegister(a *actor) {
 		a.do(record.Op{Kind: record.Get, Name: key})
 	}
 	a.do(record.Op{Kind: record.StaleGet, Name: key[:len(key)-1] + a.pick([]string{"a", "b"})})
+}
+
+func takeOrGiveASeat(a *actor) {
+	delta := 2*a.Int64N(2) - 1
+	a.try(record.Op{Kind: record.Guarded, Name: record.Guard, Value: fmt.Sprint(delta)}, a.patience(), func(ctx context.Context, op *record.Op) (err error) {
+		op.Number, err = numbers.AddWithin(a.sdk.With(ctx), op.Name, delta, 0, record.Seats).Get()
+		return err
+	})
 }
 
 func watchAKeyExpire(a *actor) {

@@ -105,7 +105,7 @@ func Connect(ctx context.Context, target Target, log *record.Log, seed uint64) (
 
 // Start sets up every experiment, and leaves it running.
 func (l *Load) Start(ctx context.Context) error {
-	for _, start := range []func(context.Context) error{l.startKeys, l.startStreams, l.startQueues, l.startRuns} {
+	for _, start := range []func(context.Context) error{l.startKeys, l.startStreams, l.startQueues, l.startReceipts, l.startRuns} {
 		if err := start(ctx); err != nil {
 			return err
 		}

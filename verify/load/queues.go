@@ -33,15 +33,27 @@ func (l *Load) startQueues(ctx context.Context) error {
 	})
 	for queue, consumers := range map[string]int{record.PlainQueue: 16, record.OrderedQueue: 6, record.NarrowQueue: 6, record.SlowQueue: 6} {
 		l.repeat(l.readers, consumers, 10*time.Millisecond, func(a *actor) { consume(a, queue) })
-		l.behind = append(l.behind, func(ctx context.Context) error {
-			info, err := keelson.NewQueue[string](queue).Describe(ctx, sdk)
-			if err == nil && info != (keelson.QueueInfo{}) {
-				err = fmt.Errorf("the queue %s has %+v", queue, info)
-			}
-			return err
-		})
+		l.awaitEmpty(queue)
 	}
+	l.repeat(l.writers, 2, time.Second, func(a *actor) { pushSome(a, record.DoomedQueue, 2, "") })
+	l.repeat(l.readers, 2, 10*time.Millisecond, func(a *actor) {
+		if job, ok := a.pop(record.DoomedQueue); ok && a.IntN(2) == 0 {
+			a.do(under(job, record.Release))
+		}
+	})
+	l.awaitEmpty(record.DoomedQueue)
 	return nil
+}
+
+// awaitEmpty has the audit wait until a queue has nothing but dead letters.
+func (l *Load) awaitEmpty(queue string) {
+	l.behind = append(l.behind, func(ctx context.Context) error {
+		info, err := keelson.NewQueue[string](queue).Describe(ctx, l.auditor.sdk)
+		if err == nil && info != (keelson.QueueInfo{Dead: info.Dead}) {
+			err = fmt.Errorf("the queue %s has %+v", queue, info)
+		}
+		return err
+	})
 }
 
 // pushSome makes a backlog, which an order or a limit then has to hold back.
@@ -53,14 +65,31 @@ func pushSome(a *actor, queue string, jobs int, key string) {
 	}
 }
 
-// consume pops with little patience, since the time of a lease is known only to within its pop.
-func consume(a *actor, queue string) {
-	job := a.try(record.Op{Kind: record.Pop, Name: queue, Span: lease}, 400*time.Millisecond, a.door.send)
-	if job.Key == "" || job.Outcome != record.OK {
-		return
+// pop has little patience, since the time of a lease is known only to within its pop.
+func (a *actor) pop(queue string) (job record.Op, ok bool) {
+	job = a.try(record.Op{Kind: record.Pop, Name: queue, Span: lease}, 400*time.Millisecond, a.door.send)
+	return job, job.Key != "" && job.Outcome == record.OK
+}
+
+// under makes a request with a job's lease.
+func under(job record.Op, kind record.Kind) record.Op {
+	return record.Op{Kind: kind, Name: job.Name, Key: job.Key, Value: job.Value}
+}
+
+func (a *actor) deadLetters(ctx context.Context, op *record.Op) error {
+	for job, err := range keelson.NewQueue[string](op.Name).DeadLetters(ctx, a.sdk) {
+		if err != nil {
+			return err
+		}
+		op.Items = append(op.Items, record.Item{Value: job.Payload})
 	}
-	under := func(kind record.Kind) record.Op {
-		return record.Op{Kind: kind, Name: queue, Key: job.Key, Value: job.Value}
+	return nil
+}
+
+func consume(a *actor, queue string) {
+	job, ok := a.pop(queue)
+	if !ok {
+		return
 	}
 	time.Sleep(a.upTo(30 * time.Millisecond))
 	switch a.IntN(40) {
@@ -69,12 +98,12 @@ func consume(a *actor, queue string) {
 	case 1, 2: // is frozen until about the end of its lease
 		time.Sleep(lease - 100*time.Millisecond + a.upTo(200*time.Millisecond))
 	case 3:
-		extend := under(record.Extend)
+		extend := under(job, record.Extend)
 		extend.Span = 2 * lease
 		a.do(extend)
 		time.Sleep(lease + a.upTo(lease))
 	case 4, 5: // and acks all the same
-		a.do(under(record.Release))
+		a.do(under(job, record.Release))
 	}
-	a.do(under(record.Ack))
+	a.do(under(job, record.Ack))
 }

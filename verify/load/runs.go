@@ -24,6 +24,9 @@ func (l *Load) startRuns(ctx context.Context) error {
 			a.do(record.Op{Kind: record.Start, Name: "gated-" + a.unique(), Key: record.Gated})
 		}
 	})
+	l.repeat(l.writers, 2, 400*time.Millisecond, func(a *actor) {
+		a.do(record.Op{Kind: record.Start, Name: "rounds-" + a.unique(), Key: record.Rounds})
+	})
 	l.repeat(l.writers, 1, 50*time.Millisecond, func(a *actor) {
 		a.do(record.Op{Kind: record.Put, Name: record.Heartbeat, Value: a.unique()})
 	})

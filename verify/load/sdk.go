@@ -15,8 +15,13 @@ var (
 	streams = keelson.NewStreams[string]("")
 )
 
-// manyAttempts keeps every job from becoming a dead letter.
-const manyAttempts = 1 << 20
+// attempts keeps the jobs of other queues than the doomed one from becoming dead letters.
+func attempts(queue string) int {
+	if queue == record.DoomedQueue {
+		return record.Attempts
+	}
+	return 1 << 20
+}
 
 // sdkDoor sends operations through the Go SDK.
 type sdkDoor struct{ *keelson.Client }
@@ -35,6 +40,8 @@ func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
 		return keys.WithTTL(op.Span).Put(direct, op.Name, op.Value)
 	case record.Swap:
 		return keys.SwapValue(direct, op.Name, op.Key, op.Value).Err()
+	case record.Delete:
+		return keys.Delete(direct, op.Name)
 	case record.Add:
 		op.Number, err = numbers.Add(direct.Once(op.Key), op.Name, 1).Get()
 		return err
@@ -66,9 +73,11 @@ func (d sdkDoor) sendToQueue(ctx context.Context, op *record.Op) error {
 	queue, lease := keelson.NewQueue[string](op.Name), keelson.Lease(op.Key)
 	switch op.Kind {
 	case record.Push:
-		opts := keelson.PushOptions{Delay: op.Span, MaxAttempts: manyAttempts, FairnessKey: op.Key}
+		opts := keelson.PushOptions{Delay: op.Span, MaxAttempts: attempts(op.Name), FairnessKey: op.Key}
 		if op.Name == record.OrderedQueue {
 			opts.OrderKey = op.Key
+		} else if op.Name == record.ReceiptQueue {
+			opts.Route = receiptRoute
 		}
 		return queue.Push(d.With(ctx), op.Value, opts).Err()
 	case record.Pop:

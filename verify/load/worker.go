@@ -18,6 +18,7 @@ var (
 	order  = keelson.NewWorkflow[string, string](record.Order)
 	child  = keelson.NewWorkflow[string, string](record.Child)
 	gated  = keelson.NewWorkflow[string, string](record.Gated)
+	rounds = keelson.NewWorkflow[string, string](record.Rounds)
 	tick   = keelson.NewWorkflow[string, string](record.Tick)
 	brief  = keelson.NewWorkflow[string, string](record.Brief)
 	orders = keelson.NewQueue[string]("orders")
@@ -43,6 +44,7 @@ func Work(ctx context.Context, target Target, log *record.Log) error {
 	order.HandleQueue(engine, orders, w.order)
 	child.Handle(engine, func(run *keelson.Run, _ string) (string, error) { return w.commit(run, record.Last, "") })
 	gated.Handle(engine, passTheGate)
+	rounds.Handle(engine, w.round)
 	tick.Handle(engine, w.tick)
 	brief.Handle(engine, func(*keelson.Run, string) (string, error) { return "", nil })
 	return engine.Run(ctx)
@@ -84,7 +86,7 @@ func (w worker) order(run *keelson.Run, input string) (string, error) {
 	if err := keelson.Sleep(run, record.Nap, record.NapTime); err != nil {
 		return "", err
 	}
-	if err := w.charge(run); err != nil {
+	if err := w.charge(run, record.Charge); err != nil {
 		return "", err
 	}
 	for _, timeout := range []time.Duration{record.WaitTime, time.Millisecond} {
@@ -127,9 +129,9 @@ func (w worker) commit(run *keelson.Run, step, undoes string) (string, error) {
 	})
 }
 
-func (w worker) charge(run *keelson.Run) error {
-	_, err := keelson.Call(run, record.Charge, func(_ context.Context, key string) (string, error) {
-		w.executed(run, record.Charge, key)
+func (w worker) charge(run *keelson.Run, step string) error {
+	_, err := keelson.Call(run, step, func(_ context.Context, key string) (string, error) {
+		w.executed(run, step, key)
 		luck := rand.Text()[0]
 		time.Sleep(time.Duration(luck%32) * 2 * time.Millisecond)
 		if luck%4 == 0 {
@@ -138,6 +140,29 @@ func (w worker) charge(run *keelson.Run) error {
 		return key, nil
 	})
 	return err
+}
+
+// round has a mark in its input for each generation before it. Its steps have names of their own in each.
+func (w worker) round(run *keelson.Run, marks string) (string, error) {
+	branch := func(name string) func(*keelson.Run) error {
+		return func(run *keelson.Run) error {
+			_, err := keelson.Commit(run, record.Count+name+marks, func(tx *keelson.Tx) (int64, error) {
+				w.executed(run, record.Count+name+marks, "")
+				count, err := numbers.Lookup(tx, run.ID()+name)
+				if err != nil {
+					return 0, err
+				}
+				return count.Value + 1, numbers.Put(tx, run.ID()+name, count.Value+1)
+			})
+			return errors.Join(err, w.charge(run, record.Charge+name+marks))
+		}
+	}
+	if err := keelson.Parallel(run, "branches", branch("a"), branch("b"), branch("c")); err != nil {
+		return "", err
+	} else if len(marks)+1 < record.Generations {
+		return "", rounds.ContinueAsNew(marks + "'")
+	}
+	return "", nil
 }
 
 // passTheGate counts in the log how many of its kind have begun and not ended, which needs no clock.

@@ -6,6 +6,8 @@ const (
 	Wipe      = "wipe"       // Node returns with an empty disk
 	Rewind    = "rewind"     // Node returns with an old disk
 	Trap      = "trap"       // either of these, while the only peer that knows better is down
+	Corrupt   = "corrupt"    // Node returns with some bytes of a file changed
+	Resize    = "resize"     // partitions get five replicas, and then three again
 	Retire    = "retire"     // Node is removed, and joins as a new one
 	Replace   = "replace"    // Node is down until its replicas are made anew
 	Split     = "split"      // a partition is split

@@ -17,6 +17,10 @@ const (
 	Put        Kind = "put"        // key Name, Value, TTL Span
 	Swap       Kind = "swap"       // key Name, from the value Key to Value
 	Add        Kind = "add"        // one to the key Name, under the idempotency key Key → sum Number
+	Delete     Kind = "delete"     // key Name
+	Guarded    Kind = "guarded"    // add Value to the key Name, unless that leaves 0 to Seats → sum Number
+	Once       Kind = "once"       // a transaction appends Value to the stream Name, with that as its idempotency key → Number 1 if it applied
+	Misuse     Kind = "misuse"     // the request Name, which must be refused with the code Key
 	Scan       Kind = "scan"       // prefix Name → Items
 	Watch      Kind = "watch"      // → Items, the changes after those of the client's last Watch
 	Balance    Kind = "balance"    // one transaction on the bank Name → Items: its two accounts and its log's end
@@ -29,6 +33,7 @@ const (
 	Ack        Kind = "ack"        // lease Key
 	Extend     Kind = "extend"     // lease Key, Span
 	Release    Kind = "release"    // lease Key
+	Dead       Kind = "dead"       // queue Name → Items, its dead letters
 	Start      Kind = "start"      // run Name, workflow Key, input Value → Number 1 if this began it
 	Signal     Kind = "signal"     // run Name, Value → Number 1 if it was accepted
 	Control    Kind = "control"    // run Name, action Value

@@ -13,26 +13,32 @@ const (
 	Entries   = "entry/"    // keys that are written once
 	Expiring  = "expiring/" // keys with a TTL
 	Counters  = "counter/"  // keys that are added to under idempotency keys
+	Deleted   = "deleted/"  // keys that are written and then deleted
+	Guard     = "guard"     // a number that must stay between 0 and Seats
 	Heartbeat = "{tick}/up" // a key that shows when the schedule's partition was serving
 
-	Logs     = "log/"     // streams that are kept, and read by a consumer group
-	Banks    = "bank/"    // streams that are appended to in transactions
-	Trimmed  = "trimmed/" // streams that keep their records for MaxAge
-	Effects  = "effect/"  // streams that steps append their results to
-	Sent     = "sent/"    // streams that the step Home sends its result to
+	Logs     = "log/"       // streams that are kept, and read by a consumer group
+	Banks    = "bank/"      // streams that are appended to in transactions
+	Trimmed  = "trimmed/"   // streams that keep their records for MaxAge
+	Effects  = "effect/"    // streams that steps append their results to
+	Sent     = "sent/"      // streams that the step Home sends its result to
+	Receipts = "{receipts}" // a stream that transactions append to with an ack, or under an idempotency key
 	Ticks    = "{tick}/runs"
 	Schedule = "tick"
 
 	PlainQueue   = "plain"
 	OrderedQueue = "ordered" // its keys are order keys
 	NarrowQueue  = "narrow"  // QueueConcurrency at once, and one for each fairness key
+	ReceiptQueue = "receipt" // its jobs are acked in a transaction
+	DoomedQueue  = "doomed"  // its jobs are never acked, and have Attempts
 	SlowQueue    = "slow"    // QueueRate a second
 
-	Order = "order" // a workflow with every kind of step
-	Child = "child"
-	Gated = "gated" // RunConcurrency at once
-	Tick  = "tick"  // started each second
-	Brief = "brief" // started once ended runs are kept only for MaxAge
+	Order  = "order" // a workflow with every kind of step
+	Child  = "child"
+	Gated  = "gated"  // RunConcurrency at once
+	Rounds = "rounds" // counts in parallel branches, and continues as new until it has done Generations
+	Tick   = "tick"   // started each second
+	Brief  = "brief"  // started once ended runs are kept only for MaxAge
 )
 
 // The inputs of an order, which say how it ends.
@@ -51,6 +57,7 @@ const (
 	Answer = "answer" // a wait for WaitTime
 	Last   = "last"   // a commit
 	Undo   = "undo"   // the compensation of Away
+	Count  = "count"  // begins the names of the commits of Rounds
 	Enter  = "enter"  // Gated counts itself in, and returns the count
 )
 
@@ -62,6 +69,9 @@ const (
 	QueueConcurrency = 3
 	QueueRate        = 40
 	QueueBurst       = 5
+	Seats            = 3
+	Attempts         = 2
+	Generations      = 3
 	RunConcurrency   = 2
 )
 

@@ -105,7 +105,8 @@ func (c *Cluster) pids() (all []int64) {
 
 // Found makes a cluster of the nodes, with "cluster init" or "restore" and its arguments.
 func (c *Cluster) Found(command ...string) error {
-	if _, err := c.run(settleTime, append(command, "--nodes", strings.Join(c.Addrs, ","))...); err != nil {
+	// It is repeated, since a proxy accepts connections before its node does.
+	if err := c.insist(append(command, "--nodes", strings.Join(c.Addrs, ","))...); err != nil {
 		return err
 	}
 	if err := c.wait(); err != nil || c.certs == "" {

@@ -1,11 +1,13 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"syscall"
@@ -39,6 +41,47 @@ func rewind(h *hand, op *record.Op) error {
 	h.linger(500*time.Millisecond, 4*time.Second)
 	defer h.Settle()
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
+}
+
+// corrupt changes a few bytes in one of the files of a node's replicas.
+func corrupt(h *hand, op *record.Op) error {
+	n := h.nodes[h.victim(op)]
+	if !h.Settle() {
+		return errUnwell
+	}
+	defer h.Settle()
+	return h.bounce(syscall.SIGKILL, func() error {
+		files, _ := filepath.Glob(filepath.Join(n.disk, "partition-*", "*", "*", "*")) // the pattern is sound
+		for _, i := range h.Perm(len(files)) {
+			content, err := os.ReadFile(files[i])
+			// A log's file may be mostly room that is yet to be used.
+			if used := len(bytes.TrimRight(content, "\x00")); err == nil && used > 0 {
+				for range 4 {
+					content[h.IntN(used)] ^= 1 << h.IntN(8)
+				}
+				op.Value = files[i]
+				return os.WriteFile(files[i], content, 0o644)
+			}
+		}
+		return errors.New("the node has no replica")
+	}, &n.process)
+}
+
+// Betray breaks what Keelson assumes: every disk goes back a few seconds. It is made only when
+// asked for by name, to show that the check notices lost writes in a real cluster.
+const Betray = "betray"
+
+func betray(h *hand, _ *record.Op) (err error) {
+	for _, n := range h.nodes {
+		err = errors.Join(err, n.copyDisk())
+	}
+	h.linger(time.Second, 3*time.Second)
+	return h.bounce(syscall.SIGKILL, func() error {
+		for _, n := range h.nodes {
+			err = errors.Join(err, h.spoil(n, true), os.RemoveAll(n.witness))
+		}
+		return err
+	}, h.all()...)
 }
 
 func (n *node) oldDisk() string { return n.disk + ".old" }

@@ -115,6 +115,15 @@ func retire(h *hand, op *record.Op) error {
 	return h.bounce(syscall.SIGKILL, func() error { return os.RemoveAll(n.disk) }, &n.process)
 }
 
+// resize has a node killed while there are five replicas, or on the way there.
+func resize(h *hand, op *record.Op) error {
+	if _, err := h.run(settleTime, "cluster", "replicas", "5", "--no-wait"); err != nil {
+		return errors.Join(err, h.insist("cluster", "replicas", "3", "--force"))
+	}
+	h.linger(0, 3*time.Second)
+	return errors.Join(kill(h, op), h.insist("cluster", "replicas", "3", "--force"))
+}
+
 // maxPartitions ends the splitting, which cannot be undone.
 const maxPartitions = 12
 

@@ -29,7 +29,8 @@ type hand struct {
 var (
 	nodeFaults = map[string]fault{
 		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
-		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire,
+		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire, record.Corrupt: corrupt, record.Resize: resize,
+		Betray: betray,
 	}
 	networkFaults = map[string]fault{
 		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients, record.Trap: trap,

@@ -1,17 +1,17 @@
 package rig
 
 import (
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 )
 
-// outside is the end of a connection that is no node.
-const outside = -1
+// An end of a connection is a node's place in the cluster, or one of these.
+const (
+	outside = -1
+	// unknown is an end that has been closed. Every cut holds back what it sent.
+	unknown = -2
+)
 
 // network stands a proxy before each node, at the address that the node advertises. A cut holds
 // bytes back, as TCP would, so they arrive late unless their connection is reset first.
@@ -55,7 +55,7 @@ func (n *network) carry(caller net.Conn, node int, target string) {
 	n.mu.Lock()
 	n.conns[caller] = true
 	n.mu.Unlock()
-	source := sync.OnceValue(func() int { return n.sourceOf(caller) })
+	source := sync.OnceValue(func() int { return sourceOf(caller, n.pids()) })
 	go func() {
 		n.pump(caller, callee, func() (int, int) { return node, source() })
 		caller.Close()
@@ -82,49 +82,6 @@ func (n *network) pump(to io.Writer, from io.Reader, ends func() (from, to int))
 			return
 		}
 	}
-}
-
-// unknown is the source of a connection whose other end is gone. It counts as a node that every cut cuts off.
-const unknown = -2
-
-// sourceOf asks the kernel which process has the other end of a connection.
-func (n *network) sourceOf(conn net.Conn) int {
-	socket := ""
-	for range 3 { // the table may skip a line while it changes
-		if socket = otherEnd(conn); socket != "" {
-			break
-		}
-	}
-	if socket == "" {
-		return unknown
-	}
-	for node, pid := range n.pids() {
-		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
-		for _, file := range files {
-			if link, _ := os.Readlink(file); link == socket {
-				return node
-			}
-		}
-	}
-	if otherEnd(conn) != socket { // a node may have closed it meanwhile
-		return unknown
-	}
-	return outside
-}
-
-func otherEnd(conn net.Conn) string {
-	inProc := func(addr net.Addr) string {
-		a := addr.(*net.TCPAddr)
-		ip := a.IP.To4()
-		return fmt.Sprintf("%02X%02X%02X%02X:%04X", ip[3], ip[2], ip[1], ip[0], a.Port)
-	}
-	table, _ := os.ReadFile("/proc/net/tcp")
-	_, rest, _ := strings.Cut(string(table), inProc(conn.RemoteAddr())+" "+inProc(conn.LocalAddr()))
-	line, _, _ := strings.Cut(rest, "\n")
-	if fields := strings.Fields(line); len(fields) > 6 && fields[6] != "0" {
-		return "socket:[" + fields[6] + "]"
-	}
-	return ""
 }
 
 // sever holds back what cut says, until heal.
