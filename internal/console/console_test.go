@@ -108,7 +108,7 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 
 	s.press("Signal")
 	s.submit("Name", "acepted")
-	s.see("It has been sent acepted, which it has not waited for.")
+	s.see("It has been sent acepted, which it has not read.")
 	s.press("Signal")
 	s.fill("Payload", "Swift Haulage")
 	s.press("Send signal")

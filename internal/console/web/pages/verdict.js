@@ -58,7 +58,7 @@ export function verdict(run, last) {
 // unread shows up a signal that was sent under the wrong name.
 export function unread(run) {
   const names = [...new Set(run.unreadSignals)].map((signal, i) => [i > 0 && ", ", name(signal)]);
-  return ["It has been sent ", names, ", which it has not waited for."];
+  return ["It has been sent ", names, ", which it has not read."];
 }
 
 function ending(run, status) {
