@@ -198,30 +198,34 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 	}
 }
 
-// It was cut off, and has written a history of its own, in terms that the group has used too.
+// strayed leaves node 1 running alone, with a history of its own in terms that the group has used too.
+func strayed(t *testing.T, restarts, writes int) *group {
+	g := newGroup(t, 1, 1)
+	g.write(5)
+	old := g.backUp(1)
+	g.move(1, 2, 3)
+	g.kill(1)
+	g.write(5)
+
+	history, acked, leaders := g.history, g.acked, g.leaders
+	g.history, g.acked, g.leaders = slices.Clone(history[:5]), 5, map[uint64]uint32{}
+	g.kill(2, 3)
+	g.restore(1, old)
+	for range restarts {
+		g.awaitLeader(1)
+		g.kill(1)
+		g.start(1)
+	}
+	g.write(writes)
+	g.history, g.acked, g.leaders = history, acked, leaders
+	return g
+}
+
 func TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther(t *testing.T) {
 	for _, restarts := range []int{0, 1, 4} {
 		for _, writes := range []int{1, 100} {
 			t.Run(fmt.Sprintf("%d restarts, %d writes", restarts, writes), func(t *testing.T) {
-				g := newGroup(t, 1, 1)
-				g.write(5)
-				old := g.backUp(1)
-				g.move(1, 2, 3)
-				g.kill(1)
-				g.write(5)
-
-				history, acked, leaders := g.history, g.acked, g.leaders
-				g.history, g.acked, g.leaders = slices.Clone(history[:5]), 5, map[uint64]uint32{}
-				g.kill(2, 3)
-				g.restore(1, old)
-				for range restarts {
-					g.awaitLeader(1)
-					g.kill(1)
-					g.start(1)
-				}
-				g.write(writes)
-
-				g.history, g.acked, g.leaders = history, acked, leaders
+				g := strayed(t, restarts, writes)
 				g.start(2, 3)
 				g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
 				g.tell(1)
@@ -230,6 +234,21 @@ func TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Its terms put it above the floor.
+func TestOldDiskThatHasElectedItselfDoesNotAgainOnceItHasHeardTheRoll(t *testing.T) {
+	g := strayed(t, 4, 1)
+	g.Run(time.Minute) // it flushes
+	g.powerCut(1)
+	g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 1 && m.Raft != nil })
+	g.told[1] = g.placement
+	g.start(1, 2, 3)
+	if g.RunUntil(20*time.Second, func() bool { return g.leading(1) != 0 }) {
+		t.Fatal("node 1 leads")
+	}
+	g.Net.Drop = nil
+	g.settle()
 }
 
 func TestOldDiskOfANodeThatLeftAndReturned(t *testing.T) {

@@ -322,6 +322,9 @@ func (r *Replica) settleDoubt() {
 		r.doubt = nil
 		r.testify(synced)
 		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
+		if !d.vouched {
+			r.checkStrayed(r.newest.Version)
+		}
 	}
 }
 
