@@ -35,6 +35,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [the wire protocol](wire-protocol.md) ·
 [finding the leader](gateway.md) ·
 [calls and errors](client-api.md) ·
+[the TypeScript SDK](typescript.md) ·
 [one queue over many partitions](pops-across-partitions.md) ·
 [tokens](tokens.md) ·
 [TLS and trust](trust.md)

@@ -535,3 +535,27 @@ most of its nodes, and not when it had lost all. With the whole cluster down the
 It only asked whether the node had a cluster, so a balancer would go on sending requests to a node that was cut off.
 
 **Fixed:** it says `NOT_SERVING` while none of the node's replicas knows a leader. `TestHealthIsNotServingWithoutAMajority`.
+
+## The TypeScript SDK's first review
+
+**Found by** reading it beside the Go SDK, and by [writing a small application](typescript.md). The tests are in `sdk/typescript/test`, but for the third.
+
+| bug | fix | test |
+|---|---|---|
+| A transaction committed without one of its writes, if that failed and was not awaited, or was made in a `forEach` after a read. Only an unhandled rejection told of it. | Either fails the transaction. | "commits no part of a transaction that has not awaited…" |
+| A write's `idempotencyKey` was ignored in a transaction. | It is refused. | the same |
+| With `NODE_TLS_REJECT_UNAUTHORIZED=0`, the token went to any server, in spite of the CA file. | The check is always on. | `TestNodesEnvironmentCannotSwitchOffTheCheckOfCertificates` |
+| About 8,000 waiting requests filled a partition's room, and kept out the claims of a worker on the same client. | A worker's requests need no room. | "is not kept out by its own client's waiting requests" |
+| Calls piled up without bound at the socket of a node that did not read, also those that had been given up. | They wait before the socket, and are then known not to have applied. | "holds calls back from a node that reads none…" |
+| A request that gave up stayed in line for room, and a timed-out commit's reads were retried for ever. | Both end. | the other two in `connection.test.ts` |
+| `execute` said "not applied" of a run that it had started. | "Outcome unknown" | "is not called unapplied…" |
+| A counter beyond 2^53 was rounded. A `Map` or `Set` was stored as `{}`, and `NaN` as `null`. | Errors | "rounds no counter", "stores no value that JSON would empty" |
+| Names with half of a surrogate pair were all one name, and a step with such a name could not be replayed. | They are refused. | "refuses what cannot be sent…", "records no step under a name…" |
+| An error whose `message` was no string threw inside the SDK, where nothing caught it. | It is described. | "…even with an error whose message is no text" |
+
+## The conformance suite's Go worker froze too late
+
+**Found by** `TestAFrozenWorkerIsFenced`, once, on a busy machine: a step started after the worker was woken. The subject sends itself SIGSTOP, but another thread may take
+that. In a small program the sending thread went on 98 times in 100. So the worker could pass its next check of the lease, rightly, and freeze before it told of that.
+
+**Fixed** in the subject, which now waits for SIGCONT. The test's checks are as they were.
