@@ -7,47 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
-
-// An entry is: format, kind, time, steady, lag, ceiling (8 bytes each), body.
-const headerBytes = 2 + 4*8
-
-type kind byte
-
-const (
-	kindProposal kind = iota // the body is the Machine's
-	kindMembers              // the body is the new table
-	kindDigest               // replicas compare their state here
-	kindFork                 // the body is a child's id, and then the Machine's
-	kindCopy                 // the body says who copies the state here, and then is the Machine's
-)
-
-func appendEntry(b []byte, format uint32, k kind, at stamp, body []byte) []byte {
-	b = append(b, byte(format), byte(k))
-	b = binary.BigEndian.AppendUint64(b, uint64(at.time))
-	b = binary.BigEndian.AppendUint64(b, uint64(at.steady))
-	b = binary.BigEndian.AppendUint64(b, uint64(at.lag))
-	b = binary.BigEndian.AppendUint64(b, uint64(at.ceiling))
-	return append(b, body...)
-}
-
-func parseEntry(b []byte, knows uint32) (k kind, at stamp, body []byte, err error) {
-	if err := format.CheckUpTo(knows, "the entry", uint32(b[0])); err != nil {
-		return 0, at, nil, err
-	}
-	if len(b) < headerBytes || kind(b[1]) > kindCopy {
-		return 0, at, nil, fmt.Errorf("%w: malformed entry", errDamaged)
-	}
-	at.time = int64(binary.BigEndian.Uint64(b[2:]))
-	at.steady = int64(binary.BigEndian.Uint64(b[10:]))
-	at.lag = int64(binary.BigEndian.Uint64(b[18:]))
-	at.ceiling = int64(binary.BigEndian.Uint64(b[26:]))
-	return kind(b[1]), at, b[headerBytes:], nil
-}
 
 // backlogged keeps a follower that logs faster than it applies from filling its disk, and from looking
 // up to date when it would need minutes to serve. Uncommitted entries don't count: only a later one
@@ -105,15 +67,6 @@ func (r *Replica) apply() {
 }
 
 func lastIndex(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].GetIndex() }
-
-func entryData(e *raftpb.Entry) ([]byte, error) {
-	if e.GetType() != raftpb.EntryConfChangeV2 {
-		return e.Data, nil
-	}
-	var change raftpb.ConfChangeV2
-	err := proto.Unmarshal(e.Data, &change)
-	return change.Context, err
-}
 
 func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	data, err := entryData(e)

@@ -10,7 +10,6 @@ import (
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/witness"
 )
 
 // NodeID names a node. Member ids are separate, and never reused.
@@ -43,14 +42,6 @@ type Machine interface {
 	// Leap says that entries after the last may have been applied elsewhere, and are lost. Whatever the
 	// Machine counts should pass what it can have reached in them: by LeapSize, so many times. Load follows.
 	Leap(times uint64)
-}
-
-// Witness remembers what the replica has acknowledged, in a place that outlives
-// the process and is not restored along with the disk. It may forget, but must
-// never return any Mark other than the last one stored, or the zero Mark.
-type Witness interface {
-	Load() witness.Mark
-	Store(witness.Mark)
 }
 
 // Config places a replica. From Witness on, zero values are good.

@@ -10,8 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/raftlog"
-	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
 )
 
@@ -114,32 +112,4 @@ func VerifyCopy(fs vfs.FS, dir string, index uint64) error {
 		}
 		return err
 	})
-}
-
-// Restore is Found for a group that begins with a copy's state and log time. Every founder needs the
-// same copy, in the folder from, whose files the member then shares.
-func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from string) error {
-	f := folder{fs, dir}
-	h, members, err := f.prepareFounder(node, founders)
-	if err != nil {
-		return err
-	}
-	var state *replicapb.State
-	stateDir := f.path(scratchName, "founding")
-	err = useStore(fs, from, func(s *store.Store) error {
-		if state, err = getState(s, format.Newest); err != nil {
-			return err
-		}
-		state.Members, state.Forks = members, nil
-		flush, err := flushState(s, state)
-		if err != nil {
-			return err
-		}
-		defer s.Finish(flush)
-		return flush.Checkpoint(stateDir)
-	})
-	if err != nil {
-		return err
-	}
-	return f.makeHome(h, stateDir, positionOf(state.Applied), raftlog.Options{})
 }

@@ -45,19 +45,6 @@ func (r *Replica) isBehind(index uint64) bool {
 	return r.log.BytesAfter(r.applied.index)-r.log.BytesAfter(index) > behindBytes
 }
 
-// yieldIfBehind is for a replica that was elected, for its longer log say, while it was still catching up.
-func (r *Replica) yieldIfBehind() {
-	if r.leader.leading {
-		return
-	}
-	for _, p := range r.peers {
-		if r.mayInherit(p) && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
-			r.raft.TransferLeader(p.id)
-			return
-		}
-	}
-}
-
 func (r *Replica) hurry(rank int) {
 	r.election.hurrying, r.election.turn = true, r.ticks+int64(rank)*hurryTicks
 	r.tickElection()
@@ -84,32 +71,4 @@ func (r *Replica) tickElection() {
 
 func (r *Replica) mayCampaign() bool {
 	return r.stallTicks() < handOverTicks && r.mayElect(r.last())
-}
-
-// tickWatchdog takes leadership away from a stalled disk. Raft would not: its
-// heartbeats need no disk. If handing over fails, the replica is muted.
-func (r *Replica) tickWatchdog() {
-	if r.awaitsFlush() {
-		r.flusher.heldTicks++
-	}
-	if r.stallTicks() == handOverTicks {
-		r.logger.Warn("the disk has stalled")
-		r.HandOver()
-	}
-}
-
-// stallTicks is for how long the disk has held up the log or the state.
-func (r *Replica) stallTicks() int64 { return max(r.writeTicks(), r.flusher.heldTicks) }
-
-func (r *Replica) writeTicks() int64 {
-	if !r.writer.running {
-		return 0
-	}
-	return r.ticks - r.writer.started
-}
-
-// stalled is true when the disk makes this replica useless. A follower whose
-// flush is slow still helps to commit.
-func (r *Replica) stalled() bool {
-	return r.writeTicks() >= giveUpTicks || r.flusher.heldTicks >= giveUpTicks && r.soft.RaftState == raft.StateLeader
 }

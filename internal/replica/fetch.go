@@ -183,9 +183,6 @@ func (r *Replica) tickPartial() {
 	}
 }
 
-// removeIncoming also follows any failure of the replica: the folder may be what has filled the disk.
-func (f folder) removeIncoming() error { return f.fs.RemoveAll(f.path(incomingName)) }
-
 func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	in, fetch := r.incoming, chunk.Fetch
 	if in == nil || fetch.GetOffer() != in.offer.Id {

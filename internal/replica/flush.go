@@ -1,16 +1,8 @@
 package replica
 
 import (
-	"fmt"
 	"sort"
-
-	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/store"
 )
-
-// stateKey is the replica's one row: table 0, and the slot of the whole partition.
-var stateKey = []byte("\x00state\xff\xff")
 
 // flusher runs one flush of the store at a time. Both limits are drawn anew for
 // each flush: replicas see the same writes, and would all flush at once.
@@ -113,34 +105,4 @@ func (r *Replica) indexLeaving(bytes int64) uint64 {
 	first := r.first()
 	n := sort.Search(int(r.last().index+1-first), func(i int) bool { return r.log.BytesAfter(first+uint64(i)) < bytes })
 	return first - 1 + uint64(n)
-}
-
-func (r *Replica) state() *replicapb.State {
-	last := r.clock.last
-	return &replicapb.State{
-		Format: r.format, Applied: r.applied.proto(), Members: r.members,
-		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
-	}
-}
-
-func putState(s *store.Store, state *replicapb.State) {
-	value, _ := state.MarshalVT() // never fails
-	s.Put(stateKey, value)
-}
-
-func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
-	value, _ := s.Get(stateKey)
-	return decodeState(value, knows)
-}
-
-func decodeState(value []byte, knows uint32) (*replicapb.State, error) {
-	state := new(replicapb.State)
-	err := state.UnmarshalVT(value)
-	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil {
-		return nil, err
-	}
-	if err != nil || len(state.Members.GetList()) == 0 {
-		return nil, fmt.Errorf("%w: the state has no applied index", errDamaged)
-	}
-	return state, nil
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -58,53 +56,9 @@ func confState(members *replicapb.Members) *raftpb.ConfState {
 	return state
 }
 
-// peer is another member, as its leader sees it.
-type peer struct {
-	id       uint64
-	heard    int64  // the tick of its last sign of life
-	applied  uint64 // as of its last message
-	knows    uint32 // the newest format, as of the same
-	learner  bool
-	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
-	snapshot *outgoing
-	// snapshotBytes is the size of the last that was made for it, until it has caught up.
-	snapshotBytes int64
-}
-
-func (r *Replica) peer(id uint64) *peer {
-	for _, p := range r.peers {
-		if p.id == id {
-			return p
-		}
-	}
-	return nil
-}
-
-func (r *Replica) silent(p *peer) bool { return r.ticks-p.heard > silenceTicks }
-
 func (r *Replica) isVoter() bool {
 	self := findMember(r.members, r.home.member)
 	return self != nil && !self.Learner
-}
-
-// progress is how far a peer has come in this leader's term.
-type progress struct {
-	*peer
-	match, next uint64
-}
-
-// progress is empty unless Raft has this replica as leader.
-func (r *Replica) progress() []progress {
-	if r.raft == nil || r.raft.BasicStatus().RaftState != raft.StateLeader {
-		return nil
-	}
-	var all []progress
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if p := r.peer(id); p != nil {
-			all = append(all, progress{p, pr.Match, pr.Next})
-		}
-	})
-	return all
 }
 
 func (r *Replica) setMembers(members *replicapb.Members) {

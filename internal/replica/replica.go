@@ -7,15 +7,12 @@ package replica
 
 import (
 	"cmp"
-	cryptorand "crypto/rand"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -82,35 +79,6 @@ type Replica struct {
 	partial  partial
 	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
 	leftover []string // folders set aside, to delete once this replica is whole
-}
-
-// Open starts the replica whose data is in cfg.Dir. If that is empty or
-// damaged, the replica rejoins its group as a new member.
-func Open(cfg Config, host Host, m Machine) (*Replica, error) {
-	cfg.FlushBytes = cmp.Or(cfg.FlushBytes, defaultFlushBytes)
-	cfg.KeepLogBytes = cmp.Or(cfg.KeepLogBytes, defaultKeepLogBytes)
-	cfg.BacklogBytes = cmp.Or(cfg.BacklogBytes, defaultBacklogBytes)
-	cfg.ExtraLogBytes = cmp.Or(cfg.ExtraLogBytes, defaultExtraLogBytes)
-	cfg.Knows = cmp.Or(cfg.Knows, format.Newest)
-	if cfg.Witness == nil {
-		cfg.Witness = noWitness{}
-	}
-	r := &Replica{
-		cfg: cfg, host: host, machine: m, rand: newRand(),
-		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("partition", cfg.Group),
-	}
-	r.life = r.rand.Uint64()
-	if err := r.openDisk(); err != nil {
-		return nil, errors.Join(err, r.folder().removeIncoming())
-	}
-	return r, nil
-}
-
-// newRand draws on the same source as Raft's jitter, so one seed fixes both.
-func newRand() *rand.Rand {
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // never fails
-	return rand.New(rand.NewChaCha8(seed))
 }
 
 // Receive takes a message from the group's replica on another node. It keeps parts of m.
@@ -210,67 +178,6 @@ func (r *Replica) Pending() bool {
 	return r.mayApply() && !r.awaitsFlush() || len(r.leader.unsent) > 0 || r.raft.HasReady()
 }
 
-// drain carries out all that Raft asks for, except applying.
-func (r *Replica) drain() {
-	for r.err == nil && r.raft.HasReady() {
-		ready := r.raft.Ready()
-		if ready.SoftState != nil {
-			r.soft = *ready.SoftState
-		}
-		if ready.HardState != nil {
-			r.term, r.commit = ready.GetTerm(), ready.GetCommit()
-		}
-		if r.soft.RaftState != raft.StateLeader || r.term != r.leader.term {
-			r.stopLeading()
-		}
-		r.confirmBarriers(ready.ReadStates)
-		for _, m := range ready.Messages {
-			switch m.GetType() {
-			case raftpb.MsgStorageAppend:
-				r.stage(ready.HardState, m)
-			case raftpb.MsgStorageApply:
-				r.queueApply(m)
-			case raftpb.MsgVote:
-				// Votes must not be gathered for a term that a crash could make us forget.
-				r.writer.next = append(r.writer.next, m)
-			default:
-				r.sendRaft(m)
-			}
-		}
-		r.startWrite()
-	}
-	r.startWrite()
-}
-
-// Fail stops the replica: the next Advance returns err. It is for a
-// store.Failure that the Machine meets outside Advance. If err is damage, the
-// next Open rebuilds the replica from its peers.
-func (r *Replica) Fail(err error) {
-	if r.err == nil {
-		r.logger.Error("replica stopped", "error", err)
-		r.err = err
-	}
-}
-
-// catch is deferred wherever the disk may be read.
-func (r *Replica) catch() {
-	if err := diskFailure(recover()); err != nil {
-		r.Fail(err)
-	}
-}
-
-// diskFailure turns a recovered store.Failure into an error, and passes any other panic on.
-func diskFailure(recovered any) error {
-	if recovered == nil {
-		return nil
-	}
-	failure, ok := recovered.(store.Failure)
-	if !ok {
-		panic(recovered)
-	}
-	return failure.Err
-}
-
 // background runs work off the loop. If it fails the replica stops; if not, done runs on the loop.
 func (r *Replica) background(work func() error, done func()) {
 	var err error
@@ -286,20 +193,4 @@ func (r *Replica) background(work func() error, done func()) {
 			done()
 		}
 	})
-}
-
-// Close releases the files without flushing. Every Host.Go work must have
-// finished; done functions that have not run yet do nothing afterwards.
-func (r *Replica) Close() error {
-	damaged, failed := IsDamage(r.err), r.err != nil
-	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
-	r.stopLeading()
-	err := r.closeFiles()
-	if failed {
-		err = errors.Join(err, r.folder().removeIncoming())
-	}
-	if damaged && r.log != nil && (r.hasPeers() || errors.Is(r.err, errStrayed)) {
-		return r.setAside(r.home)
-	}
-	return err
 }

@@ -1,61 +1,12 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
-	"log/slog"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/store"
 )
-
-// startRaft makes a new Raft node from the log and the applied state. No log write may be running.
-func (r *Replica) startRaft() {
-	r.stopRaft()
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.home.member,
-		Storage:                   storage{r.log, r},
-		Applied:                   r.applied.index,
-		Logger:                    raftLogger{r.logger},
-		HeartbeatTick:             int(heartbeatTicks),
-		ElectionTick:              int(electionTicks),
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxInflightMsgs:           maxInflightMsgs,
-		MaxInflightBytes:          maxInflightBytes,
-		MaxUncommittedEntriesSize: maxUnappliedBytes,
-		MaxCommittedSizePerReady:  maxApplyBytes,
-		ReadOnlyOption:            raft.ReadOnlySafe,
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		CheckQuorum:               true,
-		StepDownOnRemoval:         true,
-		DisableProposalForwarding: true,
-	})
-	if err != nil {
-		panic(err) // the configuration is fixed
-	}
-	hard := r.log.HardState()
-	r.raft, r.term, r.commit = node, hard.GetTerm(), hard.GetCommit()
-	r.election = election{leaderSeen: r.ticks}
-	// Clients wait for a child's first leader, so its founders do not count on the first of them.
-	if rank := slices.Index(r.members.List, findMember(r.members, r.home.member)); rank == 0 || rank > 0 && r.forks.newborn {
-		r.hurry(rank)
-	}
-}
-
-func (r *Replica) stopRaft() {
-	r.stopLeading()
-	r.raft, r.soft, r.unapplied = nil, raft.SoftState{}, nil
-	r.writer.next, r.writer.current = nil, nil
-}
-
-// step gives Raft a message. Raft refuses only those from strangers, which are rightly lost.
-func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
 
 // muted is true while the replica must look dead to Raft on its peers.
 func (r *Replica) muted() bool { return r.raft == nil || r.standsAside() || r.stalled() }
@@ -212,46 +163,3 @@ func fromWire(w *replicapb.Raft) *raftpb.Message {
 	}
 	return m
 }
-
-// storage is the log as Raft wants it.
-type storage struct {
-	*raftlog.Log
-	replica *Replica
-}
-
-func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.HardState(), confState(s.replica.members), nil
-}
-
-func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	read := s.Log.Entries
-	if s.replica.forFollower(lo) {
-		read = s.replica.oldEntries
-	}
-	entries, err := read(lo, hi, maxSize)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
-		panic(store.Failure{Err: err})
-	}
-	return entries, err
-}
-
-// Snapshot never has one: snapshots travel beside Raft (offer.go).
-func (storage) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
-}
-
-// raftLogger keeps Raft's commentary at debug level; the replica logs what matters itself.
-type raftLogger struct{ log *slog.Logger }
-
-func (raftLogger) Debug(...any)                  {}
-func (raftLogger) Debugf(string, ...any)         {}
-func (l raftLogger) Info(v ...any)               { l.log.Debug(fmt.Sprint(v...)) }
-func (l raftLogger) Infof(f string, v ...any)    { l.log.Debug(fmt.Sprintf(f, v...)) }
-func (l raftLogger) Warning(v ...any)            { l.Info(v...) }
-func (l raftLogger) Warningf(f string, v ...any) { l.Infof(f, v...) }
-func (l raftLogger) Error(v ...any)              { l.log.Error(fmt.Sprint(v...)) }
-func (l raftLogger) Errorf(f string, v ...any)   { l.log.Error(fmt.Sprintf(f, v...)) }
-func (l raftLogger) Fatal(v ...any)              { l.Panic(v...) }
-func (l raftLogger) Fatalf(f string, v ...any)   { l.Panicf(f, v...) }
-func (raftLogger) Panic(v ...any)                { panic(fmt.Sprint(v...)) }
-func (raftLogger) Panicf(f string, v ...any)     { panic(fmt.Sprintf(f, v...)) }

@@ -1,30 +1,13 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/witness"
 )
-
-// position names a log entry. Of two logs, Raft prefers the one whose last position is greater.
-type position struct{ term, index uint64 }
-
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
-}
-
-func (p position) before(q position) bool { return p.compare(q) < 0 }
-
-func (p position) proto() *replicapb.Position {
-	return &replicapb.Position{Term: p.term, Index: p.index}
-}
-
-func positionOf(p *replicapb.Position) position { return position{p.GetTerm(), p.GetIndex()} }
 
 // writer runs one log write at a time. Whatever is staged meanwhile shares the next.
 type writer struct {
@@ -111,55 +94,3 @@ func superseded(m *raftpb.Message, later []*raftpb.Message) bool {
 	}
 	return false
 }
-
-// mark describes the log as staged.
-func (r *Replica) mark() witness.Mark {
-	hard, last := r.log.HardState(), r.last()
-	return witness.Mark{Disk: r.home.disk, Term: hard.GetTerm(), Vote: hard.GetVote(), Index: last.index, LogTerm: last.term}
-}
-
-// testify records what the disk holds. A replica in doubt may have
-// acknowledged more than that in an earlier life, so it tells the witness nothing.
-func (r *Replica) testify(synced witness.Mark) {
-	r.writer.synced = synced
-	if r.doubt == nil {
-		r.cfg.Witness.Store(synced)
-	}
-}
-
-// retractOverwritten runs before a write. If that replaces the entry which the
-// witness names, a kill in the middle of it would make an honest disk look old.
-// So the witness is first taken back to the part of the log that stays.
-func (r *Replica) retractOverwritten() {
-	m := r.writer.synced
-	if kept := r.writer.kept; kept < m.Index {
-		m.Index = kept
-		m.LogTerm, _ = r.log.Term(kept) // only entries after the applied one are replaced
-		r.testify(m)
-	}
-}
-
-// holds reports whether the entry is in the log, or superseded by the applied state.
-func (r *Replica) holds(p position) bool {
-	if p.index <= r.applied.index {
-		return true
-	}
-	term, err := r.log.Term(p.index)
-	return err == nil && term == p.term
-}
-
-func (r *Replica) first() uint64 {
-	first, _ := r.log.FirstIndex() // never fails
-	return first
-}
-
-func (r *Replica) last() position {
-	index, _ := r.log.LastIndex() // never fails
-	term, _ := r.log.Term(index)
-	return position{term, index}
-}
-
-type noWitness struct{}
-
-func (noWitness) Load() witness.Mark { return witness.Mark{} }
-func (noWitness) Store(witness.Mark) {}

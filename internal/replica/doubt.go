@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/witness"
+)
+
+// doubt is the state of a replica that may have forgotten something that it
+// acknowledged. journal/old-disks.md proves the rule. There are two ways out.
+//
+// As the same member: it stands aside until every other node on the roll has
+// reported, in a round that began after each of them had started, and after the
+// newest table was heard of. Then it adopts the highest term, with its vote
+// spent, and takes appends. Until its own log has reached the best one reported,
+// the floor, it helps to elect no log below that, its own included.
+//
+// As a new member: if the group cannot take it back as it is, a leader adds it
+// as a learner. The old disk stays in use, for reports, until a snapshot is here.
+type doubt struct {
+	why    string
+	ticket uint64 // marks the new member that it may ask to become
+
+	// The latest report from each node. Only those of the current round are enough to go on.
+	round   uint64
+	reports map[NodeID]report
+	callers []NodeID // those that have sent it Raft's messages, and may know of a newer table
+
+	lost     bool     // it is certain that the disk is old or empty
+	promised position // if so, the last entry that it is known to have acknowledged
+	vouched  bool
+
+	resumed bool // it no longer stands aside
+	term    uint64
+	floor   position
+}
+
+func (r *Replica) newDoubt(why string) *doubt {
+	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]report{}}
+}
+
+// startDoubt takes a running replica out of Raft.
+func (r *Replica) startDoubt(why string) {
+	r.logger.Warn(why)
+	r.cfg.Witness.Store(witness.Mark{})
+	r.doubt = r.newDoubt(why)
+	r.doubt.lost = true
+	r.callRoll()
+}
+
+func (r *Replica) standsAside() bool { return r.doubt != nil && !r.doubt.resumed }
+
+// mayElect reports whether this replica may help a log that ends at last to lead.
+func (r *Replica) mayElect(last position) bool {
+	return !last.before(r.forks.born) && (r.doubt == nil || r.doubt.resumed && !last.before(r.doubt.floor))
+}
+
+// Vouch is an operator's word that no node which has yet to report holds
+// anything that is needed, so the replica goes on with what it has heard. If
+// that is wrong, acknowledged writes may be lost. An empty disk still waits.
+func (r *Replica) Vouch() {
+	if d := r.doubt; d != nil {
+		r.logger.Warn("an operator vouched for this disk")
+		d.vouched, d.floor = true, position{}
+		for _, report := range d.reports {
+			report.Acknowledged = nil // a leader that is still there will say so again
+		}
+	}
+}
+
+// settleDoubt moves a replica along the first way out of doubt.
+func (r *Replica) settleDoubt() {
+	switch {
+	case r.standsAside():
+	case r.isRemoved(r.home.member):
+		r.startDoubt("the group has removed this member")
+	case r.isSuperseded():
+		r.startDoubt("an operator has recovered the group")
+	}
+	d := r.doubt
+	if d == nil || r.isSuperseded() {
+		return
+	}
+	if !d.resumed {
+		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.listening() || r.beyondRepair()) || !r.logIsSynced() {
+			return
+		}
+		r.resume()
+	}
+	synced := r.writer.synced
+	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
+	if voteSpent && !(position{synced.LogTerm, synced.Index}).before(d.floor) {
+		r.doubt = nil
+		r.testify(synced)
+		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
+		if !d.vouched {
+			r.checkStrayed(r.newest.Version)
+		}
+	}
+}
+
+func (r *Replica) resume() {
+	d, hard := r.doubt, r.log.HardState()
+	d.resumed, d.term, d.floor = true, hard.GetTerm(), r.bestLog()
+	for _, report := range d.reports {
+		d.term, r.servesFrom = max(d.term, report.Term), max(r.servesFrom, report.Commit)
+	}
+	r.forks.newAbove = max(r.forks.newAbove, d.floor.index)
+	// From here on it acknowledges things that the witness does not hear of.
+	r.cfg.Witness.Store(witness.Mark{})
+	if d.term > hard.GetTerm() || hard.GetVote() == raft.None {
+		r.log.Stage(&raftpb.HardState{Term: new(d.term), Vote: new(r.home.member), Commit: hard.Commit}, nil)
+	}
+	r.startRaft()
+}
+
+// disowned reports whether the group cannot take this member back as it is.
+// A Raft leader never resends what a follower has once acknowledged.
+func (r *Replica) disowned() bool {
+	if r.isRemoved(r.home.member) {
+		return true
+	}
+	for _, report := range r.doubt.reports {
+		if !r.holds(positionOf(report.Acknowledged)) {
+			return true
+		}
+	}
+	return false
+}
+
+// mustJoin is never true of a disk that may be sound: the group may need its vote.
+func (r *Replica) mustJoin() bool { return r.standsAside() && r.disowned() }
+
+// isLeftBehind is true of a replica that is no member, on a node where none is wanted.
+func (r *Replica) isLeftBehind() bool {
+	return r.mustJoin() && !slices.Contains(r.newestPlacement().GetNodes(), r.cfg.Node)
+}
+
+// beyondRepair is true when an entry that this replica acknowledged is in no
+// log any more, and enough disks have lost writes for it to have been committed.
+func (r *Replica) beyondRepair() bool {
+	d := r.doubt
+	if !r.bestLog().before(d.promised) || !r.last().before(d.promised) {
+		return false
+	}
+	voters, lost := confState(r.newest).Voters, 0
+	for _, id := range voters {
+		if id == r.home.member || d.reports[nodeOf(id)].GetLost() {
+			lost++
+		}
+	}
+	return lost > len(voters)/2
+}
+
+// listenTicks is how long a lone voter in doubt gives later members to call it.
+const listenTicks = 2 * second
+
+// listening holds back a lone voter that has been run before. Its disk and its placement may both
+// be from before the group grew, and then only a call from a later member can show that.
+func (r *Replica) listening() bool {
+	return r.ticks < listenTicks && r.isAlone() && r.log.HardState().GetVote() != raft.None
+}
+
+var errStrayed = fmt.Errorf("%w: the disk is from before the group grew, and has been run alone since", errDamaged)
+
+// checkStrayed is for a lone voter that listened in vain, and now has word of a committed table. Only
+// it could have made a newer one than its own, so if it did not, its log is no part of the group's.
+// Raft cannot tell, since both have used the same terms.
+func (r *Replica) checkStrayed(table uint32) {
+	if table <= r.members.GetVersion() || r.doubt != nil || r.log == nil || !r.isVoter() || isJoint(r.members) {
+		return
+	}
+	allApplied := r.applied == r.last() || r.leader.leading && r.leader.lastTable <= r.applied.index
+	if allApplied && len(confState(r.members).Voters) == 1 {
+		r.Fail(errStrayed)
+	}
+}

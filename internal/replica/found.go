@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+// ErrFounded is Found's refusal of a folder that already holds a member.
+var ErrFounded = errors.New("the folder already holds a replica")
+
+// Found makes dir hold a founding member of a new group. Every founder calls it
+// with the same list; the first of them stands for election first. It is atomic,
+// and refuses a folder that has ever held a member.
+func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
+	f := folder{fs, dir}
+	h, members, err := f.prepareFounder(node, founders)
+	if err != nil {
+		return err
+	}
+	return f.found(h, &replicapb.State{Members: members})
+}
+
+// Restore is Found for a group that begins with a copy's state and log time. Every founder needs the
+// same copy, in the folder from, whose files the member then shares.
+func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from string) error {
+	f := folder{fs, dir}
+	h, members, err := f.prepareFounder(node, founders)
+	if err != nil {
+		return err
+	}
+	var state *replicapb.State
+	stateDir := f.path(scratchName, "founding")
+	err = useStore(fs, from, func(s *store.Store) error {
+		if state, err = getState(s, format.Newest); err != nil {
+			return err
+		}
+		state.Members, state.Forks = members, nil
+		flush, err := flushState(s, state)
+		if err != nil {
+			return err
+		}
+		defer s.Finish(flush)
+		return flush.Checkpoint(stateDir)
+	})
+	if err != nil {
+		return err
+	}
+	return f.makeHome(h, stateDir, positionOf(state.Applied), raftlog.Options{})
+}
+
+func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb.Members, error) {
+	members := &replicapb.Members{Version: 1, Placement: &Placement{Nodes: founders}}
+	for _, founder := range founders {
+		members.List = append(members.List, &replicapb.Member{Id: memberID(1, founder)})
+	}
+	if nodes := nodesOf(members); len(nodes) != len(founders) || nodes == nil || nodes[0] == 0 || !slices.Contains(nodes, node) {
+		return home{}, nil, fmt.Errorf("found a group: founders %v must be distinct, not 0, and include this node, %d", founders, node)
+	}
+	homes, damaged, err := f.prepare()
+	if len(homes)+len(damaged) > 0 {
+		err = fmt.Errorf("found a group in %s: %w", f.dir, ErrFounded)
+	}
+	return home{memberID(1, node), newRand().Uint64()}, members, err
+}
+
+// found makes the folder of a member that has applied nothing.
+func (f folder) found(h home, state *replicapb.State) error {
+	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
+	state.Format, state.Applied = format.Oldest, start.proto()
+	err := useStore(f.fs, stateDir, func(s *store.Store) error {
+		flush, err := flushState(s, state)
+		if err == nil {
+			s.Finish(flush)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.makeHome(h, stateDir, start, raftlog.Options{})
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+)
+
+// HandOver asks the follower with the longest log to take over from this leader, and is false if
+// there is none. Proposals are refused until it has, or for about 600 ms.
+func (r *Replica) HandOver() bool { return r.handOverAmong(func(*peer) bool { return true }) }
+
+// HandOverTo is HandOver to the voter on one node. It is false unless that voter keeps up.
+func (r *Replica) HandOverTo(node NodeID) bool {
+	return r.handOverAmong(func(p *peer) bool { return nodeOf(p.id) == node && slices.Contains(r.leader.keepingUp, p.id) })
+}
+
+func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {
+	if r.err != nil {
+		return false
+	}
+	defer r.catch()
+	heirs := slices.DeleteFunc(r.progress(), func(p progress) bool {
+		return !r.mayInherit(p.peer) || r.ticks-p.heard >= electionTicks || p.match == 0 || !chosen(p.peer)
+	})
+	if len(heirs) > 0 {
+		r.raft.TransferLeader(slices.MaxFunc(heirs, func(a, b progress) int { return cmp.Compare(a.match, b.match) }).id)
+	}
+	return len(heirs) > 0
+}
+
+// mayInherit leaves out a voter that has yet to apply the table, since Raft would not let it campaign.
+func (r *Replica) mayInherit(p *peer) bool {
+	m := findMember(r.members, p.id)
+	return !m.Learner && !m.Outgoing && p.applied >= r.members.At.GetIndex()
+}
+
+// yieldIfBehind is for a replica that was elected, for its longer log say, while it was still catching up.
+func (r *Replica) yieldIfBehind() {
+	if r.leader.leading {
+		return
+	}
+	for _, p := range r.peers {
+		if r.mayInherit(p) && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
+			r.raft.TransferLeader(p.id)
+			return
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/store"
+)
+
+// Open starts the replica whose data is in cfg.Dir. If that is empty or
+// damaged, the replica rejoins its group as a new member.
+func Open(cfg Config, host Host, m Machine) (*Replica, error) {
+	cfg.FlushBytes = cmp.Or(cfg.FlushBytes, defaultFlushBytes)
+	cfg.KeepLogBytes = cmp.Or(cfg.KeepLogBytes, defaultKeepLogBytes)
+	cfg.BacklogBytes = cmp.Or(cfg.BacklogBytes, defaultBacklogBytes)
+	cfg.ExtraLogBytes = cmp.Or(cfg.ExtraLogBytes, defaultExtraLogBytes)
+	cfg.Knows = cmp.Or(cfg.Knows, format.Newest)
+	if cfg.Witness == nil {
+		cfg.Witness = noWitness{}
+	}
+	r := &Replica{
+		cfg: cfg, host: host, machine: m, rand: newRand(),
+		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)).With("partition", cfg.Group),
+	}
+	r.life = r.rand.Uint64()
+	if err := r.openDisk(); err != nil {
+		return nil, errors.Join(err, r.folder().removeIncoming())
+	}
+	return r, nil
+}
+
+// newRand draws on the same source as Raft's jitter, so one seed fixes both.
+func newRand() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never fails
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (r *Replica) openDisk() error {
+	homes, damaged, err := r.folder().prepare()
+	if err != nil {
+		return err
+	}
+	r.leftover = damaged
+	if _, err := r.cfg.FS.Stat(r.folder().path(incomingName)); err == nil {
+		r.partial.removeAt = partialTicks
+	}
+	if len(homes) == 0 {
+		return r.openEmpty()
+	}
+	for _, h := range homes[:len(homes)-1] {
+		r.leftover = append(r.leftover, h.name())
+	}
+	r.home = homes[len(homes)-1]
+	if owner := nodeOf(r.home.member); owner != r.cfg.Node {
+		return fmt.Errorf("%s holds node %d's replica, and this is node %d: check the data folder", r.cfg.Dir, owner, r.cfg.Node)
+	}
+	if err = r.openHome(); err == nil {
+		return nil
+	}
+	_ = r.closeFiles() // err says more
+	if !IsDamage(err) {
+		return err
+	}
+	if !r.hasPeers() {
+		return fmt.Errorf("group %d has no other replica to repair %s from; restore it from a backup: %w", r.cfg.Group, r.cfg.Dir, err)
+	}
+	r.logger.Error("the disk is damaged; rebuilding from peers", "error", err)
+	if err := r.setAside(r.home); err != nil {
+		return err
+	}
+	*r = Replica{cfg: r.cfg, host: r.host, machine: r.machine, logger: r.logger, rand: r.rand, life: r.life}
+	return r.openDisk()
+}
+
+func (r *Replica) openEmpty() error {
+	if !r.hasPeers() {
+		return fmt.Errorf("%s is empty, and group %d has no other replica to copy; restore it from a backup", r.cfg.Dir, r.cfg.Group)
+	}
+	r.doubt = r.newDoubt("this disk is empty")
+	r.doubt.lost = true
+	r.store = store.NewMemory()
+	r.machine.Load(r.store)
+	r.callRoll()
+	return nil
+}
+
+func (r *Replica) openHome() (err error) {
+	defer func() { err = cmp.Or(diskFailure(recover()), err) }()
+	if r.store, r.stateDir, err = r.folder().openState(r.home, r.cfg.Store); err != nil {
+		return err
+	}
+	if r.log, err = raftlog.Open(r.cfg.FS, r.folder().path(r.home.name(), logName), r.cfg.Log); err != nil {
+		return err
+	}
+	if err := r.loadState(); err != nil {
+		return err
+	}
+	r.checkWitness()
+	r.run()
+	if r.doubt != nil {
+		r.callRoll()
+	}
+	return nil
+}
+
+// loadState takes the applied index, the members and the clock from a store that has just been opened.
+func (r *Replica) loadState() error {
+	state, err := getState(r.store, r.cfg.Knows)
+	if err != nil {
+		return err
+	}
+	r.applied, r.format = positionOf(state.Applied), state.Format
+	if r.log.HardState().GetTerm() == 0 {
+		return fmt.Errorf("%w: the log is missing", errDamaged)
+	}
+	if r.first() > r.applied.index+1 {
+		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", errDamaged, r.applied.index, r.first())
+	}
+	r.flusher = flusher{flushed: r.applied.index}
+	r.scheduleFlush()
+	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
+	r.loadForks(state)
+	r.copies.forgetDue()
+	r.setMembers(state.Members)
+	return nil
+}
+
+// run fits the log to the loaded state, and starts the Machine and Raft. The
+// state is ahead of the log after a snapshot, or after a crash while installing
+// one, so both take this one path.
+func (r *Replica) run() {
+	held := r.mark()
+	if held.Index < r.applied.index {
+		held.Index, held.LogTerm = r.applied.index, r.applied.term
+	}
+	r.testify(held)
+	r.writer.kept = r.last().index
+	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
+	if term, err := r.log.Term(r.applied.index); err != nil || term != r.applied.term {
+		r.log.Reset(r.applied.index, r.applied.term)
+		r.writer.kept = r.applied.index
+	}
+	hard := r.log.HardState()
+	if hard.GetTerm() < r.applied.term {
+		hard.Term, hard.Vote = new(r.applied.term), nil
+	}
+	hard.Commit = new(max(hard.GetCommit(), r.applied.index))
+	r.log.Stage(hard, nil)
+	r.servesFrom = max(r.servesFrom, hard.GetCommit())
+	r.machine.Load(r.store)
+	r.startRaft()
+}
+
+func (r *Replica) hasPeers() bool {
+	return slices.ContainsFunc(r.knownNodes(), func(node NodeID) bool { return node != r.cfg.Node })
+}
+
+// setAside keeps a damaged folder: it may hold the only copy of something.
+func (r *Replica) setAside(h home) error {
+	f := r.folder()
+	// The same folder can be damaged twice, if a backup brings it back.
+	return durable.Rename(f.fs, f.path(h.name()), f.path(fmt.Sprintf("%s%s-%08x", damagedPrefix, h.name(), r.rand.Uint32())))
+}
+
+// removeLeftovers deletes what was set aside, once this replica is a voter with all the data.
+func (r *Replica) removeLeftovers() {
+	if len(r.leftover) > 0 && r.Serving() {
+		for _, name := range r.leftover {
+			r.remove(r.folder().path(name))
+		}
+		r.leftover = nil
+	}
+}
+
+// Close releases the files without flushing. Every Host.Go work must have
+// finished; done functions that have not run yet do nothing afterwards.
+func (r *Replica) Close() error {
+	damaged, failed := IsDamage(r.err), r.err != nil
+	r.err = cmp.Or(r.err, errors.New("the replica is closed"))
+	r.stopLeading()
+	err := r.closeFiles()
+	if failed {
+		err = errors.Join(err, r.folder().removeIncoming())
+	}
+	if damaged && r.log != nil && (r.hasPeers() || errors.Is(r.err, errStrayed)) {
+		return r.setAside(r.home)
+	}
+	return err
+}
+
+func (r *Replica) closeFiles() (err error) {
+	if r.incoming != nil {
+		err = r.incoming.opened.close()
+	}
+	return errors.Join(err, files{r.log, r.store}.close())
+}
+
+// files are a replica's open files. Either part may be nil.
+type files struct {
+	log   *raftlog.Log
+	store *store.Store
+}
+
+func (f files) close() (err error) {
+	if f.log != nil {
+		err = f.log.Close()
+	}
+	if f.store != nil {
+		err = errors.Join(err, f.store.Close())
+	}
+	return err
+}

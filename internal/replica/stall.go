@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+)
+
+// tickWatchdog takes leadership away from a stalled disk. Raft would not: its
+// heartbeats need no disk. If handing over fails, the replica is muted.
+func (r *Replica) tickWatchdog() {
+	if r.awaitsFlush() {
+		r.flusher.heldTicks++
+	}
+	if r.stallTicks() == handOverTicks {
+		r.logger.Warn("the disk has stalled")
+		r.HandOver()
+	}
+}
+
+// stallTicks is for how long the disk has held up the log or the state.
+func (r *Replica) stallTicks() int64 { return max(r.writeTicks(), r.flusher.heldTicks) }
+
+func (r *Replica) writeTicks() int64 {
+	if !r.writer.running {
+		return 0
+	}
+	return r.ticks - r.writer.started
+}
+
+// stalled is true when the disk makes this replica useless. A follower whose
+// flush is slow still helps to commit.
+func (r *Replica) stalled() bool {
+	return r.writeTicks() >= giveUpTicks || r.flusher.heldTicks >= giveUpTicks && r.soft.RaftState == raft.StateLeader
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
+)
+
+// stateKey is the replica's one row: table 0, and the slot of the whole partition.
+var stateKey = []byte("\x00state\xff\xff")
+
+func (r *Replica) state() *replicapb.State {
+	last := r.clock.last
+	return &replicapb.State{
+		Format: r.format, Applied: r.applied.proto(), Members: r.members,
+		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
+	}
+}
+
+func putState(s *store.Store, state *replicapb.State) {
+	value, _ := state.MarshalVT() // never fails
+	s.Put(stateKey, value)
+}
+
+func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
+	value, _ := s.Get(stateKey)
+	return decodeState(value, knows)
+}
+
+func decodeState(value []byte, knows uint32) (*replicapb.State, error) {
+	state := new(replicapb.State)
+	err := state.UnmarshalVT(value)
+	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil {
+		return nil, err
+	}
+	if err != nil || len(state.Members.GetList()) == 0 {
+		return nil, fmt.Errorf("%w: the state has no applied index", errDamaged)
+	}
+	return state, nil
+}
+
+// ReadState gives the replica's own row of a store.
+func ReadState(s *store.Survey) (*replicapb.State, error) {
+	value, err := s.Get(stateKey)
+	if err != nil {
+		return nil, err
+	}
+	return decodeState(value, format.Newest)
+}
+
+func flushState(s *store.Store, state *replicapb.State) (*store.Flush, error) {
+	putState(s, state)
+	flush := s.Freeze()
+	return flush, flush.Write()
+}
+
+// useStore opens a store that no replica runs on, for a moment.
+func useStore(fs vfs.FS, dir string, use func(*store.Store) error) (err error) {
+	s, err := store.Open(fs, dir, store.Options{Repeatable: true}) // so that it does not begin to compact
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(diskFailure(recover()), err, s.Close()) }()
+	return use(s)
+}

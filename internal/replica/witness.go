@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"keelson.dev/keelson/internal/witness"
+)
+
+// Witness remembers what the replica has acknowledged, in a place that outlives
+// the process and is not restored along with the disk. It may forget, but must
+// never return any Mark other than the last one stored, or the zero Mark.
+type Witness interface {
+	Load() witness.Mark
+	Store(witness.Mark)
+}
+
+type noWitness struct{}
+
+func (noWitness) Load() witness.Mark { return witness.Mark{} }
+func (noWitness) Store(witness.Mark) {}
+
+// mark describes the log as staged.
+func (r *Replica) mark() witness.Mark {
+	hard, last := r.log.HardState(), r.last()
+	return witness.Mark{Disk: r.home.disk, Term: hard.GetTerm(), Vote: hard.GetVote(), Index: last.index, LogTerm: last.term}
+}
+
+// testify records what the disk holds. A replica in doubt may have
+// acknowledged more than that in an earlier life, so it tells the witness nothing.
+func (r *Replica) testify(synced witness.Mark) {
+	r.writer.synced = synced
+	if r.doubt == nil {
+		r.cfg.Witness.Store(synced)
+	}
+}
+
+// retractOverwritten runs before a write. If that replaces the entry which the
+// witness names, a kill in the middle of it would make an honest disk look old.
+// So the witness is first taken back to the part of the log that stays.
+func (r *Replica) retractOverwritten() {
+	m := r.writer.synced
+	if kept := r.writer.kept; kept < m.Index {
+		m.Index = kept
+		m.LogTerm, _ = r.log.Term(kept) // only entries after the applied one are replaced
+		r.testify(m)
+	}
+}
+
+// checkWitness decides, at a start, whether the disk is proven.
+func (r *Replica) checkWitness() {
+	seen, have := r.cfg.Witness.Load(), r.mark()
+	promised := position{seen.LogTerm, seen.Index}
+	keptVote := have.Term > seen.Term || have.Term == seen.Term && (seen.Vote == raft.None || seen.Vote == have.Vote)
+	switch {
+	case seen.Disk != have.Disk:
+		r.doubt = r.newDoubt("nothing shows that this disk is up to date")
+	case !keptVote || !r.holds(promised):
+		r.doubt = r.newDoubt("this disk has lost writes that it acknowledged")
+		r.doubt.lost, r.doubt.promised = true, promised
+		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
+	}
+}
