@@ -54,7 +54,7 @@ func (r *Replica) apply() {
 			r.Fail(fmt.Errorf("apply entry %d of group %d: %w", e.GetIndex(), r.cfg.Group, err))
 		}
 		// Each of Raft's batches has a response, which makes room for the next.
-		if len(batch.Responses) > 0 && lastIndex(batch.Responses[0]) == r.applied.index {
+		if len(batch.Responses) > 0 && lastIndexOf(batch.Responses[0]) == r.applied.index {
 			r.step(batch.Responses[0])
 			batch.Responses = batch.Responses[1:]
 		}
@@ -66,7 +66,7 @@ func (r *Replica) apply() {
 	}
 }
 
-func lastIndex(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].GetIndex() }
+func lastIndexOf(m *raftpb.Message) uint64 { return m.Entries[len(m.Entries)-1].GetIndex() }
 
 func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	data, err := entryData(e)

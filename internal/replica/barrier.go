@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// read is one round of heartbeats, shared by some barriers.
-type read struct {
+// readRound is one round of heartbeats, shared by some barriers.
+type readRound struct {
 	id    uint64
 	index uint64 // 0 until a majority has confirmed the leader
 	done  []func(error)
@@ -34,9 +34,9 @@ func (r *Replica) Barrier(done func(error)) {
 func (r *Replica) serveBarriers() {
 	l := &r.leader
 	if len(l.unsent) > 0 {
-		r.stir()
+		r.wake()
 		l.readCount++
-		l.reads = append(l.reads, read{id: l.readCount, done: l.unsent})
+		l.reads = append(l.reads, readRound{id: l.readCount, done: l.unsent})
 		l.unsent = nil
 		r.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.readCount))
 		r.drain() // a group of one is confirmed at once

@@ -26,13 +26,13 @@ type catchUp struct {
 	unpaced bool
 }
 
-// forFollower tells the reads for a follower from those for applying and campaigning, which cannot wait.
-func (r *Replica) forFollower(lo uint64) bool {
-	return lo <= r.applied.index && lo >= r.first() && r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader
+// isCatchUpRead tells the reads for a follower from those for applying and campaigning, which cannot wait.
+func (r *Replica) isCatchUpRead(lo uint64) bool {
+	return lo <= r.applied.index && lo >= r.firstIndex() && r.raft != nil && r.raft.BasicStatus().RaftState == raft.StateLeader
 }
 
-// oldEntries is as raft.Storage's Entries, but may give none.
-func (r *Replica) oldEntries(lo, hi, maxSize uint64) (entries []*raftpb.Entry, err error) {
+// catchUpEntries is as raft.Storage's Entries, but may give none.
+func (r *Replica) catchUpEntries(lo, hi, maxSize uint64) (entries []*raftpb.Entry, err error) {
 	c := &r.catchUp
 	if c.debt > 0 {
 		return nil, nil
@@ -72,7 +72,7 @@ func (r *Replica) readAhead(lo uint64) {
 		return nil
 	}, func() {
 		c.reading = false
-		if !r.forFollower(lo) {
+		if !r.isCatchUpRead(lo) {
 			return
 		}
 		if run == nil {

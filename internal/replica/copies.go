@@ -93,7 +93,7 @@ func (r *Replica) tickCopies() {
 	r.copies.kept = slices.DeleteFunc(r.copies.kept, func(c *stateCopy) bool {
 		expired := c.made && r.host.Mono() >= c.until
 		if expired {
-			r.remove(c.dir)
+			r.removeLater(c.dir)
 		}
 		return expired
 	})

@@ -86,7 +86,7 @@ func (r *Replica) settleDoubt() {
 		return
 	}
 	if !d.resumed {
-		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.listening() || r.beyondRepair()) || !r.logIsSynced() {
+		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.awaitsLaterMembers() || r.beyondRepair()) || !r.syncLog() {
 			return
 		}
 		r.resume()
@@ -95,7 +95,7 @@ func (r *Replica) settleDoubt() {
 	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
 	if voteSpent && !(position{synced.LogTerm, synced.Index}).before(d.floor) {
 		r.doubt = nil
-		r.testify(synced)
+		r.noteSynced(synced)
 		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
 		if !d.vouched {
 			r.checkStrayed(r.newest.Version)
@@ -159,10 +159,10 @@ func (r *Replica) beyondRepair() bool {
 // listenTicks is how long a lone voter in doubt gives later members to call it.
 const listenTicks = 2 * second
 
-// listening holds back a lone voter that has been run before. Its disk and its placement may both
+// awaitsLaterMembers holds back a lone voter that has been run before. Its disk and its placement may both
 // be from before the group grew, and then only a call from a later member can show that.
-func (r *Replica) listening() bool {
-	return r.ticks < listenTicks && r.isAlone() && r.log.HardState().GetVote() != raft.None
+func (r *Replica) awaitsLaterMembers() bool {
+	return r.ticks < listenTicks && r.isLoneVoter() && r.log.HardState().GetVote() != raft.None
 }
 
 var errStrayed = fmt.Errorf("%w: the disk is from before the group grew, and has been run alone since", errDamaged)

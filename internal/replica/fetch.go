@@ -53,7 +53,7 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	}
 	if err := format.CheckUpTo(r.cfg.Knows, "the offered snapshot", offer.State.Format); err != nil {
 		r.Fail(err)
-	} else if r.wants(offer) {
+	} else if r.wantsOffer(offer) {
 		r.startIncoming(offer)
 	} else if offer.To == r.home.member {
 		r.commitHeldFork(offer)
@@ -70,8 +70,8 @@ func wellFormedOffer(offer *replicapb.Offer) bool {
 		})
 }
 
-// wants reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
-func (r *Replica) wants(offer *replicapb.Offer) bool {
+// wantsOffer reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
+func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
 	if r.forks.due != nil || r.heldFork(offer) != nil {
 		return false
 	}
@@ -86,7 +86,7 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 	r.incoming, r.partial = in, partial{}
 	var missing []int
 	r.background(func() (err error) {
-		missing, err = f.sift(offer.Files)
+		missing, err = f.keepIntact(offer.Files)
 		return err
 	}, func() {
 		in.busy, in.missing, in.heardAt, in.allowance = false, missing, r.ticks, fetchBytesPerTick
@@ -96,8 +96,8 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 	})
 }
 
-// sift leaves in the incoming folder only whole and synced copies of the files, and returns which it lacks.
-func (f folder) sift(files []*replicapb.File) (missing []int, err error) {
+// keepIntact leaves in the incoming folder only whole and synced copies of the files, and returns which it lacks.
+func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 	if err := durable.MakeDir(f.fs, f.path(incomingName)); err != nil {
 		return nil, err
 	}
@@ -150,7 +150,7 @@ func (r *Replica) fetch() {
 func (r *Replica) tickIncoming() {
 	in := r.incoming
 	if in != nil && in.busy && r.ticks%second == 0 {
-		// Sifting can take long. Asking for nothing, at the end of a file, keeps the offer open.
+		// Checking the files that are here can take long. Asking for nothing, at the end of a file, keeps the offer open.
 		nothing := &replicapb.Fetch{Offer: in.offer.Id, Offset: in.offer.Files[0].Size}
 		r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: nothing})
 	}
@@ -158,7 +158,7 @@ func (r *Replica) tickIncoming() {
 		return
 	}
 	in.allowance = min(in.allowance, 0) + fetchBytesPerTick
-	if r.ticks-in.heardAt <= abandonTicks && r.wants(in.offer) {
+	if r.ticks-in.heardAt <= abandonTicks && r.wantsOffer(in.offer) {
 		r.fetch()
 	} else if !slices.ContainsFunc(in.streams, func(s *stream) bool { return s.writing }) {
 		r.logger.Warn("gave up on a snapshot", "peer", nodeOf(in.offer.From))

@@ -36,7 +36,7 @@ func (r *Replica) startFlush() {
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
-	snapshots, child, copied := r.unmadeSnapshots(), r.forks.due, r.copies.due
+	snapshots, child, copied := r.takeUnmadeSnapshots(), r.forks.due, r.copies.due
 	if !due && len(snapshots) == 0 && child == nil && copied == nil {
 		return
 	}
@@ -102,7 +102,7 @@ func (r *Replica) truncate() {
 
 // indexLeaving returns the highest index with at least that much log after it, if there is one.
 func (r *Replica) indexLeaving(bytes int64) uint64 {
-	first := r.first()
+	first := r.firstIndex()
 	n := sort.Search(int(r.last().index+1-first), func(i int) bool { return r.log.BytesAfter(first+uint64(i)) < bytes })
 	return first - 1 + uint64(n)
 }

@@ -117,7 +117,7 @@ func (f folder) openState(h home, opts store.Options) (*store.Store, string, err
 	return s, dir, err
 }
 
-func (r *Replica) remove(dir string) {
+func (r *Replica) removeLater(dir string) {
 	r.background(func() error { return r.cfg.FS.RemoveAll(dir) }, func() {})
 }
 

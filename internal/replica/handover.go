@@ -19,17 +19,17 @@ func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {
 		return false
 	}
 	defer r.catch()
-	heirs := slices.DeleteFunc(r.progress(), func(p progress) bool {
-		return !r.mayInherit(p.peer) || r.ticks-p.heard >= electionTicks || p.match == 0 || !chosen(p.peer)
+	successors := slices.DeleteFunc(r.progress(), func(p progress) bool {
+		return !r.maySucceed(p.peer) || r.ticks-p.heardAt >= electionTicks || p.match == 0 || !chosen(p.peer)
 	})
-	if len(heirs) > 0 {
-		r.raft.TransferLeader(slices.MaxFunc(heirs, func(a, b progress) int { return cmp.Compare(a.match, b.match) }).id)
+	if len(successors) > 0 {
+		r.raft.TransferLeader(slices.MaxFunc(successors, func(a, b progress) int { return cmp.Compare(a.match, b.match) }).id)
 	}
-	return len(heirs) > 0
+	return len(successors) > 0
 }
 
-// mayInherit leaves out a voter that has yet to apply the table, since Raft would not let it campaign.
-func (r *Replica) mayInherit(p *peer) bool {
+// maySucceed leaves out a voter that has yet to apply the table, since Raft would not let it campaign.
+func (r *Replica) maySucceed(p *peer) bool {
 	m := findMember(r.members, p.id)
 	return !m.Learner && !m.Outgoing && p.applied >= r.members.At.GetIndex()
 }
@@ -40,7 +40,7 @@ func (r *Replica) yieldIfBehind() {
 		return
 	}
 	for _, p := range r.peers {
-		if r.mayInherit(p) && r.ticks-p.heard < heartbeatTicks && r.isBehind(p.applied) {
+		if r.maySucceed(p) && r.ticks-p.heardAt < heartbeatTicks && r.isBehind(p.applied) {
 			r.raft.TransferLeader(p.id)
 			return
 		}

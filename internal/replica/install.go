@@ -8,7 +8,7 @@ import (
 )
 
 // startInstall waits for a whole snapshot. Then Raft is stopped, the disk is left to go quiet, and
-// one rename makes it the newest state. From there on it is like any start (run), so a crash on
+// one rename makes it the newest state. From there on it is like any other start, so a crash on
 // either side of the rename needs no handling of its own.
 func (r *Replica) startInstall() {
 	in := r.incoming
@@ -16,13 +16,13 @@ func (r *Replica) startInstall() {
 		return
 	}
 	if r.raft != nil {
-		if !r.wants(in.offer) { // things have moved on during the transfer
+		if !r.wantsOffer(in.offer) { // things have moved on during the transfer
 			r.dropIncoming()
 			return
 		}
 		r.stopRaft()
 	}
-	if !r.logIsSynced() || r.flusher.running {
+	if !r.syncLog() || r.flusher.running {
 		return
 	}
 	f, h, at := r.folder(), r.home, positionOf(in.offer.State.Applied)
@@ -71,7 +71,7 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 		r.Fail(err)
 		return
 	}
-	r.run()
+	r.start()
 	r.incoming = nil
 	r.counts.Snapshots++
 	r.logger.Info("installed a snapshot", "index", r.applied.index, "member", h.member)

@@ -15,7 +15,7 @@ type leader struct {
 	scratch   []byte // Raft copies each proposal, so one buffer does for all
 
 	unsent    []func(error) // barriers since the last Advance
-	reads     []read        // oldest first
+	reads     []readRound   // oldest first
 	readCount uint64
 	barriers  int // in unsent and reads
 
@@ -52,7 +52,7 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 		if k == kindMembers {
 			l.lastTable = l.proposed
 		}
-		r.stir()
+		r.wake()
 		r.catchUp.allow(2 * len(l.scratch))
 		return l.proposed, nil
 	}
@@ -72,7 +72,7 @@ func (r *Replica) followLeadership() {
 	if l.term != r.term {
 		l.term = r.term
 		for _, p := range r.peers {
-			p.heard, p.applied, p.knows = r.ticks, 0, 0 // one that died is not to be handed the lead
+			p.heardAt, p.applied, p.knows = r.ticks, 0, 0 // one that died is not to be handed the lead
 		}
 		l.keepingUp, r.clock.heard = nil, false
 		r.askClocks()
@@ -91,7 +91,7 @@ func (r *Replica) stopLeading() {
 	if !l.leading {
 		return
 	}
-	reads := append(l.reads, read{done: l.unsent})
+	reads := append(l.reads, readRound{done: l.unsent})
 	l.leading, l.reads, l.unsent, l.barriers = false, nil, nil, 0
 	r.logger.Info("no longer leading", "term", l.term)
 	r.tellStopped()

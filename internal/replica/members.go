@@ -65,7 +65,7 @@ func (r *Replica) setMembers(members *replicapb.Members) {
 	var peers []*peer
 	for _, m := range members.List {
 		if m.Id != r.home.member {
-			p := cmp.Or(r.peer(m.Id), &peer{id: m.Id, heard: r.ticks})
+			p := cmp.Or(r.peer(m.Id), &peer{id: m.Id, heardAt: r.ticks})
 			p.learner = m.Learner
 			peers = append(peers, p)
 		}
@@ -154,7 +154,7 @@ func (r *Replica) isRemoved(member uint64) bool {
 // The members that it removes have fallen silent, and an election by the old table might need them.
 func (r *Replica) commitNewest() {
 	at := positionOf(r.newest.At)
-	if at.index > r.commit && r.ticks-r.election.leaderSeen > electionTicks && r.holds(at) && r.logIsSynced() {
+	if at.index > r.commit && r.ticks-r.election.leaderSeen > electionTicks && r.holds(at) && r.syncLog() {
 		hard := r.log.HardState()
 		hard.Commit = &at.index
 		r.log.Stage(hard, nil)

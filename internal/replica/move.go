@@ -35,7 +35,7 @@ func (r *Replica) admit(node NodeID, ticket uint64) {
 	earlier := func(m *replicapb.Member) bool { return m.Learner && nodeOf(m.Id) == node }
 	if i := slices.IndexFunc(r.members.List, earlier); i >= 0 && r.members.List[i].Ticket == ticket {
 		p := r.peer(r.members.List[i].Id)
-		p.heard = r.ticks
+		p.heardAt = r.ticks
 		r.wantSnapshot(p)
 	} else if slices.Contains(r.members.Placement.GetNodes(), node) && !isJoint(r.members) {
 		next := proto.CloneOf(r.members)
@@ -50,7 +50,7 @@ func (r *Replica) tendMembers(progress []progress) {
 	l := &r.leader
 	l.keepingUp = append(l.keepingUp[:0], r.home.member)
 	for _, p := range progress {
-		if r.ticks-p.heard < electionTicks && p.match >= l.caughtUp {
+		if r.ticks-p.heardAt < electionTicks && p.match >= l.caughtUp {
 			l.keepingUp = append(l.keepingUp, p.id)
 		}
 	}

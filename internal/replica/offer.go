@@ -21,15 +21,15 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // sender keeps no position and need not even stay leader. The log after it is
 // kept because the peer is not silent (truncate).
 type outgoing struct {
-	id    uint64
-	dir   string
-	users int // pieces of work off the loop that are using dir
-	taken bool
-	gone  bool // withdrawn
+	id        uint64
+	dir       string
+	users     int // pieces of work off the loop that are using dir
+	taken     bool
+	withdrawn bool
 
-	state *replicapb.State // nil until it is ready
-	files []*replicapb.File
-	used  int64 // the tick at which it was last fetched from
+	state  *replicapb.State // nil until it is ready
+	files  []*replicapb.File
+	usedAt int64 // the tick at which it was last fetched from
 }
 
 func totalSize(files []*replicapb.File) (sum int64) {
@@ -46,8 +46,8 @@ func (r *Replica) wantSnapshot(p *peer) {
 	}
 }
 
-// unmadeSnapshots returns the snapshots that the flush which starts now must take.
-func (r *Replica) unmadeSnapshots() (unmade []*outgoing) {
+// takeUnmadeSnapshots returns the snapshots that the flush which starts now must take.
+func (r *Replica) takeUnmadeSnapshots() (unmade []*outgoing) {
 	for _, p := range r.peers {
 		if s := p.snapshot; s != nil && !s.taken {
 			s.taken, s.users = true, 1
@@ -97,12 +97,12 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
-		if p.next < r.first() && r.ticks-p.heard < electionTicks {
+		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {
 		case s == nil || s.state == nil:
-		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.first():
+		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.firstIndex():
 			r.withdrawSnapshot(p.peer)
 		default:
 			offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
@@ -120,7 +120,7 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 	if s.users >= fetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}
-	r.peers[i].heard, s.users = r.ticks, s.users+1
+	r.peers[i].heardAt, s.users = r.ticks, s.users+1
 	to, file := nodeOf(r.peers[i].id), s.files[fetch.File]
 	chunk := &replicapb.Chunk{Fetch: fetch}
 	r.background(func() (err error) {
@@ -151,7 +151,7 @@ func readAt(fs vfs.FS, path string, data []byte, offset int64) error {
 
 func (r *Replica) tickOutgoing() {
 	for _, p := range r.peers {
-		if s := p.snapshot; s != nil && s.state != nil && r.ticks-s.used > silenceTicks {
+		if s := p.snapshot; s != nil && s.state != nil && r.ticks-s.usedAt > silenceTicks {
 			r.withdrawSnapshot(p)
 		}
 	}
@@ -159,17 +159,17 @@ func (r *Replica) tickOutgoing() {
 
 func (r *Replica) withdrawSnapshot(p *peer) {
 	if s := p.snapshot; s != nil {
-		p.snapshot, s.gone = nil, true
+		p.snapshot, s.withdrawn = nil, true
 		if s.users == 0 {
-			r.remove(s.dir)
+			r.removeLater(s.dir)
 		}
 	}
 }
 
 // releaseSnapshot ends a piece of work on s.
 func (r *Replica) releaseSnapshot(s *outgoing) {
-	s.users, s.used = s.users-1, r.ticks
-	if s.gone && s.users == 0 {
-		r.remove(s.dir)
+	s.users, s.usedAt = s.users-1, r.ticks
+	if s.withdrawn && s.users == 0 {
+		r.removeLater(s.dir)
 	}
 }

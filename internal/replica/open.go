@@ -105,7 +105,7 @@ func (r *Replica) openHome() (err error) {
 		return err
 	}
 	r.checkWitness()
-	r.run()
+	r.start()
 	if r.doubt != nil {
 		r.callRoll()
 	}
@@ -122,8 +122,8 @@ func (r *Replica) loadState() error {
 	if r.log.HardState().GetTerm() == 0 {
 		return fmt.Errorf("%w: the log is missing", errDamaged)
 	}
-	if r.first() > r.applied.index+1 {
-		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", errDamaged, r.applied.index, r.first())
+	if r.firstIndex() > r.applied.index+1 {
+		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", errDamaged, r.applied.index, r.firstIndex())
 	}
 	r.flusher = flusher{flushed: r.applied.index}
 	r.scheduleFlush()
@@ -134,15 +134,15 @@ func (r *Replica) loadState() error {
 	return nil
 }
 
-// run fits the log to the loaded state, and starts the Machine and Raft. The
+// start fits the log to the loaded state, and starts the Machine and Raft. The
 // state is ahead of the log after a snapshot, or after a crash while installing
 // one, so both take this one path.
-func (r *Replica) run() {
+func (r *Replica) start() {
 	held := r.mark()
 	if held.Index < r.applied.index {
 		held.Index, held.LogTerm = r.applied.index, r.applied.term
 	}
-	r.testify(held)
+	r.noteSynced(held)
 	r.writer.kept = r.last().index
 	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
 	if term, err := r.log.Term(r.applied.index); err != nil || term != r.applied.term {
@@ -175,7 +175,7 @@ func (r *Replica) setAside(h home) error {
 func (r *Replica) removeLeftovers() {
 	if len(r.leftover) > 0 && r.Serving() {
 		for _, name := range r.leftover {
-			r.remove(r.folder().path(name))
+			r.removeLater(r.folder().path(name))
 		}
 		r.leftover = nil
 	}

@@ -10,7 +10,7 @@ import (
 // peer is another member, as its leader sees it.
 type peer struct {
 	id       uint64
-	heard    int64  // the tick of its last sign of life
+	heardAt  int64  // the tick of its last sign of life
 	applied  uint64 // as of its last message
 	knows    uint32 // the newest format, as of the same
 	learner  bool
@@ -29,7 +29,7 @@ func (r *Replica) peer(id uint64) *peer {
 	return nil
 }
 
-func (r *Replica) silent(p *peer) bool { return r.ticks-p.heard > silenceTicks }
+func (r *Replica) silent(p *peer) bool { return r.ticks-p.heardAt > silenceTicks }
 
 // progress is how far a peer has come in this leader's term.
 type progress struct {

@@ -21,7 +21,7 @@ func (p position) proto() *replicapb.Position {
 
 func positionOf(p *replicapb.Position) position { return position{p.GetTerm(), p.GetIndex()} }
 
-func (r *Replica) first() uint64 {
+func (r *Replica) firstIndex() uint64 {
 	first, _ := r.log.FirstIndex() // never fails
 	return first
 }

@@ -100,8 +100,8 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	read := s.Log.Entries
-	if s.replica.forFollower(lo) {
-		read = s.replica.oldEntries
+	if s.replica.isCatchUpRead(lo) {
+		read = s.replica.catchUpEntries
 	}
 	entries, err := read(lo, hi, maxSize)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {

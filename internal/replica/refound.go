@@ -70,7 +70,7 @@ func (h *Holding) hasCopy() bool { return h != nil && h.LastIndex > 0 }
 
 // refound takes an heir's next step.
 func (r *Replica) refound() {
-	if !r.isHeir() || r.raft == nil || r.incoming != nil || r.err != nil || !r.logIsSynced() {
+	if !r.isHeir() || r.raft == nil || r.incoming != nil || r.err != nil || !r.syncLog() {
 		return
 	}
 	switch last := r.last(); {
@@ -107,6 +107,6 @@ func (r *Replica) leap() {
 			r.Fail(err)
 			return
 		}
-		r.run() // as after a snapshot, and so a crash needs no handling of its own
+		r.start() // as after a snapshot, and so a crash needs no handling of its own
 	})
 }

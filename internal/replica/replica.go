@@ -53,8 +53,8 @@ type Replica struct {
 	newest  *replicapb.Members // the same, or a later one that another node has applied
 	peers   []*peer            // the other members, in the table's order
 
-	// format is as of applied, and wanted is the one that it has been told to raise the group to.
-	format, wanted uint32
+	// format is as of applied, and wantedFormat is the one that it has been told to raise the group to.
+	format, wantedFormat uint32
 
 	applied    position
 	unapplied  *raftpb.Message // a batch of committed entries, partly applied
@@ -126,7 +126,7 @@ func (r *Replica) Tick() {
 	r.ApplyNow()
 	r.tickOutgoing()
 	r.tickCatchUp()
-	r.tickWatchdog()
+	r.tickStall()
 	r.removeLeftovers()
 	if r.standsAside() {
 		return

@@ -27,7 +27,7 @@ type rest struct {
 	until time.Duration // monotonic; 0 while awake
 	term  uint64
 
-	stirred int64 // on a leader: the tick at which it last had something to do
+	wokenAt int64 // on a leader: the tick at which it last had something to do
 	invited bool  // on a follower: the leader's last message said "rest"
 }
 
@@ -39,8 +39,8 @@ func (r *Replica) Rest() time.Duration {
 	return max(r.rest.until-r.host.Mono(), 0)
 }
 
-// stir ends a rest, and puts off the next.
-func (r *Replica) stir() { r.rest = rest{stirred: r.ticks} }
+// wake ends a rest, and puts off the next.
+func (r *Replica) wake() { r.rest = rest{wokenAt: r.ticks} }
 
 // finishRest counts a rest that has run its course as ticks, so that flushes and the like keep their
 // times. Peers were meant to be silent, and it is not held against them.
@@ -52,14 +52,14 @@ func (r *Replica) finishRest() {
 	r.ticks += restTicks
 	r.election.leaderSeen += restTicks
 	for _, p := range r.peers {
-		p.heard += restTicks
+		p.heardAt += restTicks
 	}
 }
 
 // hearLeader takes a heartbeat or an append.
 func (r *Replica) hearLeader(saysRest bool) {
 	if !saysRest {
-		r.stir()
+		r.wake()
 		return
 	}
 	r.finishRest()
@@ -71,11 +71,11 @@ func (r *Replica) tickRest() bool {
 	invited := r.rest.invited
 	r.rest.invited = false
 	switch {
-	case !r.hasNoWork():
+	case !r.isIdle():
 		return false
 	case invited && r.soft.RaftState == raft.StateFollower:
 		r.rest.until = r.host.Mono() + followersRest
-	case r.leader.leading && r.ticks-r.rest.stirred >= calmTicks && r.followersAreSettled():
+	case r.leader.leading && r.ticks-r.rest.wokenAt >= calmTicks && r.followersAreSettled():
 		r.rest.until = r.host.Mono() + RestTime
 		r.inviteToRest()
 	default:
@@ -87,12 +87,12 @@ func (r *Replica) tickRest() bool {
 
 // checkRest follows whatever else has happened.
 func (r *Replica) checkRest() {
-	if r.rest.until != 0 && (r.term != r.rest.term || !r.hasNoWork()) {
-		r.stir()
+	if r.rest.until != 0 && (r.term != r.rest.term || !r.isIdle()) {
+		r.wake()
 	}
 }
 
-func (r *Replica) hasNoWork() bool {
+func (r *Replica) isIdle() bool {
 	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running && r.leader.barriers == 0 && !r.isMoving() && !r.isRaising() &&
 		r.soft.Lead != raft.None && r.applied == r.last() && r.raft.BasicStatus().LeadTransferee == raft.None
 }
@@ -105,7 +105,7 @@ func (r *Replica) followersAreSettled() bool {
 		switch {
 		case p.learner:
 			return false
-		case r.ticks-p.heard <= 1 && p.match == r.applied.index && p.applied == r.applied.index:
+		case r.ticks-p.heardAt <= 1 && p.match == r.applied.index && p.applied == r.applied.index:
 			settled++
 		case !r.silent(p.peer):
 			return false

@@ -72,30 +72,30 @@ func (r *Replica) newestPlacement() *Placement {
 // folders since. Then it takes the nodes of the placement too.
 func (r *Replica) roll() []NodeID {
 	nodes, placement := nodesOf(r.newest), r.newestPlacement()
-	emptied := r.isAnew() || slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
+	emptied := r.mayReplaceDeleted() || slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
 		return !m.Learner && r.doubt.reports[nodeOf(m.Id)].GetAnew()
 	})
-	if placement.GetVersion() > r.newest.GetReached() && (emptied || r.isAlone()) {
+	if placement.GetVersion() > r.newest.GetReached() && (emptied || r.isLoneVoter()) {
 		nodes = slices.Concat(nodes, placement.Nodes, placement.Leaving)
 		slices.Sort(nodes)
 	}
 	return slices.Compact(nodes)
 }
 
-// isAnew is true of a folder that may stand in for a deleted one. A parent can found the child's
+// mayReplaceDeleted is true of a folder that may stand in for a deleted one. A parent can found the child's
 // member again, whole or blank, even if the child has been here and left.
-func (r *Replica) isAnew() bool {
+func (r *Replica) mayReplaceDeleted() bool {
 	return r.log == nil || r.doubt != nil && (r.forks.newborn || r.forks.born.index > 0)
 }
 
-func (r *Replica) isAlone() bool {
+func (r *Replica) isLoneVoter() bool {
 	return !slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
 }
 
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	report := &replicapb.Report{
-		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.isAnew(),
+		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.mayReplaceDeleted(),
 		Members: r.newest, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
 	}
 	if r.log != nil {

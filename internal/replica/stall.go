@@ -4,9 +4,9 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// tickWatchdog takes leadership away from a stalled disk. Raft would not: its
+// tickStall takes leadership away from a stalled disk. Raft would not: its
 // heartbeats need no disk. If handing over fails, the replica is muted.
-func (r *Replica) tickWatchdog() {
+func (r *Replica) tickStall() {
 	if r.awaitsFlush() {
 		r.flusher.heldTicks++
 	}

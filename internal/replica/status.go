@@ -89,8 +89,8 @@ func (r *Replica) Status() Status {
 		Placed: r.newest.GetReached(), Counts: r.counts,
 	}
 	if r.log != nil {
-		s.FirstIndex, s.LastIndex, s.Commit = r.first(), r.last().index, r.commit
-		s.LogBytes = r.log.BytesAfter(r.first() - 1)
+		s.FirstIndex, s.LastIndex, s.Commit = r.firstIndex(), r.last().index, r.commit
+		s.LogBytes = r.log.BytesAfter(r.firstIndex() - 1)
 	}
 	if r.incoming != nil {
 		s.SnapshotFilesLeft = r.incoming.left()
@@ -144,7 +144,7 @@ func (r *Replica) waiting() string {
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
-	case r.standsAside() && r.listening():
+	case r.standsAside() && r.awaitsLaterMembers():
 		return d.why + "; waiting a moment, in case the group has grown since"
 	case r.standsAside() && r.beyondRepair():
 		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one", d.why, d.promised.index)

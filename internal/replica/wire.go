@@ -15,7 +15,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	if r.standsAside() && !slices.Contains(r.doubt.callers, from) {
 		r.doubt.callers = append(r.doubt.callers, from)
 	}
-	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || r.isRemoved(w.From) || !wellFormed(w) {
+	if r.muted() || w.To != r.home.member || nodeOf(w.From) != from || r.isRemoved(w.From) || !wellFormedRaft(w) {
 		return
 	}
 	r.checkStrayed(addedBy(w.From))
@@ -49,11 +49,11 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		}
 	case raftpb.MsgPreVote:
 		if r.leader.leading {
-			r.stir() // the sender has missed a heartbeat
+			r.wake() // the sender has missed a heartbeat
 		}
 	}
 	if p := r.peer(w.From); p != nil {
-		p.heard, p.applied, p.knows = r.ticks, w.Applied, w.Knows
+		p.heardAt, p.applied, p.knows = r.ticks, w.Applied, w.Knows
 	}
 	r.step(fromWire(w))
 }
@@ -122,8 +122,8 @@ func (r *Replica) send(to NodeID, m *replicapb.Message) {
 	}
 }
 
-// wellFormed admits only what peers send: Raft takes the other kinds as local orders.
-func wellFormed(w *replicapb.Raft) bool {
+// wellFormedRaft admits only what peers send: Raft takes the other kinds as local orders.
+func wellFormedRaft(w *replicapb.Raft) bool {
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		return w.Term != 0 && (len(w.Context) == 0 || len(w.Context) == 8)

@@ -25,9 +25,9 @@ func (r *Replica) mark() witness.Mark {
 	return witness.Mark{Disk: r.home.disk, Term: hard.GetTerm(), Vote: hard.GetVote(), Index: last.index, LogTerm: last.term}
 }
 
-// testify records what the disk holds. A replica in doubt may have
+// noteSynced records what the disk holds. A replica in doubt may have
 // acknowledged more than that in an earlier life, so it tells the witness nothing.
-func (r *Replica) testify(synced witness.Mark) {
+func (r *Replica) noteSynced(synced witness.Mark) {
 	r.writer.synced = synced
 	if r.doubt == nil {
 		r.cfg.Witness.Store(synced)
@@ -42,7 +42,7 @@ func (r *Replica) retractOverwritten() {
 	if kept := r.writer.kept; kept < m.Index {
 		m.Index = kept
 		m.LogTerm, _ = r.log.Term(kept) // only entries after the applied one are replaced
-		r.testify(m)
+		r.noteSynced(m)
 	}
 }
 

@@ -58,13 +58,13 @@ func (r *Replica) startWrite() {
 		r.counts.Syncs.Add(took)
 		r.log.Done(write)
 		w.running = false
-		r.testify(mark)
+		r.noteSynced(mark)
 		r.release(&w.current)
 	})
 }
 
-// logIsSynced starts a write if anything is staged, and reports whether nothing was left to write.
-func (r *Replica) logIsSynced() bool {
+// syncLog starts a write if anything is staged, and reports whether nothing was left to write.
+func (r *Replica) syncLog() bool {
 	if r.log != nil {
 		r.startWrite()
 	}
@@ -74,7 +74,7 @@ func (r *Replica) logIsSynced() bool {
 // release sends the messages that waited for a write.
 func (r *Replica) release(queue *[]*raftpb.Message) {
 	for i, m := range *queue {
-		if !superseded(m, (*queue)[i+1:]) {
+		if !isRedundantAck(m, (*queue)[i+1:]) {
 			r.sendRaft(m)
 		}
 	}
@@ -82,8 +82,8 @@ func (r *Replica) release(queue *[]*raftpb.Message) {
 	*queue = (*queue)[:0]
 }
 
-// superseded reports whether m acknowledges no more than the next acknowledgment does.
-func superseded(m *raftpb.Message, later []*raftpb.Message) bool {
+// isRedundantAck reports whether m acknowledges no more than the next acknowledgment does.
+func isRedundantAck(m *raftpb.Message, later []*raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgAppResp || m.GetReject() {
 		return false
 	}

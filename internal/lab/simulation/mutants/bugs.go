@@ -49,7 +49,7 @@ var bugs = []bug{
 	}},
 	{"old-disk-votes", []edit{
 		// It takes part at once, and still answers nothing before it has caught up.
-		{"internal/replica/doubt.go", "!d.vouched && (len(r.unheard()) > 0 || r.listening() || r.beyondRepair())", "false"},
+		{"internal/replica/doubt.go", "!d.vouched && (len(r.unheard()) > 0 || r.awaitsLaterMembers() || r.beyondRepair())", "false"},
 	}},
 
 	{"old-disk-answers", []edit{
