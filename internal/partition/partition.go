@@ -140,12 +140,8 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 
 // failOnBadRead is deferred by all that reads the views outside of Apply.
 func (p *Partition) failOnBadRead() {
-	switch cause := recover().(type) {
-	case nil:
-	case store.Failure:
-		p.Fail(cause.Err)
-	default:
-		panic(cause)
+	if err := store.Recovered(recover()); err != nil {
+		p.Fail(err)
 	}
 }
 

@@ -30,14 +30,16 @@ func (r *Replica) queueApply(m *raftpb.Message) {
 	r.unapplied.Responses = append(r.unapplied.Responses, m.Responses...)
 }
 
-// ApplyNow has a follower apply all that it knows to be committed. While entries keep coming it
-// does so only once in a tick: they cost less in a run, and its acknowledgments seldom stand behind them.
+// ApplyNow has a follower apply all that it knows to be committed. Left alone, a busy follower applies
+// only once in a tick: entries cost less in a run, and its acknowledgments then seldom wait behind them.
 func (r *Replica) ApplyNow() { r.applying = r.applied.index < r.commit }
 
+// mayApply holds back only a follower that has uncommitted entries too, and so will soon have more to apply.
 func (r *Replica) mayApply() bool {
 	return r.unapplied != nil && (r.applying || r.soft.RaftState != raft.StateFollower || r.commit == r.last().index)
 }
 
+// apply works through the committed entries, until its time is up or a flush must come first.
 func (r *Replica) apply() {
 	if !r.mayApply() {
 		return
@@ -59,7 +61,8 @@ func (r *Replica) apply() {
 			batch.Responses = batch.Responses[1:]
 		}
 		if len(batch.Entries) == 0 {
-			r.unapplied, r.applying = nil, r.applying && r.applied.index < r.commit
+			r.unapplied = nil
+			r.applying = r.applying && r.applied.index < r.commit
 		} else if r.host.Mono() > deadline {
 			return
 		}
@@ -85,25 +88,22 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	r.applied, r.format = here, uint32(data[0])
 	r.clock.observe(here, at, r.host.Mono())
 	switch k {
-	case kindProposal:
-		r.digests.stale = true
-		r.machine.Apply(here.index, at.inTerm(here.term), body)
-	case kindFork:
-		r.digests.stale = true
-		r.applyFork(binary.BigEndian.Uint32(body))
-		r.machine.Apply(here.index, at.inTerm(here.term), body[forkHeaderBytes:])
-	case kindCopy:
-		r.digests.stale = true
-		r.applyCopy(body[:copyHeaderBytes])
-		r.machine.Apply(here.index, at.inTerm(here.term), body[copyHeaderBytes:])
 	case kindMembers:
 		members := new(replicapb.Members)
 		if err := members.UnmarshalVT(body); err != nil {
 			return err
 		}
 		r.applyMembers(members)
+		return nil
 	case kindDigest:
 		r.shareDigest()
+		return nil
+	case kindFork:
+		r.applyFork(binary.BigEndian.Uint32(body))
+	case kindCopy:
+		r.applyCopy(body[:copyHeaderBytes])
 	}
+	r.digests.stale = true
+	r.machine.Apply(here.index, at.inTerm(here.term), machineData(k, body))
 	return nil
 }

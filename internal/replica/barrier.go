@@ -54,16 +54,20 @@ func (r *Replica) serveBarriers() {
 	}
 }
 
+// confirmBarriers gives an index to each round that a majority has answered, and to those before it.
 func (r *Replica) confirmBarriers(states []raft.ReadState) {
 	reads := r.leader.reads
+	if len(reads) == 0 {
+		return
+	}
 	for _, s := range states {
-		// Ids are consecutive. One from before the last Lead(false) wraps around.
-		if len(reads) > 0 {
-			if i := binary.BigEndian.Uint64(s.RequestCtx) - reads[0].id; i < uint64(len(reads)) {
-				for j := range reads[:i+1] { // it confirms the earlier ones too
-					reads[j].index = cmp.Or(reads[j].index, s.Index)
-				}
-			}
+		// Ids are consecutive. For one from before the last Lead(false), this wraps around.
+		i := binary.BigEndian.Uint64(s.RequestCtx) - reads[0].id
+		if i >= uint64(len(reads)) {
+			continue
+		}
+		for j := range reads[:i+1] {
+			reads[j].index = cmp.Or(reads[j].index, s.Index)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type catchUp struct {
 
 	debt    int    // bytes that were handed out ahead of the pace
 	commit  uint64 // at the last tick
-	unpaced bool
+	unpaced bool   // the group committed nothing in the last tick
 }
 
 // isCatchUpRead tells the reads for a follower from those for applying and campaigning, which cannot wait.
@@ -37,32 +37,43 @@ func (r *Replica) catchUpEntries(lo, hi, maxSize uint64) (entries []*raftpb.Entr
 	if c.debt > 0 {
 		return nil, nil
 	}
-	c.usedAt, maxSize = r.ticks, min(maxSize, catchUpAppendBytes)
+	c.usedAt = r.ticks
+	maxSize = min(maxSize, catchUpAppendBytes)
 	if r.log.InMemory(lo) {
 		entries, err = r.log.Entries(lo, hi, maxSize)
-	} else if entries = c.take(lo, hi, maxSize); entries == nil && !c.reading {
-		r.readAhead(lo)
+	} else {
+		entries = c.take(lo, hi, maxSize)
+		if entries == nil && !c.reading {
+			r.readAhead(lo)
+		}
 	}
-	for i := 0; i < len(entries) && !c.unpaced; i++ {
-		c.debt += len(entries[i].Data)
+	if !c.unpaced {
+		for _, e := range entries {
+			c.debt += len(e.Data)
+		}
 	}
 	return entries, err
 }
 
+// take gives entries that were read ahead, or nil if lo is not among them.
 func (c *catchUp) take(lo, hi, maxSize uint64) []*raftpb.Entry {
 	for _, run := range c.runs {
-		if skip := lo - run[0].GetIndex(); skip < uint64(len(run)) {
-			run = run[skip:]
-			n, size := 1, uint64(len(run[0].Data))
-			for ; n < len(run) && run[n].GetIndex() < hi && size+uint64(len(run[n].Data)) <= maxSize; n++ {
-				size += uint64(len(run[n].Data))
-			}
-			return run[:n:n]
+		skip := lo - run[0].GetIndex() // wraps around if the run begins later
+		if skip >= uint64(len(run)) {
+			continue
 		}
+		run = run[skip:]
+		n, size := 1, uint64(len(run[0].Data))
+		for n < len(run) && run[n].GetIndex() < hi && size+uint64(len(run[n].Data)) <= maxSize {
+			size += uint64(len(run[n].Data))
+			n++
+		}
+		return run[:n:n]
 	}
 	return nil
 }
 
+// readAhead reads the entries from lo on off the loop, so that they are at hand when Raft asks again.
 func (r *Replica) readAhead(lo uint64) {
 	c, read := &r.catchUp, r.log.ReadLater(lo, r.applied.index)
 	c.reading = true
@@ -82,10 +93,15 @@ func (r *Replica) readAhead(lo uint64) {
 				return
 			}
 		}
-		c.runs = slices.DeleteFunc(c.runs, func(old []*raftpb.Entry) bool { return old[len(old)-1].GetIndex() == lo-1 })
-		c.runs = append(c.runs[max(len(c.runs)-len(r.peers), 0):], run)
+		c.keep(run, lo, len(r.peers))
 		r.prodFollowers()
 	})
+}
+
+// keep adds the run that begins at lo. It drops the one that this continues, and all but one for each peer.
+func (c *catchUp) keep(run []*raftpb.Entry, lo uint64, peers int) {
+	c.runs = slices.DeleteFunc(c.runs, func(old []*raftpb.Entry) bool { return old[len(old)-1].GetIndex() == lo-1 })
+	c.runs = append(c.runs[max(len(c.runs)-peers, 0):], run)
 }
 
 // prodFollowers has Raft ask for entries again in an idle group, as it does for a heartbeat's answer.

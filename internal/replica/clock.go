@@ -31,7 +31,9 @@ type stamp struct {
 	ceiling           int64 // the true time was no later than this
 }
 
-func (s stamp) inTerm(term uint64) Stamp { return Stamp{s.time, s.steady, s.lag, s.ceiling, term} }
+func (s stamp) inTerm(term uint64) Stamp {
+	return Stamp{Time: s.time, Steady: s.steady, Lag: s.lag, Ceiling: s.ceiling, Term: term}
+}
 
 // clock makes a leader's stamps. Any majority of readings holds one from a
 // right clock. So the majority-th latest is not ahead of the true time, and the
@@ -70,6 +72,7 @@ type clockRound struct {
 	latest   []int64 // and if it read it as the question left
 }
 
+// observe takes note of an entry that has been applied.
 func (c *clock) observe(entry position, at stamp, mono time.Duration) {
 	c.last, c.seen = at, mono.Microseconds()
 	if entry == c.newest {
@@ -95,7 +98,9 @@ func (c *clock) takeOver(mono time.Duration) {
 func (c *clock) age(now int64) {
 	drift := mostDrift(now - c.agedTo)
 	c.agedTo += drift * driftParts
-	c.offset.time, c.offset.steady, c.reached = c.offset.time-drift, c.offset.steady-drift, c.reached-drift
+	c.offset.time -= drift
+	c.offset.steady -= drift
+	c.reached -= drift
 	c.offset.ceiling += drift
 }
 
@@ -107,7 +112,7 @@ func (c *clock) stamp(host Host) stamp {
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
 	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
 	c.told = max(c.told, c.last.time, now+c.offset.time)
-	return stamp{c.told, now + c.offset.steady, c.lag(), ceiling}
+	return stamp{time: c.told, steady: now + c.offset.steady, lag: c.lag(), ceiling: ceiling}
 }
 
 // lag is how far log time may trail the true time. If a bare majority's clocks
@@ -134,7 +139,7 @@ func (r *Replica) Now() Stamp {
 }
 
 func (r *Replica) tickClock() {
-	if age := r.ticks - r.clock.round.tick; age >= clockTicks {
+	if r.ticks-r.clock.round.tick >= clockTicks {
 		r.askClocks()
 	} else if !r.clock.heard {
 		r.sendClockQuestion()
@@ -166,6 +171,7 @@ func (r *Replica) receiveClock(from NodeID, m *replicapb.Clock) {
 	}
 }
 
+// readClock adds a node's reading to the round. From a majority on, each reading sets the offsets anew.
 func (r *Replica) readClock(node NodeID, wall int64) {
 	c, round := &r.clock, &r.clock.round
 	i := slices.Index(round.unread, node)
@@ -182,9 +188,11 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	c.age(r.host.Mono().Microseconds())
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
-	c.reached, c.offset.ceiling = round.earliest[len(round.earliest)-majority], round.latest[majority-1]
+	furthest := round.earliest[len(round.earliest)-majority:] // the majority whose clocks are furthest on
+	c.reached = furthest[0]
+	c.offset.ceiling = round.latest[majority-1]
 	c.nearby = c.nearby[:0]
-	for _, earliest := range round.earliest[len(round.earliest)-majority:] {
+	for _, earliest := range furthest {
 		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
 	}
 	c.offset.time = max(c.offset.time, c.reached)

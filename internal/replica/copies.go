@@ -24,8 +24,6 @@ const (
 	CopyLife = 30 * time.Second
 	// With maxCopies, a replica makes no further one.
 	maxCopies = 16
-	// The body of a kindCopy entry is the copy's id, the node that is spared, and then the Machine's.
-	copyHeaderBytes = 8 + 4
 )
 
 type copies struct {
@@ -65,7 +63,7 @@ func (r *Replica) applyCopy(header []byte) {
 	}
 }
 
-// forgetDue is for a snapshot, which replaces the state that was to be copied.
+// forgetDue gives up a copy that was not made yet, when a snapshot has replaced the state that it was to hold.
 func (c *copies) forgetDue() {
 	c.kept = slices.DeleteFunc(c.kept, func(kept *stateCopy) bool { return kept == c.due })
 	c.due = nil

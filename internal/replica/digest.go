@@ -49,7 +49,8 @@ func (r *Replica) recordDigest(node NodeID, digest *replicapb.Digest) {
 		if len(d.recent) == maxDigests {
 			d.recent = slices.Delete(d.recent, 0, 1)
 		}
-		i, d.recent = len(d.recent), append(d.recent, comparison{digest.Index, map[NodeID]uint64{}})
+		i = len(d.recent)
+		d.recent = append(d.recent, comparison{digest.Index, map[NodeID]uint64{}})
 	}
 	d.recent[i].sums[node] = digest.Sum
 	r.compare(d.recent[i])

@@ -32,11 +32,11 @@ type doubt struct {
 
 	lost     bool     // it is certain that the disk is old or empty
 	promised position // if so, the last entry that it is known to have acknowledged
-	vouched  bool
+	vouched  bool     // see Vouch
 
-	resumed bool // it no longer stands aside
-	term    uint64
-	floor   position
+	resumed bool     // it no longer stands aside
+	term    uint64   // the highest that was reported by then
+	floor   position // the best log that was
 }
 
 func (r *Replica) newDoubt(why string) *doubt {
@@ -52,6 +52,7 @@ func (r *Replica) startDoubt(why string) {
 	r.callRoll()
 }
 
+// standsAside is true while doubt keeps the replica out of Raft altogether.
 func (r *Replica) standsAside() bool { return r.doubt != nil && !r.doubt.resumed }
 
 // mayElect reports whether this replica may help a log that ends at last to lead.
@@ -72,28 +73,30 @@ func (r *Replica) Vouch() {
 	}
 }
 
-// settleDoubt moves a replica along the first way out of doubt.
+// settleDoubt casts doubt on a member that the group has left behind, and moves one that is in doubt
+// along the first way out.
 func (r *Replica) settleDoubt() {
-	switch {
-	case r.standsAside():
-	case r.isRemoved(r.home.member):
-		r.startDoubt("the group has removed this member")
-	case r.isSuperseded():
-		r.startDoubt("an operator has recovered the group")
+	if !r.standsAside() {
+		if r.isRemoved(r.home.member) {
+			r.startDoubt("the group has removed this member")
+		} else if r.isSuperseded() {
+			r.startDoubt("an operator has recovered the group")
+		}
 	}
 	d := r.doubt
 	if d == nil || r.isSuperseded() {
 		return
 	}
 	if !d.resumed {
-		if r.disowned() || !d.vouched && (len(r.unheard()) > 0 || r.awaitsLaterMembers() || r.beyondRepair()) || !r.syncLog() {
+		if !r.mayResume() || !r.syncLog() {
 			return
 		}
 		r.resume()
 	}
 	synced := r.writer.synced
 	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
-	if voteSpent && !(position{synced.LogTerm, synced.Index}).before(d.floor) {
+	reachedFloor := !position{synced.LogTerm, synced.Index}.before(d.floor)
+	if voteSpent && reachedFloor {
 		r.doubt = nil
 		r.noteSynced(synced)
 		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
@@ -103,11 +106,21 @@ func (r *Replica) settleDoubt() {
 	}
 }
 
+// mayResume is true once the replica has heard enough to take part in Raft as the same member.
+func (r *Replica) mayResume() bool {
+	if r.disowned() {
+		return false
+	}
+	return r.doubt.vouched || len(r.unheard()) == 0 && !r.awaitsLaterMembers() && !r.beyondRepair()
+}
+
+// resume goes back into Raft, in the highest term that was reported and with its vote there spent.
 func (r *Replica) resume() {
 	d, hard := r.doubt, r.log.HardState()
 	d.resumed, d.term, d.floor = true, hard.GetTerm(), r.bestLog()
 	for _, report := range d.reports {
-		d.term, r.servesFrom = max(d.term, report.Term), max(r.servesFrom, report.Commit)
+		d.term = max(d.term, report.Term)
+		r.servesFrom = max(r.servesFrom, report.Commit)
 	}
 	r.forks.newAbove = max(r.forks.newAbove, d.floor.index)
 	// From here on it acknowledges things that the witness does not hear of.
@@ -132,7 +145,8 @@ func (r *Replica) disowned() bool {
 	return false
 }
 
-// mustJoin is never true of a disk that may be sound: the group may need its vote.
+// mustJoin is true if only the second way out is left. It is never true of a disk that may be sound:
+// the group may need its vote.
 func (r *Replica) mustJoin() bool { return r.standsAside() && r.disowned() }
 
 // isLeftBehind is true of a replica that is no member, on a node where none is wanted.
@@ -167,9 +181,9 @@ func (r *Replica) awaitsLaterMembers() bool {
 
 var errStrayed = fmt.Errorf("%w: the disk is from before the group grew, and has been run alone since", errDamaged)
 
-// checkStrayed is for a lone voter that listened in vain, and now has word of a committed table. Only
-// it could have made a newer one than its own, so if it did not, its log is no part of the group's.
-// Raft cannot tell, since both have used the same terms.
+// checkStrayed stops a lone voter that has been run from an old disk, when it hears of a committed table
+// with that version. Only it could have made a newer table than its own. So if it did not, the group grew
+// in a life that it has forgotten. Raft cannot tell the two logs apart, since both have used the same terms.
 func (r *Replica) checkStrayed(table uint32) {
 	if table <= r.members.GetVersion() || r.doubt != nil || r.log == nil || !r.isVoter() || isJoint(r.members) {
 		return

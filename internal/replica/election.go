@@ -45,6 +45,7 @@ func (r *Replica) isBehind(index uint64) bool {
 	return r.log.BytesAfter(r.applied.index)-r.log.BytesAfter(index) > behindBytes
 }
 
+// hurry has this member campaign after so many others have had their turns.
 func (r *Replica) hurry(rank int) {
 	r.election.hurrying, r.election.turn = true, r.ticks+int64(rank)*hurryTicks
 	r.tickElection()

@@ -11,8 +11,14 @@ import (
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
-// An entry is: format, kind, time, steady, lag, ceiling (8 bytes each), body.
-const headerBytes = 2 + 4*8
+const (
+	// An entry is its format and its kind (1 byte each), the four numbers of its stamp (8 bytes each), and a body.
+	headerBytes = 2 + 4*8
+	// The body of a fork begins with the child's id.
+	forkHeaderBytes = 4
+	// The body of a copy begins with its id, and the node that is spared from making it.
+	copyHeaderBytes = 8 + 4
+)
 
 type kind byte
 
@@ -47,6 +53,20 @@ func parseEntry(b []byte, knows uint32) (k kind, at stamp, body []byte, err erro
 	return kind(b[1]), at, b[headerBytes:], nil
 }
 
+// machineData is the part of an entry's body that the Machine is given, if any.
+func machineData(k kind, body []byte) []byte {
+	switch k {
+	case kindProposal:
+		return body
+	case kindFork:
+		return body[forkHeaderBytes:]
+	case kindCopy:
+		return body[copyHeaderBytes:]
+	}
+	return nil
+}
+
+// entryData is what appendEntry made. Raft wraps that in a ConfChangeV2 if it changes the members.
 func entryData(e *raftpb.Entry) ([]byte, error) {
 	if e.GetType() != raftpb.EntryConfChangeV2 {
 		return e.Data, nil
@@ -56,7 +76,7 @@ func entryData(e *raftpb.Entry) ([]byte, error) {
 	return change.Context, err
 }
 
-// Entry is one of a log that no replica runs on.
+// Entry is a log entry taken apart, for tools that read a log on which no replica runs.
 type Entry struct {
 	Kind   string
 	Format uint32
@@ -76,17 +96,13 @@ func ReadEntry(e *raftpb.Entry) (Entry, error) {
 	}
 	k, at, body, err := parseEntry(data, format.Newest)
 	entry := Entry{Kind: kindNames[k], Format: uint32(data[0]), Stamp: at.inTerm(e.GetTerm())}
-	switch {
-	case err != nil:
-	case k == kindMembers:
+	if err != nil {
+		return entry, err
+	}
+	entry.Data = machineData(k, body)
+	if k == kindMembers {
 		entry.Members = new(replicapb.Members)
 		err = entry.Members.UnmarshalVT(body)
-	case k == kindProposal:
-		entry.Data = body
-	case k == kindFork:
-		entry.Data = body[forkHeaderBytes:]
-	case k == kindCopy:
-		entry.Data = body[copyHeaderBytes:]
 	}
 	return entry, err
 }

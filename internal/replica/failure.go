@@ -26,19 +26,7 @@ func (r *Replica) Fail(err error) {
 
 // catch is deferred wherever the disk may be read.
 func (r *Replica) catch() {
-	if err := diskFailure(recover()); err != nil {
+	if err := store.Recovered(recover()); err != nil {
 		r.Fail(err)
 	}
-}
-
-// diskFailure turns a recovered store.Failure into an error, and passes any other panic on.
-func diskFailure(recovered any) error {
-	if recovered == nil {
-		return nil
-	}
-	failure, ok := recovered.(store.Failure)
-	if !ok {
-		panic(recovered)
-	}
-	return failure.Err
 }

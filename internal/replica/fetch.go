@@ -64,10 +64,11 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 }
 
 func wellFormedOffer(offer *replicapb.Offer) bool {
-	return offer.State.GetApplied() != nil && findMember(offer.State.Members, offer.To) != nil && len(offer.Files) > 0 &&
-		!slices.ContainsFunc(offer.Files, func(f *replicapb.File) bool {
-			return f.Size < 0 || f.Name == "" || f.Name[0] == '.' || strings.ContainsAny(f.Name, `/\`)
-		})
+	malformed := func(f *replicapb.File) bool {
+		return f.Size < 0 || f.Name == "" || f.Name[0] == '.' || strings.ContainsAny(f.Name, `/\`)
+	}
+	return offer.State.GetApplied() != nil && findMember(offer.State.Members, offer.To) != nil &&
+		len(offer.Files) > 0 && !slices.ContainsFunc(offer.Files, malformed)
 }
 
 // wantsOffer reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
@@ -135,7 +136,8 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 func (r *Replica) fetch() {
 	in := r.incoming
 	for len(in.streams) < fetchStreams && len(in.missing) > 0 {
-		in.streams, in.missing = append(in.streams, &stream{file: in.missing[0]}), in.missing[1:]
+		in.streams = append(in.streams, &stream{file: in.missing[0]})
+		in.missing = in.missing[1:]
 	}
 	for _, s := range in.streams {
 		if !s.writing && r.ticks >= s.askAt && in.allowance > 0 {

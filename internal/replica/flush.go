@@ -2,6 +2,9 @@ package replica
 
 import (
 	"sort"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
 )
 
 // flusher runs one flush of the store at a time. Both limits are drawn anew for
@@ -30,14 +33,15 @@ func (r *Replica) awaitsFlush() bool {
 	return r.flushIsBehind() || r.forks.due != nil || r.copies.due != nil
 }
 
+// startFlush writes the state to disk in the background, if that is due or somebody wants a checkpoint.
 func (r *Replica) startFlush() {
 	f := &r.flusher
 	if f.running || r.err != nil {
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
-	snapshots, child, copied := r.takeUnmadeSnapshots(), r.forks.due, r.copies.due
-	if !due && len(snapshots) == 0 && child == nil && copied == nil {
+	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due, child: r.forks.due}
+	if !due && wanted.isEmpty() {
 		return
 	}
 	r.forks.due, r.copies.due = nil, nil
@@ -47,32 +51,57 @@ func (r *Replica) startFlush() {
 	flush := r.store.Freeze()
 	f.running = true
 	r.background(func() error {
-		err := flush.Write()
-		for i := 0; i < len(snapshots) && err == nil; i++ {
-			err = flush.Checkpoint(snapshots[i].dir)
-		}
-		if copied != nil && err == nil {
-			err = flush.Checkpoint(copied.dir)
-		}
-		if child == nil || err != nil {
+		if err := flush.Write(); err != nil {
 			return err
 		}
-		if err := flush.Checkpoint(child.state); err != nil {
+		return wanted.make(flush, &r.cfg)
+	}, func() { r.finishFlush(flush, state, wanted) })
+}
+
+func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made checkpoints) {
+	r.store.Finish(flush)
+	r.forks.unsettled = r.forks.due != nil
+	r.flusher.running, r.flusher.heldTicks = false, 0
+	r.flusher.flushed = state.Applied.Index
+	for _, s := range made.snapshots {
+		r.inspectSnapshot(s, state)
+	}
+	if made.backup != nil {
+		made.backup.made = true
+	}
+	r.truncate()
+}
+
+// checkpoints are the copies of the state that one flush leaves behind.
+type checkpoints struct {
+	snapshots []*outgoing // for peers
+	backup    *stateCopy
+	child     *Offspring
+}
+
+func (c checkpoints) isEmpty() bool {
+	return len(c.snapshots) == 0 && c.backup == nil && c.child == nil
+}
+
+// make runs off the loop, once the flush is written.
+func (c checkpoints) make(flush *store.Flush, cfg *Config) error {
+	for _, s := range c.snapshots {
+		if err := flush.Checkpoint(s.dir); err != nil {
 			return err
 		}
-		return child.deliver(r.cfg)
-	}, func() {
-		r.store.Finish(flush)
-		r.forks.unsettled = r.forks.due != nil
-		f.running, f.flushed, f.heldTicks = false, state.Applied.Index, 0
-		for _, s := range snapshots {
-			r.inspectSnapshot(s, state)
+	}
+	if c.backup != nil {
+		if err := flush.Checkpoint(c.backup.dir); err != nil {
+			return err
 		}
-		if copied != nil {
-			copied.made = true
-		}
-		r.truncate()
-	})
+	}
+	if c.child == nil {
+		return nil
+	}
+	if err := flush.Checkpoint(c.child.state); err != nil {
+		return err
+	}
+	return c.child.deliver(cfg)
 }
 
 // truncate drops the log that no restart needs and no follower is likely to.
@@ -84,12 +113,12 @@ func (r *Replica) truncate() {
 	}
 	for _, p := range r.progress() {
 		switch {
-		case r.silent(p.peer):
-		case p.match >= usual:
+		case r.silent(p.peer): // it holds on to no log
+		case p.match >= usual: // it has caught up
 			p.snapshotBytes = 0
 		case p.snapshot != nil && p.snapshot.state == nil:
 			return // its size will be known soon
-		default:
+		default: // it is catching up, and gets more log than usual
 			if p.snapshot != nil {
 				p.snapshotBytes = totalSize(p.snapshot.files)
 			}

@@ -24,7 +24,8 @@ import (
 //	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start
 const (
 	homeFormat    = "member-%016x-%016x"
-	stateFormat   = "state-%020d"
+	statePrefix   = "state-"
+	stateFormat   = statePrefix + "%020d"
 	damagedPrefix = "damaged-"
 	logName       = "log"
 	incomingName  = "incoming"
@@ -52,6 +53,10 @@ func (r *Replica) folder() folder { return folder{r.cfg.FS, r.cfg.Dir} }
 func (f folder) path(names ...string) string {
 	return f.fs.PathJoin(append([]string{f.dir}, names...)...)
 }
+
+func (f folder) logDir(h home) string { return f.path(h.name(), logName) }
+
+func (f folder) stateDir(h home, index uint64) string { return f.path(h.name(), stateName(index)) }
 
 // makeHome builds a member's folder around a finished store, and moves it into place.
 func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Options) error {
@@ -98,11 +103,12 @@ func (f folder) prepare() (homes []home, damaged []string, err error) {
 
 // openState opens the newest store in a member's folder, and deletes those that it replaced.
 func (f folder) openState(h home, opts store.Options) (*store.Store, string, error) {
-	names, err := f.fs.List(f.path(h.name()))
-	if err = cmp.Or(err, durable.SyncDir(f.fs, f.path(h.name()))); err != nil {
+	names, listErr := f.fs.List(f.path(h.name()))
+	syncErr := durable.SyncDir(f.fs, f.path(h.name())) // as in prepare
+	if err := cmp.Or(listErr, syncErr); err != nil {
 		return nil, "", err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "state-") })
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix) })
 	if len(names) == 0 {
 		return nil, "", fmt.Errorf("%w: %s has no state", errDamaged, f.path(h.name()))
 	}
@@ -121,5 +127,5 @@ func (r *Replica) removeLater(dir string) {
 	r.background(func() error { return r.cfg.FS.RemoveAll(dir) }, func() {})
 }
 
-// removeIncoming also follows any failure of the replica: the folder may be what has filled the disk.
+// removeIncoming is also called after any failure of the replica: the folder may be what has filled the disk.
 func (f folder) removeIncoming() error { return f.fs.RemoveAll(f.path(incomingName)) }

@@ -19,11 +19,9 @@ import (
 //   - A voter that applies it flushes exactly there, and applies no more until that has begun. The
 //     flush ends only once the child's folder is in place, so a crash leaves the work to be done again.
 //   - A voter that has it in its log takes no snapshot from beyond it. So a majority gets the copy.
-//   - Any other voter that passes it by snapshot founds a blank member, which can vote and be caught up.
+//   - Any other voter that passes it by snapshot founds a blank member: one with no state, which can vote
+//     and be caught up.
 //   - The new member's disk counts as proven only if this one cannot have founded it before.
-
-// forkHeaderBytes is the size of the child's id in its entry.
-const forkHeaderBytes = 4
 
 // eagerFlushTicks separates the flushes of a replica that expects a fork.
 const eagerFlushTicks = second / 5
@@ -35,7 +33,8 @@ type forks struct {
 	due *Offspring
 	// unsettled is true from then until the child's folder is in place.
 	unsettled bool
-	eager     bool
+	// eager is set by ExpectFork.
+	eager bool
 	// newAbove is an index above which this member has applied nothing in any earlier life.
 	newAbove uint64
 	// born is where the group began, while this member is blank. No log that ends before it may lead.
@@ -52,7 +51,7 @@ type Offspring struct {
 	member uint64
 	fork   *replicapb.Fork
 	state  string // a checkpoint at the fork, or "" for a blank member
-	proven bool
+	proven bool   // its disk need not start in doubt
 }
 
 // ProposeFork is Propose for an entry after which the state is copied for a new group.
@@ -85,7 +84,8 @@ func (r *Replica) beginFork(fork *replicapb.Fork) {
 	}
 	r.forks.unsettled = true
 	r.forks.due = &Offspring{
-		Group: fork.Child, member: r.home.member, fork: fork, state: r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)),
+		Group: fork.Child, member: r.home.member, fork: fork,
+		state:  r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)),
 		proven: r.doubt == nil && fork.At.Index > r.forks.newAbove,
 	}
 	r.logger.Info("forking", "child", fork.Child, "index", fork.At.Index, "proven", r.forks.due.proven)
@@ -96,7 +96,8 @@ func (r *Replica) beginFork(fork *replicapb.Fork) {
 func (r *Replica) loadForks(state *replicapb.State) {
 	f := &r.forks
 	f.made, f.born, f.newborn = state.Forks, positionOf(state.Born), false
-	f.newAbove, r.servesFrom = max(f.newAbove, r.applied.index), max(r.servesFrom, f.born.index)
+	f.newAbove = max(f.newAbove, r.applied.index)
+	r.servesFrom = max(r.servesFrom, f.born.index)
 	if len(f.made) == 0 {
 		return
 	}
@@ -161,7 +162,7 @@ func (o *Offspring) Settle(cfg Config) error {
 func (o *Offspring) Recoveries() uint32 { return o.fork.Founders.Recoveries }
 
 // deliver runs off the loop.
-func (o *Offspring) deliver(cfg Config) error {
+func (o *Offspring) deliver(cfg *Config) error {
 	err := cfg.Deliver(o)
 	if o.state != "" {
 		err = errors.Join(err, cfg.FS.RemoveAll(o.state))

@@ -56,12 +56,14 @@ func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from string)
 	return f.makeHome(h, stateDir, positionOf(state.Applied), raftlog.Options{})
 }
 
+// prepareFounder checks that the folder has never held a member, and names the one that it is to hold.
 func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb.Members, error) {
 	members := &replicapb.Members{Version: 1, Placement: &Placement{Nodes: founders}}
 	for _, founder := range founders {
 		members.List = append(members.List, &replicapb.Member{Id: memberID(1, founder)})
 	}
-	if nodes := nodesOf(members); len(nodes) != len(founders) || nodes == nil || nodes[0] == 0 || !slices.Contains(nodes, node) {
+	nodes := nodesOf(members) // sorted, and each once
+	if len(nodes) != len(founders) || nodes == nil || nodes[0] == 0 || !slices.Contains(nodes, node) {
 		return home{}, nil, fmt.Errorf("found a group: founders %v must be distinct, not 0, and include this node, %d", founders, node)
 	}
 	homes, damaged, err := f.prepare()

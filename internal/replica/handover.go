@@ -22,10 +22,12 @@ func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {
 	successors := slices.DeleteFunc(r.progress(), func(p progress) bool {
 		return !r.maySucceed(p.peer) || r.ticks-p.heardAt >= electionTicks || p.match == 0 || !chosen(p.peer)
 	})
-	if len(successors) > 0 {
-		r.raft.TransferLeader(slices.MaxFunc(successors, func(a, b progress) int { return cmp.Compare(a.match, b.match) }).id)
+	if len(successors) == 0 {
+		return false
 	}
-	return len(successors) > 0
+	furthest := slices.MaxFunc(successors, func(a, b progress) int { return cmp.Compare(a.match, b.match) })
+	r.raft.TransferLeader(furthest.id)
+	return true
 }
 
 // maySucceed leaves out a voter that has yet to apply the table, since Raft would not let it campaign.

@@ -25,40 +25,53 @@ func (r *Replica) startInstall() {
 	if !r.syncLog() || r.flusher.running {
 		return
 	}
-	f, h, at := r.folder(), r.home, positionOf(in.offer.State.Applied)
-	if in.offer.To != h.member {
+	h, joining := r.home, in.offer.To != r.home.member
+	if joining {
 		h = home{in.offer.To, r.rand.Uint64()}
 	}
 	in.busy = true
-	joining, dir, stateDir := h != r.home, f.path(incomingName), f.path(h.name(), stateName(at.index))
 	blanks := r.skippedForks(in.offer)
 	if len(blanks) > 0 { // A disk from before now would found them again, and must not pass for proven.
 		r.cfg.Witness.Store(witness.Mark{})
 	}
+	f, at := r.folder(), positionOf(in.offer.State.Applied)
 	r.background(func() (err error) {
 		for _, blank := range blanks {
-			if err = blank.deliver(r.cfg); err != nil {
+			if err := blank.deliver(&r.cfg); err != nil {
 				return err
 			}
 		}
-		if err = durable.SyncDir(f.fs, dir); err != nil {
-			return err
-		}
-		if !joining {
-			err = durable.Rename(f.fs, dir, stateDir)
-		} else if err = f.makeHome(h, dir, at, r.cfg.Log); err == nil {
-			in.opened.log, err = raftlog.Open(f.fs, f.path(h.name(), logName), r.cfg.Log)
-		}
-		if err == nil {
-			in.opened.store, err = store.Open(f.fs, stateDir, r.cfg.Store)
-		}
+		in.opened, err = f.install(h, at, joining, &r.cfg)
 		return err
-	}, func() { r.finishInstall(h, stateDir) })
+	}, func() { r.finishInstall(h, f.stateDir(h, at.index)) })
 }
 
+// install makes the incoming snapshot a member's newest state, and opens it. A member that is joining
+// also gets its home, and an empty log. What is opened must be closed, even after an error.
+func (f folder) install(h home, at position, joining bool, cfg *Config) (opened files, err error) {
+	snapshot, stateDir := f.path(incomingName), f.stateDir(h, at.index)
+	if err := durable.SyncDir(f.fs, snapshot); err != nil {
+		return opened, err
+	}
+	if joining {
+		if err := f.makeHome(h, snapshot, at, cfg.Log); err != nil {
+			return opened, err
+		}
+		opened.log, err = raftlog.Open(f.fs, f.logDir(h), cfg.Log)
+	} else {
+		err = durable.Rename(f.fs, snapshot, stateDir)
+	}
+	if err != nil {
+		return opened, err
+	}
+	opened.store, err = store.Open(f.fs, stateDir, cfg.Store)
+	return opened, err
+}
+
+// finishInstall puts the new files to use.
 func (r *Replica) finishInstall(h home, stateDir string) {
 	in, oldDir := r.incoming, r.stateDir
-	// Close sees to the old files until the Machine has let go of them.
+	// The old files take their place in in.opened, where Close finds them if the replica stops now.
 	r.store, in.opened.store, r.stateDir = in.opened.store, r.store, stateDir
 	if h != r.home {
 		if r.log != nil {

@@ -19,8 +19,9 @@ type leader struct {
 	readCount uint64
 	barriers  int // in unsent and reads
 
-	caughtUp  uint64   // what was applied at the last look at the members
-	keepingUp []uint64 // those that then had all that was applied at the look before
+	// A member keeps up if, at each call of tendMembers, it has all that was applied at the call before.
+	keepingUp []uint64
+	caughtUp  uint64 // the index that it must have at the next call
 }
 
 // Propose logs data, which it copies. If Apply gets the returned index before
@@ -47,19 +48,24 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	} else {
 		err = r.raft.Propose(l.scratch)
 	}
-	if err == nil {
-		l.proposed++
-		if k == kindMembers {
-			l.lastTable = l.proposed
-		}
-		r.wake()
-		r.catchUp.allow(2 * len(l.scratch))
-		return l.proposed, nil
+	if err != nil {
+		return 0, r.whyRefused()
 	}
+	l.proposed++
+	if k == kindMembers {
+		l.lastTable = l.proposed
+	}
+	r.wake()
+	r.catchUp.allow(2 * len(l.scratch))
+	return l.proposed, nil
+}
+
+// whyRefused tells apart Raft's reasons to drop a proposal, for which it has only one error.
+func (r *Replica) whyRefused() error {
 	if s := r.raft.BasicStatus(); s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None {
-		return 0, ErrBusy
+		return ErrBusy
 	}
-	return 0, ErrNotLeader
+	return ErrNotLeader
 }
 
 // followLeadership tells the Machine when it may lead.
@@ -102,7 +108,7 @@ func (r *Replica) stopLeading() {
 	}
 }
 
-// tellStopped may run because the disk has failed, and the Machine may read it again.
+// tellStopped has a catch of its own, since the disk may have failed and the Machine may read it again.
 func (r *Replica) tellStopped() {
 	defer r.catch()
 	r.machine.Lead(false)

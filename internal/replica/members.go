@@ -92,7 +92,8 @@ func (r *Replica) applyMembers(members *replicapb.Members) {
 			r.send(nodeOf(m.Id), &replicapb.Message{Report: &replicapb.Report{Members: members}})
 		}
 	}
-	if len(r.leader.reads) > 0 { // If this is now the only voter, no heartbeat will ever confirm them. A later one will.
+	// If this is now the only voter, no heartbeat will confirm the barriers that wait. A new one confirms them all.
+	if len(r.leader.reads) > 0 {
 		r.Barrier(func(error) {})
 	}
 	// The log does not sync a commit index by itself. Until this is flushed, a
@@ -106,7 +107,7 @@ func (r *Replica) applyMembers(members *replicapb.Members) {
 // confChanges puts a step from one table to the next in Raft's terms. Only learners come and go outside a joint table.
 func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) {
 	if isJoint(old) {
-		return []*raftpb.ConfChangeV2{{}}
+		return []*raftpb.ConfChangeV2{{}} // an empty change leaves a joint table
 	}
 	one := func(t raftpb.ConfChangeType, id uint64) []*raftpb.ConfChangeSingle {
 		return []*raftpb.ConfChangeSingle{{Type: &t, NodeId: &id}}
@@ -135,13 +136,14 @@ func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) 
 
 // hearOf takes note of a committed table, which may be ahead of the log here.
 func (r *Replica) hearOf(members *replicapb.Members) {
-	if members.GetVersion() > r.newest.GetVersion() {
-		r.newest = members
-		if r.doubt != nil {
-			r.startRound()
-		} else if !r.isRemoved(r.home.member) {
-			r.checkStrayed(members.Version)
-		}
+	if members.GetVersion() <= r.newest.GetVersion() {
+		return
+	}
+	r.newest = members
+	if r.doubt != nil {
+		r.startRound()
+	} else if !r.isRemoved(r.home.member) {
+		r.checkStrayed(members.Version)
 	}
 }
 
@@ -155,9 +157,6 @@ func (r *Replica) isRemoved(member uint64) bool {
 func (r *Replica) commitNewest() {
 	at := positionOf(r.newest.At)
 	if at.index > r.commit && r.ticks-r.election.leaderSeen > electionTicks && r.holds(at) && r.syncLog() {
-		hard := r.log.HardState()
-		hard.Commit = &at.index
-		r.log.Stage(hard, nil)
-		r.startRaft()
+		r.commitUpTo(at.index)
 	}
 }

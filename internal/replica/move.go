@@ -82,7 +82,11 @@ func (r *Replica) tendMembers(progress []progress) {
 
 // isMoving is true on a leader whose group has yet to reach its placement.
 func (r *Replica) isMoving() bool {
-	return r.leader.leading && (isJoint(r.members) || r.members.Reached < max(r.cfg.Placement.GetVersion(), r.members.Placement.GetVersion()))
+	if !r.leader.leading {
+		return false
+	}
+	goal := max(r.cfg.Placement.GetVersion(), r.members.Placement.GetVersion())
+	return isJoint(r.members) || r.members.Reached < goal
 }
 
 // isIdleLearner is true of one that is not wanted any more, or has fallen silent.
@@ -108,12 +112,13 @@ func nextVoters(table *replicapb.Members, keepingUp []uint64) []uint64 {
 	for _, id := range state.Voters {
 		switch {
 		case slices.ContainsFunc(ready, func(learner uint64) bool { return nodeOf(learner) == nodeOf(id) }):
+			// A learner on its own node relieves it.
 		case slices.Contains(nodes, nodeOf(id)):
 			staying = append(staying, id)
 		case lagging(id):
 			leaving = append(leaving, id)
 		default:
-			leaving = slices.Insert(leaving, 0, id)
+			leaving = slices.Insert(leaving, 0, id) // if some must stay for now, it is these
 		}
 	}
 	next := slices.Concat(staying, ready)

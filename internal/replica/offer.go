@@ -23,8 +23,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type outgoing struct {
 	id        uint64
 	dir       string
-	users     int // pieces of work off the loop that are using dir
-	taken     bool
+	users     int  // pieces of work off the loop that are using dir
+	taken     bool // by a flush
 	withdrawn bool
 
 	state  *replicapb.State // nil until it is ready
@@ -95,13 +95,14 @@ func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
 	return &replicapb.File{Name: name, Size: size, Sum: sum.Sum64()}, errors.Join(err, f.Close())
 }
 
+// offerSnapshots sees to it that each follower which is behind the start of the log is offered one.
 func (r *Replica) offerSnapshots(progress []progress) {
 	for _, p := range progress {
 		if p.next < r.firstIndex() && r.ticks-p.heardAt < electionTicks {
 			r.wantSnapshot(p.peer)
 		}
 		switch s := p.snapshot; {
-		case s == nil || s.state == nil:
+		case s == nil || s.state == nil: // none is ready
 		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.firstIndex():
 			r.withdrawSnapshot(p.peer)
 		default:
@@ -120,7 +121,8 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 	if s.users >= fetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}
-	r.peers[i].heardAt, s.users = r.ticks, s.users+1
+	r.peers[i].heardAt = r.ticks
+	s.users++
 	to, file := nodeOf(r.peers[i].id), s.files[fetch.File]
 	chunk := &replicapb.Chunk{Fetch: fetch}
 	r.background(func() (err error) {
@@ -168,7 +170,8 @@ func (r *Replica) withdrawSnapshot(p *peer) {
 
 // releaseSnapshot ends a piece of work on s.
 func (r *Replica) releaseSnapshot(s *outgoing) {
-	s.users, s.usedAt = s.users-1, r.ticks
+	s.users--
+	s.usedAt = r.ticks
 	if s.withdrawn && s.users == 0 {
 		r.removeLater(s.dir)
 	}

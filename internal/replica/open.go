@@ -44,6 +44,7 @@ func newRand() *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
+// openDisk opens the newest member's folder. One that is damaged is set aside, if peers can replace it.
 func (r *Replica) openDisk() error {
 	homes, damaged, err := r.folder().prepare()
 	if err != nil {
@@ -77,10 +78,12 @@ func (r *Replica) openDisk() error {
 	if err := r.setAside(r.home); err != nil {
 		return err
 	}
+	// Begin again, and forget all that the damaged folder has said.
 	*r = Replica{cfg: r.cfg, host: r.host, machine: r.machine, logger: r.logger, rand: r.rand, life: r.life}
 	return r.openDisk()
 }
 
+// openEmpty starts a replica that has nothing, and can only ask to join.
 func (r *Replica) openEmpty() error {
 	if !r.hasPeers() {
 		return fmt.Errorf("%s is empty, and group %d has no other replica to copy; restore it from a backup", r.cfg.Dir, r.cfg.Group)
@@ -94,11 +97,11 @@ func (r *Replica) openEmpty() error {
 }
 
 func (r *Replica) openHome() (err error) {
-	defer func() { err = cmp.Or(diskFailure(recover()), err) }()
+	defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
 	if r.store, r.stateDir, err = r.folder().openState(r.home, r.cfg.Store); err != nil {
 		return err
 	}
-	if r.log, err = raftlog.Open(r.cfg.FS, r.folder().path(r.home.name(), logName), r.cfg.Log); err != nil {
+	if r.log, err = raftlog.Open(r.cfg.FS, r.folder().logDir(r.home), r.cfg.Log); err != nil {
 		return err
 	}
 	if err := r.loadState(); err != nil {
@@ -138,7 +141,7 @@ func (r *Replica) loadState() error {
 // state is ahead of the log after a snapshot, or after a crash while installing
 // one, so both take this one path.
 func (r *Replica) start() {
-	held := r.mark()
+	held := r.mark() // what the state has applied counts as held
 	if held.Index < r.applied.index {
 		held.Index, held.LogTerm = r.applied.index, r.applied.term
 	}

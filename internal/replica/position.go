@@ -26,6 +26,7 @@ func (r *Replica) firstIndex() uint64 {
 	return first
 }
 
+// last is the end of the log, as staged.
 func (r *Replica) last() position {
 	index, _ := r.log.LastIndex() // never fails
 	term, _ := r.log.Term(index)

@@ -41,10 +41,20 @@ func (r *Replica) startRaft() {
 	hard := r.log.HardState()
 	r.raft, r.term, r.commit = node, hard.GetTerm(), hard.GetCommit()
 	r.election = election{leaderSeen: r.ticks}
-	// Clients wait for a child's first leader, so its founders do not count on the first of them.
-	if rank := slices.Index(r.members.List, findMember(r.members, r.home.member)); rank == 0 || rank > 0 && r.forks.newborn {
+	// The table's first member stands for election at once. After a fork all do, in turn, since clients are waiting.
+	rank := slices.Index(r.members.List, findMember(r.members, r.home.member))
+	if rank == 0 || rank > 0 && r.forks.newborn {
 		r.hurry(rank)
 	}
+}
+
+// commitUpTo commits entries without a leader's word. Raft takes a commit index only from a leader
+// or from the log at its start, so it is started again.
+func (r *Replica) commitUpTo(index uint64) {
+	hard := r.log.HardState()
+	hard.Commit = &index
+	r.log.Stage(hard, nil)
+	r.startRaft()
 }
 
 func (r *Replica) stopRaft() {

@@ -15,6 +15,7 @@ func (r *Replica) Raise(to uint32) { r.wantedFormat = min(to, r.cfg.Knows) }
 
 func (r *Replica) isRaising() bool { return r.leader.leading && r.leader.format < r.wantedFormat }
 
+// raise logs the first entry of the wanted format, once all members are ready for it.
 func (r *Replica) raise() {
 	l := &r.leader
 	unready := func(p *peer) bool { return p.knows < r.wantedFormat && !r.silent(p) }

@@ -42,7 +42,8 @@ func (r *Replica) Holding() *Holding {
 		Table: r.newest.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
 	}
 	if last := r.last(); !last.before(r.forks.born) {
-		h.LastTerm, h.LastIndex, h.Unconfirmed = last.term, last.index, last.index-min(r.commit, last.index)
+		h.LastTerm, h.LastIndex = last.term, last.index
+		h.Unconfirmed = last.index - min(r.commit, last.index)
 	}
 	if r.isSuperseded() {
 		h.Voters, h.OldVoters = nil, nil
@@ -50,6 +51,7 @@ func (r *Replica) Holding() *Holding {
 	return h
 }
 
+// isSuperseded is true from when the replica is told of a recovery until it hears of the table that this has made.
 func (r *Replica) isSuperseded() bool {
 	return r.cfg.Placement.GetRecoveries() > r.newest.GetRecoveries()
 }
@@ -75,15 +77,13 @@ func (r *Replica) refound() {
 	}
 	switch last := r.last(); {
 	case r.commit < last.index:
-		hard := r.log.HardState()
-		hard.Commit = &last.index
-		r.log.Stage(hard, nil)
-		r.startRaft()
+		r.commitUpTo(last.index)
 	case r.applied == last && !r.flusher.running && !r.forks.unsettled:
 		r.leap()
 	}
 }
 
+// leap writes the new group's first state, and starts from it.
 func (r *Replica) leap() {
 	r.stopRaft()
 	placement := r.cfg.Placement

@@ -1,8 +1,3 @@
-// Package replica is one member of one Raft group: its log, its state, and
-// their repair. It knows nothing of what the entries mean.
-//
-// A Replica has no goroutine, clock or socket. One loop calls its methods and
-// then Advance, so a simulator can drive it exactly as a node does.
 package replica
 
 import (
@@ -28,7 +23,7 @@ import (
 //
 // No acknowledgment or vote leaves before the log write behind it is synced and
 // the witness knows of it. A replica that cannot show that its disk holds all
-// it ever acknowledged is in doubt, and stays out of Raft (rollcall.go).
+// it ever acknowledged is in doubt, and stays out of Raft (doubt.go).
 type Replica struct {
 	cfg     Config
 	host    Host
@@ -182,7 +177,7 @@ func (r *Replica) Pending() bool {
 func (r *Replica) background(work func() error, done func()) {
 	var err error
 	r.host.Go(func() {
-		defer func() { err = cmp.Or(diskFailure(recover()), err) }()
+		defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
 		err = work()
 	}, func() {
 		defer r.catch()

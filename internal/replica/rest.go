@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 const (
@@ -56,6 +58,20 @@ func (r *Replica) finishRest() {
 	}
 }
 
+// restAfter ends a rest, or prepares the next, as a peer's message calls for.
+func (r *Replica) restAfter(w *replicapb.Raft) {
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgHeartbeat, raftpb.MsgApp:
+		if w.Term >= r.term {
+			r.hearLeader(w.Rest)
+		}
+	case raftpb.MsgPreVote:
+		if r.leader.leading {
+			r.wake() // the sender has missed a heartbeat
+		}
+	}
+}
+
 // hearLeader takes a heartbeat or an append.
 func (r *Replica) hearLeader(saysRest bool) {
 	if !saysRest {
@@ -85,7 +101,7 @@ func (r *Replica) tickRest() bool {
 	return true
 }
 
-// checkRest follows whatever else has happened.
+// checkRest ends a rest if the last Advance has brought work, or a new term.
 func (r *Replica) checkRest() {
 	if r.rest.until != 0 && (r.term != r.rest.term || !r.isIdle()) {
 		r.wake()
@@ -93,7 +109,8 @@ func (r *Replica) checkRest() {
 }
 
 func (r *Replica) isIdle() bool {
-	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running && r.leader.barriers == 0 && !r.isMoving() && !r.isRaising() &&
+	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running &&
+		r.leader.barriers == 0 && !r.isMoving() && !r.isRaising() &&
 		r.soft.Lead != raft.None && r.applied == r.last() && r.raft.BasicStatus().LeadTransferee == raft.None
 }
 

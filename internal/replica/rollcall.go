@@ -7,6 +7,9 @@ import (
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
+// A roll call asks the group's nodes what their disks hold. Every node answers, even one that is empty or
+// in doubt itself. The reports are what a replica in doubt goes by (doubt.go).
+
 // report counts once its node has applied what it knew to be committed when it first answered in
 // that round. Until then, a newer table may lie in its log.
 type report struct {
@@ -19,10 +22,11 @@ func (r *Replica) startRound() {
 	r.callRoll()
 }
 
-// tickRollCall also runs for a proven replica that hears no leader, since that
+// tickRollCall also calls the roll for a proven replica that hears no leader, since that
 // is how one learns that it was removed.
 func (r *Replica) tickRollCall() {
-	if r.doubt != nil && r.ticks%retryTicks == 0 || r.ticks%second == 0 && r.ticks-r.election.leaderSeen > 2*second {
+	leaderless := r.ticks-r.election.leaderSeen > 2*second
+	if r.doubt != nil && r.ticks%retryTicks == 0 || leaderless && r.ticks%second == 0 {
 		r.callRoll()
 	}
 }
@@ -67,9 +71,9 @@ func (r *Replica) newestPlacement() *Placement {
 	return newest
 }
 
-// roll lists the nodes that must report: those of the newest table. If the group has moved on from
-// that, one of its voters will tell. But not if this is the only one, or if they have deleted their
-// folders since. Then it takes the nodes of the placement too.
+// roll lists the nodes that must report: those of the newest table. If the group has moved on from that
+// table, one of its other voters will say so. But there may be no other, or they may have deleted their
+// folders since, and then the nodes of the placement must report too.
 func (r *Replica) roll() []NodeID {
 	nodes, placement := nodesOf(r.newest), r.newestPlacement()
 	emptied := r.mayReplaceDeleted() || slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
@@ -82,8 +86,8 @@ func (r *Replica) roll() []NodeID {
 	return slices.Compact(nodes)
 }
 
-// mayReplaceDeleted is true of a folder that may stand in for a deleted one. A parent can found the child's
-// member again, whole or blank, even if the child has been here and left.
+// mayReplaceDeleted is true of a folder that may stand where one was deleted: an empty one, or an unproven
+// one from a fork. A parent can found the child's member again, even if the child has been here and left.
 func (r *Replica) mayReplaceDeleted() bool {
 	return r.log == nil || r.doubt != nil && (r.forks.newborn || r.forks.born.index > 0)
 }

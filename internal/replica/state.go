@@ -65,6 +65,6 @@ func useStore(fs vfs.FS, dir string, use func(*store.Store) error) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(diskFailure(recover()), err, s.Close()) }()
+	defer func() { err = errors.Join(store.Recovered(recover()), err, s.Close()) }()
 	return use(s)
 }

@@ -100,7 +100,9 @@ func (r *Replica) Status() Status {
 		match[p.id] = p.match
 	}
 	for _, m := range r.members.GetList() {
-		s.Members = append(s.Members, Member{m.Id, nodeOf(m.Id), m.Learner, match[m.Id], m.Incoming, m.Outgoing})
+		s.Members = append(s.Members, Member{
+			ID: m.Id, Node: nodeOf(m.Id), Learner: m.Learner, Match: match[m.Id], Incoming: m.Incoming, Outgoing: m.Outgoing,
+		})
 	}
 	return s
 }
@@ -147,7 +149,8 @@ func (r *Replica) waiting() string {
 	case r.standsAside() && r.awaitsLaterMembers():
 		return d.why + "; waiting a moment, in case the group has grown since"
 	case r.standsAside() && r.beyondRepair():
-		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one", d.why, d.promised.index)
+		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one",
+			d.why, d.promised.index)
 	case d != nil:
 		return fmt.Sprintf("%s; waiting to catch up to index %d", d.why, d.floor.index)
 	case r.Leader() == 0:

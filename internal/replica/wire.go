@@ -11,6 +11,7 @@ import (
 // muted is true while the replica must look dead to Raft on its peers.
 func (r *Replica) muted() bool { return r.raft == nil || r.standsAside() || r.stalled() }
 
+// receiveRaft gives Raft a peer's message, unless the replica knows better than Raft would.
 func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	if r.standsAside() && !slices.Contains(r.doubt.callers, from) {
 		r.doubt.callers = append(r.doubt.callers, from)
@@ -19,48 +20,40 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		return
 	}
 	r.checkStrayed(addedBy(w.From))
-	if r.err != nil {
+	if r.err != nil || r.ignores(w) {
 		return
 	}
-	switch raftpb.MessageType(w.Type) {
-	case raftpb.MsgVote, raftpb.MsgPreVote:
-		if !r.mayElect(position{w.LogTerm, w.Index}) {
-			return
-		}
-	case raftpb.MsgTimeoutNow:
-		if !r.mayCampaign() {
-			return
-		}
-	case raftpb.MsgApp:
-		if len(w.Entries) > 0 && r.backlogged() {
-			return // as if it were lost: the leader sends it again
-		}
-	case raftpb.MsgHeartbeat:
+	if raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat {
 		if w.Term >= r.term && !r.holds(position{w.LogTerm, w.Commit}) {
 			r.startDoubt("the leader remembers more than this disk holds")
 			return
 		}
 		r.election.leaderSeen = r.ticks
 	}
-	switch raftpb.MessageType(w.Type) {
-	case raftpb.MsgHeartbeat, raftpb.MsgApp:
-		if w.Term >= r.term {
-			r.hearLeader(w.Rest)
-		}
-	case raftpb.MsgPreVote:
-		if r.leader.leading {
-			r.wake() // the sender has missed a heartbeat
-		}
-	}
+	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
 		p.heardAt, p.applied, p.knows = r.ticks, w.Applied, w.Knows
 	}
 	r.step(fromWire(w))
 }
 
+// ignores is true of a message that is better lost. Its sender will try again.
+func (r *Replica) ignores(w *replicapb.Raft) bool {
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return !r.mayElect(position{w.LogTerm, w.Index})
+	case raftpb.MsgTimeoutNow:
+		return !r.mayCampaign()
+	case raftpb.MsgApp:
+		return len(w.Entries) > 0 && r.backlogged()
+	}
+	return false
+}
+
+// sendRaft sends one of Raft's messages, with what the replica has to add to it.
 func (r *Replica) sendRaft(m *raftpb.Message) {
 	if m.GetTo() == r.home.member {
-		// Where its table is an old one of a single voter, its own vote would be enough.
+		// Its own vote is held to mayElect too, since an old table may have no other voter.
 		if m.GetType() != raftpb.MsgPreVoteResp || r.mayElect(r.last()) {
 			r.step(m)
 		}

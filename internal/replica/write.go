@@ -19,6 +19,7 @@ type writer struct {
 	kept    uint64            // nothing staged replaces an entry up to this index
 }
 
+// stage gives the log what Raft wants written. The responses to it wait for the next write.
 func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 	r.log.Stage(hard, m.Entries)
 	if len(m.Entries) > 0 {
@@ -33,6 +34,7 @@ func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 	r.writer.next = append(r.writer.next, m.Responses...)
 }
 
+// startWrite writes all that is staged, unless a write is running.
 func (r *Replica) startWrite() {
 	w := &r.writer
 	if w.running || r.err != nil {

@@ -37,3 +37,15 @@ func markDamage(err error) error {
 	}
 	return err
 }
+
+// Recovered takes what recover has returned. It turns a Failure into its error, and passes any other panic on.
+func Recovered(cause any) error {
+	if cause == nil {
+		return nil
+	}
+	failure, ok := cause.(Failure)
+	if !ok {
+		panic(cause)
+	}
+	return failure.Err
+}

@@ -49,7 +49,7 @@ var bugs = []bug{
 	}},
 	{"old-disk-votes", []edit{
 		// It takes part at once, and still answers nothing before it has caught up.
-		{"internal/replica/doubt.go", "!d.vouched && (len(r.unheard()) > 0 || r.awaitsLaterMembers() || r.beyondRepair())", "false"},
+		{"internal/replica/doubt.go", "r.doubt.vouched || len(r.unheard()) == 0", "true || len(r.unheard()) == 0"},
 	}},
 
 	{"old-disk-answers", []edit{
