@@ -21,6 +21,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [how a layout spreads](layouts.md) ·
 [placement](placement.md) ·
 [backups](backups.md) ·
+[following our own instructions](deploying.md) ·
 [metrics, readiness and logs](monitoring.md) ·
 [many partitions](many-partitions.md) ·
 [10,000 nodes](ten-thousand-nodes.md), on paper

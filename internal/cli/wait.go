@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // tellEvery keeps a short wait silent, and a long one readable.
@@ -26,7 +28,7 @@ func (g *globals) clusterWait() *cobra.Command {
 				return administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
 			}, s.waitTeller(time.Now))
 			if err != nil {
-				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %v", err)
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %s", cmp.Or(driver.Refusal(err).GetMessage(), err.Error()))
 			}
 			return s.print(&api.Empty{}, "every replica has caught up")
 		})
