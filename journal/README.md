@@ -23,6 +23,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [backups](backups.md) ·
 [following our own instructions](deploying.md) ·
 [metrics, readiness and logs](monitoring.md) ·
+[the console, and finding a run](console.md) ·
 [many partitions](many-partitions.md) ·
 [10,000 nodes](ten-thousand-nodes.md), on paper
 
