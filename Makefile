@@ -4,7 +4,7 @@
 export CGO_ENABLED ?= 0
 
 build: ## Write the programs to bin/
-	go build -o bin/ ./cmd/... ./internal/lab/faultynode
+	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode
 
 demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit every answer
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
@@ -17,8 +17,8 @@ test: typescript ## Run every test, after installing the programs that they driv
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0
 chaos: ## Check every promise on real processes under random faults (CHAOS_SECONDS, CHAOS_SEED)
-	go build -o bin/ ./internal/lab/chaosrun ./internal/lab/faultynode
-	bin/chaosrun --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED)
+	go build -o bin/ ./internal/lab/cmd/chaos ./internal/lab/cmd/faultynode
+	bin/chaos --seconds $(CHAOS_SECONDS) --seed $(CHAOS_SEED)
 
 VERIFY ?= --secure
 verify: ## Check every promise from outside, through the public API alone (VERIFY has the flags of "verify run")
@@ -27,7 +27,7 @@ verify: ## Check every promise from outside, through the public API alone (VERIF
 
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000
-SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/simulation/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
+SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/cmd/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
 sim: ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
 	$(SIMULATE) -test.run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
 
@@ -35,7 +35,7 @@ sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each reques
 	$(SIMULATE) -test.run='^TestSeed$$' -seed=$(SIM_SEED) -requests
 
 mutants: ## Plant bugs, one at a time, and show that the simulator catches each
-	go run ./internal/lab/simulation/mutants
+	go run ./internal/lab/cmd/mutants
 
 typescript: ## Install what sdk/typescript needs, and compile it
 	tools/typescript

@@ -9,6 +9,6 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: .
     opt: [paths=source_relative, simple]
-  - local: [go, run, ./internal/lab/openapi]
+  - local: [go, run, ./tools/openapi]
     out: .
     strategy: all

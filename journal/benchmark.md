@@ -86,7 +86,7 @@ event in a real cluster.
 ## Faults
 
 `kill`, `pause`, `corrupt`, `wipe` and `rewind` act on the `keelson` program from outside. The rest need
-`internal/lab/faultynode`, which is the same node with its file system, sockets and clock wrapped. One such fault in a file puts
+`internal/lab/cmd/faultynode`, which is the same node with its file system, sockets and clock wrapped. One such fault in a file puts
 every node of the run on that program, which reads what each write replaces, so its figures are worse than they need be.
 
 | fault | what is done |

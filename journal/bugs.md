@@ -196,7 +196,7 @@ was ahead of the auditor's, by 2.6 ms.
 
 ## Clients could make a node use any amount of memory
 
-**Found by** reading, and shown with `internal/lab/flood`: 2,000 connections that each sent most of a request took a node to 7 GB in 4 s, and
+**Found by** reading, and shown with `internal/lab/cmd/flood`: 2,000 connections that each sent most of a request took a node to 7 GB in 4 s, and
 as many over HTTP to 11 GB. Each connection had a bound, and their sum had none. Nor had the replies of one entry, and parked reads shared
 their bound with all other reads.
 

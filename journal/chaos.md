@@ -61,7 +61,7 @@ A step that is sent again meets its own record in the history, which is presumab
 
 ## 2027-01-04: the check repeated after the work on speed
 
-By someone who wrote none of that work, on machines of 8 cores. `chaosrun` took 83 fresh seeds of 45 or 60 s, with 35.7 million operations
+By someone who wrote none of that work, on machines of 8 cores. `bin/chaos` took 83 fresh seeds of 45 or 60 s, with 35.7 million operations
 and 2,584 faults. 34 of them ran on 26d4f0e or dea73d9. The other 49, with 20.9 million and 1,522, ran on the last code (4e05851 and 52ad004,
 which differ by a test), and all of those passed. 19 had the race detector on, and 16 had tiny limits edited into a copy.
 
@@ -115,7 +115,7 @@ removed address joins again as a new node. Every run begins with a split that no
 **Chance does not find a fork.** It lasts for milliseconds, and the controller puts a split off while any replica is unwell, which under faults is
 most of the time. So an *ambush* waits for a whole cluster, lays a tripwire in each node, and starts the change. A wire is a sequence of patterns
 for the node's log lines and changes of file names, so Keelson itself has no hooks. The goroutine that trips it stands still for 250 ms, and
-one or two faults strike. There are 8 such moments in a split and 9 in a move. `chaosrun --aimed` deals only these.
+one or two faults strike. There are 8 such moments in a split and 9 in a move. `bin/chaos --aimed` deals only these.
 
 **Counting showed a gap.** In the first runs that we looked at, no replica passed a fork by snapshot. That takes a node which goes silent within a
 second or two of the commit point, and stays so for over 10 s. It is now a fault of its own, most often with another disk wiped as that node wakes.
@@ -175,7 +175,7 @@ machines that were overloaded. Nor that replicas end up spread by load and zone,
 
 ## 2027-01-05: the last code, and what the round before had left open
 
-By someone who wrote none of the system, with three clusters at a time on machines of 8 cores. On 0a260da, `chaosrun` made 57 runs of 60 s, 31 of them
+By someone who wrote none of the system, with three clusters at a time on machines of 8 cores. On 0a260da, `bin/chaos` made 57 runs of 60 s, 31 of them
 aimed: 36.8 million judged operations, 536 faults, 313 splits, 1,578 moves, 127 joins and 53 removals. 56 passed. The simulator passed 550 fresh
 seeds, and 500 with tight limits.
 

@@ -69,7 +69,7 @@ witness for what happened before that snapshot.
 
 ## The simulation
 
-`internal/lab/sim` runs the real replica, log and store in virtual time. `TestChaos` strikes 60 times in a run:
+`internal/lab/simulation/virtual` runs the real replica, log and store in virtual time. `TestChaos` strikes 60 times in a run:
 kills, power cuts (also of all nodes, and in the middle of a sync), pauses, cuts, lost, repeated and late messages,
 slow, stalled and failing disks; and on a fixed minority, wiped, rewound and damaged disks and wrong clocks. Every
 apply, lead and barrier is checked as it happens, and in the end the group must be whole again.

@@ -134,7 +134,7 @@ its work does.
 
 ## Bad clients
 
-`go run ./internal/lab/flood -kind K -clients N -duration 10s` against the leader of that partition, one kind after another, beside
+`go run ./internal/lab/cmd/flood -kind K -clients N -duration 10s` against the leader of that partition, one kind after another, beside
 `keelson bench kv --swap --rate 500`, whose p99 is usually 5 ms. No flood cost the leader its seat, and every audit passed. Two rounds:
 
 | kind | clients | the node's peak, MB | the good client's p99, ms | 4 s later |
@@ -164,7 +164,7 @@ Someone who wrote none of the system ran these three side by side, on machines o
 A node's folder held about 3.4 GiB in the first minutes and about 5 at the end, with peaks of 5.2, 5.4 and 6.2. The slow stream is 0.75 GiB of that
 rise, and **we still have not shown that the rest ends**. Within two minutes of the big streams' removal, the folders fell to between 1.9 and 2.3 GiB.
 
-**`chaosrun`:** 117 fresh seeds of 60 or 90 s, two at a time on each of six machines. They recorded 72 million operations, of which 2.2 million were not
+**`bin/chaos`:** 117 fresh seeds of 60 or 90 s, two at a time on each of six machines. They recorded 72 million operations, of which 2.2 million were not
 applied and 0.9 million had an unknown outcome. Of 4,904 faults, 776 killed a worker and 662 froze one. Each of the other 27 kinds struck 120 to 142 times.
 
 | promise | checked | promise | checked |

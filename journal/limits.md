@@ -45,7 +45,7 @@ reported after *a*. The bucket had at most the burst at *a*, and has gained at m
 
 ## Measured
 
-`internal/lab/burst`, 2027-01-05, on a virtual machine of 8 EPYC cores with three nodes, three partitions and the clients. One shipper pushes 100,000 jobs of 20 ms, and 29,999 others
+`internal/lab/cmd/burst`, 2027-01-05, on a virtual machine of 8 EPYC cores with three nodes, three partitions and the clients. One shipper pushes 100,000 jobs of 20 ms, and 29,999 others
 500 a second together. A wait is from when the push was due until a handler has the job. *Faults* kill each partition's leader in turn and split each partition. No job was lost or handled twice.
 
 | 120 workers | the others' p99 | the burst took, s |

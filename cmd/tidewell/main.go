@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"keelson.dev/keelson/internal/lab/tidewellcli"
+	"keelson.dev/keelson/internal/lab/bench/cli"
 )
 
-func main() { os.Exit(tidewellcli.Main()) }
+func main() { os.Exit(cli.Main()) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson/internal/lab/load"
+	"keelson.dev/keelson/internal/cli/load"
 )
 
 func (g *globals) benchCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -42,7 +42,7 @@ func TestCatchingUpNeitherHoldsUpNorFloods(t *testing.T) {
 		}
 		return false
 	})
-	g.Node(3).WorkTime = sim.Span{Min: 20 * time.Millisecond, Max: 40 * time.Millisecond}
+	g.Node(3).WorkTime = virtual.Span{Min: 20 * time.Millisecond, Max: 40 * time.Millisecond}
 	g.start(3)
 	g.await("node 3 to catch up", func() bool { return g.procs[3].count > 200 })
 	stop()

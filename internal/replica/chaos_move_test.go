@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -40,7 +40,7 @@ func runMovingChaos(t *testing.T, seed uint64) int {
 	c.control()
 	for range 80 {
 		c.strike()
-		c.Run(c.Draw(sim.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
+		c.Run(c.Draw(virtual.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
 	}
 	c.note("heal everything")
 	c.healed = true
@@ -75,7 +75,7 @@ func (c *movingChaos) hasArrived() bool {
 
 // control ends moves, and has some node hear of the placement.
 func (c *movingChaos) control() {
-	c.After(c.Draw(sim.Span{Max: 100 * time.Millisecond}), c.control)
+	c.After(c.Draw(virtual.Span{Max: 100 * time.Millisecond}), c.control)
 	if len(c.placement.Leaving) > 0 && c.hasArrived() {
 		c.arrivals++
 		c.placement = &replica.Placement{Version: c.placement.Version, Nodes: c.ids}

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 var (
@@ -69,7 +69,7 @@ func runChaos(t *testing.T, seed uint64) *group {
 	stop := c.load(20 * time.Millisecond)
 	for range 60 {
 		c.strike()
-		c.Run(c.Draw(sim.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
+		c.Run(c.Draw(virtual.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
 	}
 	c.healAll()
 	c.write(20)
@@ -97,7 +97,7 @@ func (c *chaos) healNetwork() {
 func (c *chaos) healNode(id uint32) {
 	c.start(id)
 	node := c.Node(id)
-	node.WorkTime = sim.Span{Min: 100 * time.Microsecond, Max: time.Millisecond}
+	node.WorkTime = virtual.Span{Min: 100 * time.Microsecond, Max: time.Millisecond}
 	node.StallDisk(0)
 	node.Process().OnDisk(nil)
 	node.Process().Resume()
@@ -144,7 +144,7 @@ func (c *chaos) strikeNetwork(id uint32) {
 // restartSoon brings nodes back, unless something else has by then.
 func (c *chaos) restartSoon(ids ...uint32) {
 	for _, id := range ids {
-		c.After(c.Draw(sim.Span{Max: []time.Duration{time.Millisecond, 3 * time.Second}[c.Rand.IntN(2)]}), func() { c.start(id) })
+		c.After(c.Draw(virtual.Span{Max: []time.Duration{time.Millisecond, 3 * time.Second}[c.Rand.IntN(2)]}), func() { c.start(id) })
 	}
 }
 
@@ -166,10 +166,10 @@ func (c *chaos) strikeProcess(id uint32) {
 	case 3:
 		c.note("pause %d", id)
 		p.Pause()
-		c.After(c.Draw(sim.Span{Max: 3 * time.Second}), p.Resume)
+		c.After(c.Draw(virtual.Span{Max: 3 * time.Second}), p.Resume)
 	case 4:
 		c.note("stall the disk of %d", id)
-		node.StallDisk(c.Draw(sim.Span{Max: 6 * time.Second}))
+		node.StallDisk(c.Draw(virtual.Span{Max: 6 * time.Second}))
 	case 5:
 		c.note("slow the disk of %d", id)
 		node.WorkTime.Max = 100 * time.Millisecond
@@ -221,7 +221,7 @@ func (c *chaos) strikeFrail(id uint32) {
 	c.restartSoon(id)
 }
 
-func (c *chaos) damage(node *sim.Node) {
+func (c *chaos) damage(node *virtual.Node) {
 	// Pebble's write-ahead logs are empty and unused, and it deletes them at no fixed point.
 	files := slices.DeleteFunc(node.Files(dataDir), func(path string) bool { return strings.HasSuffix(path, ".log") })
 	which, where, remove := c.Rand.Float64(), c.Rand.Float64(), c.Chance(0.3)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -21,7 +21,7 @@ func (g *group) across(f func()) (timeLag, steadyLoss time.Duration) {
 	before, began := g.stamp()
 	f()
 	after, ended := g.stamp()
-	return sim.Epoch.Add(ended).Sub(time.UnixMicro(after.Time)), ended - began - time.Duration(after.Steady-before.Steady)*time.Microsecond
+	return virtual.Epoch.Add(ended).Sub(time.UnixMicro(after.Time)), ended - began - time.Duration(after.Steady-before.Steady)*time.Microsecond
 }
 
 func TestOneWrongClockNeitherDragsNorFreezesLogTime(t *testing.T) {
@@ -120,7 +120,7 @@ func TestLagCoversWhatLogTimeHasYetToCatchUp(t *testing.T) {
 			g.start(returning...)
 			for range 3 {
 				at, made := g.stamp()
-				if over := time.UnixMicro(at.Time + at.Lag).Sub(sim.Epoch.Add(made)); over < -time.Microsecond || over > 300*time.Millisecond {
+				if over := time.UnixMicro(at.Time + at.Lag).Sub(virtual.Epoch.Add(made)); over < -time.Microsecond || over > 300*time.Millisecond {
 					t.Errorf("node 2 off by %v, nodes %v back: a delay counts from %v after the true time", skew, returning, over)
 				}
 				g.Run(time.Second)
@@ -137,7 +137,7 @@ func TestASlowAndAFastClockTogetherHoldUpNoDelay(t *testing.T) {
 	g.kill(4, 5)
 	g.Run(2 * time.Second)
 	at, made := g.stamp()
-	if over := time.UnixMicro(at.Time + at.Lag).Sub(sim.Epoch.Add(made)); over > 300*time.Millisecond {
+	if over := time.UnixMicro(at.Time + at.Lag).Sub(virtual.Epoch.Add(made)); over > 300*time.Millisecond {
 		t.Errorf("a delay counts from %v after the true time", over)
 	}
 }
@@ -154,7 +154,7 @@ func TestAFastMonotonicClockDoesNotCarryLogTimeAhead(t *testing.T) {
 		g.Run(time.Second)
 	}
 	at, made := g.stamp()
-	if ahead := time.UnixMicro(at.Time).Sub(sim.Epoch.Add(made + g.Node(1).Skew)); ahead > 2*time.Millisecond {
+	if ahead := time.UnixMicro(at.Time).Sub(virtual.Epoch.Add(made + g.Node(1).Skew)); ahead > 2*time.Millisecond {
 		t.Fatalf("log time is %v ahead of every clock", ahead)
 	}
 }
@@ -170,7 +170,7 @@ func TestADriftingLeaderEndsNoTimerAndNoLeaseEarly(t *testing.T) {
 		g.start(g.ids...)
 		for range 200 {
 			at, made := g.stamp()
-			if short := sim.Epoch.Add(made).Sub(time.UnixMicro(at.Time + at.Lag)); short > time.Microsecond {
+			if short := virtual.Epoch.Add(made).Sub(time.UnixMicro(at.Time + at.Lag)); short > time.Microsecond {
 				t.Fatalf("with a drift of %d in a million, a delay counts from %v before the true time", drift, short)
 			}
 			g.Run(170 * time.Millisecond)

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -38,7 +38,7 @@ func (g *group) awaitCopy(id uint32, index uint64) (dir string, err error) {
 func TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog, repeatable)
 	for _, id := range g.ids {
-		g.Node(id).WorkTime = sim.Span{Min: 10 * time.Millisecond, Max: 50 * time.Millisecond}
+		g.Node(id).WorkTime = virtual.Span{Min: 10 * time.Millisecond, Max: 50 * time.Millisecond}
 	}
 	stop := g.load(time.Millisecond)
 	g.Run(2 * time.Second)

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -45,7 +45,7 @@ func TestFailover(t *testing.T) {
 			for seed := range uint64(runs) {
 				g := newGroup(t, seed, 3+2*int(seed%2))
 				g.load(5 * time.Millisecond)
-				g.Run(g.Draw(sim.Span{Min: 500 * time.Millisecond, Max: time.Second}))
+				g.Run(g.Draw(virtual.Span{Min: 500 * time.Millisecond, Max: time.Second}))
 				leader := g.awaitLeader(g.ids...)
 				fault.strike(g, leader)
 				took := g.await("a new leader", func() bool { return g.leading(g.others(leader)...) != 0 })
@@ -69,7 +69,7 @@ func TestHealthyLeaderIsNotDisturbed(t *testing.T) {
 		p.Pause()
 		g.Run(300 * time.Millisecond)
 		p.Resume()
-		g.Run(g.Draw(sim.Span{Min: 50 * time.Millisecond, Max: 300 * time.Millisecond}))
+		g.Run(g.Draw(virtual.Span{Min: 50 * time.Millisecond, Max: 300 * time.Millisecond}))
 	}
 	backup := g.Node(3).CopyDisk()
 	for _, fault := range []func(){

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -30,7 +30,7 @@ func newFamily(t *testing.T, size int) *family {
 	f.group = newGroup(t, 1, size, smallLog, repeatable, func(cfg *replica.Config) {
 		child := *cfg
 		child.Group, child.Dir = childGroup, "child"
-		child.Witness = sim.Host{Process: cfg.Witness.(host).Process, Group: childGroup}
+		child.Witness = virtual.Host{Process: cfg.Witness.(host).Process, Group: childGroup}
 		cfg.Deliver = func(o *replica.Offspring) error { return o.Settle(child) }
 		if f.asChild {
 			*cfg = child

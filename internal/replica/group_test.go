@@ -10,7 +10,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -27,7 +27,7 @@ const (
 // group is one Raft group in a simulated world. Whatever a test does to it,
 // every Apply, Lead and Barrier is checked against the one true history.
 type group struct {
-	*sim.World
+	*virtual.World
 	t     *testing.T
 	ids   []uint32 // the nodes on which it should be
 	procs map[uint32]*proc
@@ -55,7 +55,7 @@ type applied struct {
 func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
 	cryptotest.SetGlobalRandom(t, seed)
 	g := &group{
-		World: sim.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
+		World: virtual.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
 		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{},
 	}
 	g.tune = func(cfg *replica.Config) {
@@ -112,7 +112,7 @@ func (g *group) start(ids ...uint32) {
 	for _, id := range ids {
 		if g.Node(id).Process() == nil && g.hosts(id) {
 			g.note("start %d", id)
-			g.Node(id).Start(func(p *sim.Process) sim.Program { return newProc(g, id, p) })
+			g.Node(id).Start(func(p *virtual.Process) virtual.Program { return newProc(g, id, p) })
 		}
 	}
 }
@@ -197,7 +197,7 @@ func (g *group) load(gap time.Duration) (stop func()) {
 			}
 		}
 		if !stopped {
-			g.After(g.Draw(sim.Span{Max: 2 * gap}), next)
+			g.After(g.Draw(virtual.Span{Max: 2 * gap}), next)
 		}
 	}
 	next()
@@ -231,5 +231,5 @@ func (g *group) noProgress() {
 
 // watch shows f every message, and loses those for which it returns true.
 func (g *group) watch(f func(from, to uint32, m *replicapb.Message) bool) {
-	g.Net.Drop = func(from, to uint32, message any) bool { return f(from, to, message.(sim.Envelope).Open()) }
+	g.Net.Drop = func(from, to uint32, message any) bool { return f(from, to, message.(virtual.Envelope).Open()) }
 }

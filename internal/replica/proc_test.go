@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/store"
@@ -19,7 +19,7 @@ import (
 
 // proc is a node's program: a replica, and its Machine, which keeps a row for each proposal.
 type proc struct {
-	*sim.Process
+	*virtual.Process
 	g   *group
 	id  uint32
 	r   *replica.Replica
@@ -39,7 +39,7 @@ type proc struct {
 }
 
 type host struct {
-	sim.Host
+	virtual.Host
 	p *proc
 }
 
@@ -71,11 +71,11 @@ func (h host) Go(work, done func()) {
 	}, finish)
 }
 
-func newProc(g *group, id uint32, process *sim.Process) *proc {
+func newProc(g *group, id uint32, process *virtual.Process) *proc {
 	p := &proc{Process: process, g: g, id: id}
 	g.procs[id] = p
 	p.open()
-	p.After(g.Draw(sim.Span{Max: replica.TickInterval}), func() {
+	p.After(g.Draw(virtual.Span{Max: replica.TickInterval}), func() {
 		p.Every(replica.TickInterval, func() {
 			if p.r != nil {
 				p.r.Tick()
@@ -86,7 +86,7 @@ func newProc(g *group, id uint32, process *sim.Process) *proc {
 }
 
 func (p *proc) open() {
-	h := host{sim.Host{Process: p.Process}, p}
+	h := host{virtual.Host{Process: p.Process}, p}
 	cfg := replica.Config{
 		Node: p.id, FS: p.FS, Dir: dataDir, Placement: p.g.told[p.id], Witness: h,
 		Logger: slog.New(tracer{p}), Log: raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
@@ -103,7 +103,7 @@ func (p *proc) open() {
 
 func (p *proc) Receive(from uint32, message any) {
 	if p.r != nil {
-		p.r.Receive(from, message.(sim.Envelope).Open())
+		p.r.Receive(from, message.(virtual.Envelope).Open())
 	}
 }
 
@@ -218,7 +218,7 @@ func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 func (p *proc) checkNew(e applied) {
 	g := p.g
 	p.require(!g.refused[e.number], "proposal %d was refused, and applied", e.number)
-	trueTime := sim.Epoch.Add(g.proposed[e.number]).UnixMicro()
+	trueTime := virtual.Epoch.Add(g.proposed[e.number]).UnixMicro()
 	p.require(e.at.Time <= trueTime, "a stamp is %d µs ahead of the true time", e.at.Time-trueTime)
 	if len(g.history) == 0 {
 		return

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -19,7 +19,7 @@ func (g *group) resting(ids ...uint32) bool {
 func restingGroup(t *testing.T, seed uint64, size int) *group {
 	g := newGroup(t, seed, size)
 	g.write(1)
-	g.Run(25*time.Second + g.Draw(sim.Span{Max: replica.RestTime}))
+	g.Run(25*time.Second + g.Draw(virtual.Span{Max: replica.RestTime}))
 	g.await("a rest", func() bool { return g.resting(g.ids...) })
 	return g
 }
@@ -114,7 +114,7 @@ func pesterALeader(t *testing.T, g *group) {
 		p.Pause()
 		g.Run(300 * time.Millisecond)
 		p.Resume()
-		g.Run(g.Draw(sim.Span{Min: 50 * time.Millisecond, Max: 2 * replica.RestTime}))
+		g.Run(g.Draw(virtual.Span{Min: 50 * time.Millisecond, Max: 2 * replica.RestTime}))
 	}
 	backup := g.Node(3).CopyDisk()
 	g.Net.Cut(1, 3) // Its campaigns are heard, and keep the others awake.
@@ -172,7 +172,7 @@ func TestChaosAtRest(t *testing.T) {
 					struckAtRest++
 				}
 				c.strike()
-				c.Run(c.Draw(sim.Span{Max: 5 * time.Second}))
+				c.Run(c.Draw(virtual.Span{Max: 5 * time.Second}))
 			}
 			stop()
 			c.healAll()

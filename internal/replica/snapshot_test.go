@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -61,7 +61,7 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	g.padding = 4 << 10
 	g.leaveBehind(400)
 	g.padding = 200
-	g.Node(3).WorkTime = sim.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+	g.Node(3).WorkTime = virtual.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
 	stop := g.load(5 * time.Millisecond)
 	g.start(3)
 	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
@@ -81,7 +81,7 @@ func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	g.padding = 4 << 10
 	g.leaveBehind(400)
 	g.padding = 200
-	g.Node(3).WorkTime = sim.Span{Min: 40 * time.Millisecond, Max: 80 * time.Millisecond}
+	g.Node(3).WorkTime = virtual.Span{Min: 40 * time.Millisecond, Max: 80 * time.Millisecond}
 	stop := g.load(5 * time.Millisecond)
 	g.start(3)
 	before := g.acked
@@ -199,7 +199,7 @@ func TestWhatATransferLeftDoesNotKeepADiskFull(t *testing.T) {
 		g.await("a file", func() bool { return len(g.files(3, "incoming/")) > 0 })
 		g.kill(3)
 		g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Offer != nil })
-		g.Node(3).Start(func(p *sim.Process) sim.Program {
+		g.Node(3).Start(func(p *virtual.Process) virtual.Program {
 			p.OnDisk(func(op errorfs.Op) error {
 				if op.Kind == errorfs.OpCreate && !opens && len(g.files(3, "incoming/")) > 0 {
 					return syscall.ENOSPC
@@ -227,7 +227,7 @@ func TestAnOfferOutlastsALongLookAtTheFilesThatAreThere(t *testing.T) {
 	usual, offers := g.Node(3).WorkTime, map[uint64]bool{}
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
 		if m.Offer != nil && len(offers) == 0 {
-			g.Node(3).WorkTime = sim.Span{Min: 15 * time.Second, Max: 16 * time.Second}
+			g.Node(3).WorkTime = virtual.Span{Min: 15 * time.Second, Max: 16 * time.Second}
 			g.After(time.Second, func() { g.Node(3).WorkTime = usual })
 		}
 		if m.Offer != nil {
@@ -331,7 +331,7 @@ func TestCampaignWhileALongBacklogIsFlushedAndTruncated(t *testing.T) {
 	g.write(1)
 	g.kill(3)
 	g.write(400)
-	g.Node(3).WorkTime = sim.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
+	g.Node(3).WorkTime = virtual.Span{Min: 100 * time.Millisecond, Max: 200 * time.Millisecond}
 	g.start(3)
 	g.await("a part of the backlog to be applied", func() bool { return g.procs[3].count > 100 })
 	g.kill(1, 2)

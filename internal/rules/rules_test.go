@@ -19,8 +19,9 @@ const module = "keelson.dev/keelson"
 // floors lists folders from the top down. A package may import from its own floor and from those
 // below. The SDK, at ".", stands for itself and not for the folders under it.
 var floors = [][]string{
-	{"cmd", "verify", "sdk/conformance"},
-	{"internal/cli", "internal/lab", "internal/dev"},
+	{"cmd", "tools", "verify", "sdk/conformance"},
+	{"internal/lab"},
+	{"internal/cli", "internal/dev"},
 	{"examples"},
 	{"keelsontest"},
 	{"internal/node"},

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // giveUp ends a wait that is stuck.

@@ -9,7 +9,7 @@ import (
 
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // node runs programs of Node's in a folder, with a cluster at $KEELSON_ADDR.

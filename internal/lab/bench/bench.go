@@ -22,8 +22,8 @@ import (
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/workload"
 	"keelson.dev/keelson/internal/trust"
 )
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 func TestARecordWithoutWorkDoesNotPass(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // workerProgram calls Work when it is given --work.
-const workerProgram = "internal/lab/chaosrun"
+const workerProgram = "internal/lab/cmd/chaos"
 
 // crew is the worker processes, and the payment gateway that they call.
 type crew struct {

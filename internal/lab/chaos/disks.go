@@ -14,8 +14,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 func (s *strike) wipe() error {

@@ -16,7 +16,7 @@ import (
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // awaitAtRest waits until the layout asks for nothing more, and every group is whole.

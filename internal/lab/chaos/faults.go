@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // faults are all that can happen to nodes. Each begins, lasts a while, and is undone.

@@ -12,7 +12,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/trust"
 )
 

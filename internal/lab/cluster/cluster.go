@@ -19,7 +19,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/dev"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/trust"
 )
 
@@ -37,7 +37,7 @@ type Options struct {
 	Nodes      int // 0 means 3
 	Partitions int // 0 means 1
 	Replicas   int // 0 means 3, or 1 if there are fewer than three nodes
-	// Faulty runs internal/lab/faultynode in place of keelson. Faults of the network, the disk
+	// Faulty runs internal/lab/cmd/faultynode in place of keelson. Faults of the network, the disk
 	// and the clock need it. Killing, pausing and changing a dead node's files do not.
 	Faulty bool
 	// ShortLog makes faulty nodes flush often and keep little log, so that snapshots are common.

@@ -12,7 +12,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
-	"keelson.dev/keelson/internal/lab/fault"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
 )
 
 var counter = keelson.NewKeys[int64]("counter")

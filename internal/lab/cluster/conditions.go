@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // The faults in this file need Options.Faulty.

@@ -13,8 +13,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // Node is one node through all of its restarts. Usage is that of its process.

@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // client is the program of a user's node, and stands in for the driver.
 type client struct {
-	*sim.Process
+	*virtual.Process
 	c        *cluster
 	id       uint32
 	link     *link
@@ -40,7 +40,7 @@ type session struct {
 }
 
 func (c *cluster) startClient(id uint32) *client {
-	c.Node(id).Start(func(p *sim.Process) sim.Program {
+	c.Node(id).Start(func(p *virtual.Process) virtual.Program {
 		cl := &client{
 			Process: p, c: c, id: id, known: map[uint32]bool{},
 			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, newest: map[string]uint64{},
@@ -151,7 +151,7 @@ func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.R
 				return reply
 			}
 		}
-		t.sleep(t.c.Draw(sim.Span{Max: time.Millisecond << min(n, 8)}))
+		t.sleep(t.c.Draw(virtual.Span{Max: time.Millisecond << min(n, 8)}))
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package simulation runs a whole cluster in a sim.World: the real partition, replica, view, store
+// Package simulation runs a whole cluster in a virtual.World: the real partition, replica, view, store
 // and log code, under clients, workers and faults that one seed decides. The clients write down all
 // that they send and hear, and are held to the six promises:
 //
@@ -22,7 +22,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -68,7 +68,7 @@ type shape struct {
 
 // cluster is one run: the servers, and what is known to be true about them.
 type cluster struct {
-	*sim.World
+	*virtual.World
 	shape
 	// layout is the directory's, and the last of layouts.
 	layout  *api.Layout
@@ -111,7 +111,7 @@ type cluster struct {
 	verbose bool
 }
 
-func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
+func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	c := &cluster{
 		World: w, shape: s, log: log, trace: fnv.New64a(), counts: map[string]int{},
 		servers: map[uint32]*server{}, clients: map[uint32]*client{}, groups: map[uint32]*group{},
@@ -146,7 +146,7 @@ func newCluster(w *sim.World, s shape, log io.Writer) *cluster {
 }
 
 // newWorld has room for the largest cluster and its clients.
-func newWorld(seed uint64) *sim.World { return sim.New(seed, auditorID) }
+func newWorld(seed uint64) *virtual.World { return virtual.New(seed, auditorID) }
 
 const (
 	maxServers    = 7
@@ -183,7 +183,7 @@ func (c *cluster) start(ids ...uint32) {
 	for _, id := range ids {
 		if c.Node(id).Process() == nil && !c.down[id] {
 			c.note("start %d", id)
-			c.Node(id).Start(func(p *sim.Process) sim.Program { return newServer(c, id, p) })
+			c.Node(id).Start(func(p *virtual.Process) virtual.Program { return newServer(c, id, p) })
 		}
 	}
 }
@@ -206,7 +206,7 @@ func pick[T any](c *cluster, among []T) T { return among[c.Rand.IntN(len(among))
 
 // upTo draws a duration, as often from the first hundredth or tenth of the range as from all of it.
 func (c *cluster) upTo(limit time.Duration) time.Duration {
-	return c.Draw(sim.Span{Max: limit / pick(c, []time.Duration{1, 10, 100})})
+	return c.Draw(virtual.Span{Max: limit / pick(c, []time.Duration{1, 10, 100})})
 }
 
 func (c *cluster) note(format string, args ...any) {

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/partition"
 )
 
@@ -376,7 +376,7 @@ func (n *nemesis) rewindUnseen(id uint32) {
 	for _, peer := range ignorant {
 		n.Node(peer).Kill()
 	}
-	n.Run(n.Draw(sim.Span{Max: time.Second}))
+	n.Run(n.Draw(virtual.Span{Max: time.Second}))
 	for _, peer := range knowing {
 		n.kill(peer)
 	}

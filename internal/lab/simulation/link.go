@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // link stands in for the gateway: it takes a process's calls to the node that it believes to lead.
@@ -16,7 +16,7 @@ import (
 // and deposed leaders get calls too.
 type link struct {
 	c       *cluster
-	process *sim.Process
+	process *virtual.Process
 	// layout is the newest that the process has heard of.
 	layout  *api.Layout
 	guesses map[uint32]uint32 // by partition
@@ -36,7 +36,7 @@ type attempt struct {
 }
 
 // newLink calls learned whenever the layout has changed.
-func newLink(c *cluster, node uint32, process *sim.Process, layout *api.Layout, learned func()) *link {
+func newLink(c *cluster, node uint32, process *virtual.Process, layout *api.Layout, learned func()) *link {
 	l := &link{c: c, process: process, layout: layout, guesses: map[uint32]uint32{}}
 	l.follow(node, learned)
 	return l

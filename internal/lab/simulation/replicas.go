@@ -11,7 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/witness"
@@ -95,7 +95,7 @@ func (s *server) deleteStray(partition uint32) {
 	}
 	s.c.note("  node %d deletes its folder of partition %d", s.id, partition)
 	s.c.counts["folders deleted"]++
-	sim.Host{Process: s.Process, Group: partition}.Store(witness.Mark{})
+	virtual.Host{Process: s.Process, Group: partition}.Store(witness.Mark{})
 	if s.FS.Rename(folderOf(partition), trashDir) == nil && durable.SyncDir(s.FS, dataDir) == nil {
 		_ = s.FS.RemoveAll(trashDir)
 	}

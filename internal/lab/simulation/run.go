@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // Result is what a run came to.
@@ -39,7 +39,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	return Result{c.trace.Sum64(), c.counts}, err
 }
 
-func drawShape(w *sim.World) shape {
+func drawShape(w *virtual.World) shape {
 	of := func(choices ...int) int { return choices[w.Rand.IntN(len(choices))] }
 	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(32<<10, 128<<10, 128<<10, 32<<20)}
 	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas)
@@ -104,7 +104,7 @@ func (c *cluster) unfinished() string {
 func (c *cluster) windDown() {
 	c.winding = true
 	c.await(c.unfinished)
-	c.Run(sim.StraggleTime) // for requests that were given up
+	c.Run(virtual.StraggleTime) // for requests that were given up
 	c.asAuditor((*task).awaitRuns)
 	c.asAuditor((*task).drainJobs)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/sim"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
@@ -25,7 +25,7 @@ const (
 
 // server is the program of a node, and stands in for package node.
 type server struct {
-	*sim.Process
+	*virtual.Process
 	c      *cluster
 	id     uint32
 	link   *link
@@ -34,7 +34,7 @@ type server struct {
 	events int
 }
 
-func newServer(c *cluster, id uint32, process *sim.Process) *server {
+func newServer(c *cluster, id uint32, process *virtual.Process) *server {
 	s := &server{Process: process, c: c, id: id}
 	s.link, c.servers[id] = newLink(c, id, process, c.savedLayout(process.FS), s.setLayout), s
 	s.settle()
@@ -55,7 +55,7 @@ func (c *cluster) replica(node, partition uint32) *hosted {
 func (s *server) Receive(from uint32, message any) {
 	s.events++
 	switch m := message.(type) {
-	case sim.Envelope:
+	case virtual.Envelope:
 		s.find(m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
 	case request:
 		if h := s.find(m.partition); h != nil {
@@ -94,7 +94,7 @@ func (s *server) Stop() {
 
 // hosted keeps one replica running, and is its partition.Host.
 type hosted struct {
-	sim.Host
+	virtual.Host
 	s *server
 	// partition is nil while the replica is closed.
 	partition *partition.Partition
@@ -109,9 +109,9 @@ type hosted struct {
 }
 
 func newHosted(s *server, partition uint32) *hosted {
-	h := &hosted{Host: sim.Host{Process: s.Process, Group: partition}, s: s}
+	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s}
 	h.open()
-	h.After(s.c.Draw(sim.Span{Max: replica.TickInterval}), h.tick)
+	h.After(s.c.Draw(virtual.Span{Max: replica.TickInterval}), h.tick)
 	return h
 }
 
@@ -129,7 +129,7 @@ func (h *hosted) tick() {
 
 func (s *server) configure(partition uint32) replica.Config {
 	return replica.Config{
-		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: sim.Host{Process: s.Process, Group: partition},
+		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: virtual.Host{Process: s.Process, Group: partition},
 		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver,
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 		Store: store.Options{RowCache: store.NewRowCache(64 << 10), CheckInserts: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},

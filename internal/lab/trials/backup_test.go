@@ -28,12 +28,12 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // Few trucks and some large events, so that steps cross partitions in every way that they can.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 func TestDevStartsProcessesStopsThemOnSIGTERMAndKeepsItsData(t *testing.T) {

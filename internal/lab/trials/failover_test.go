@@ -12,8 +12,8 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/fault"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 func TestKeysStayLinearizableThroughLeaderKillsPausesAndPartitions(tt *testing.T) {

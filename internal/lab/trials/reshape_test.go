@@ -10,11 +10,11 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/bench"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/process"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // command is `keelson cluster ARGS`, which begins at the first of the cluster's nodes.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/lab/scale"
+	"keelson.dev/keelson/internal/lab/bench/scale"
 )
 
 // This is `tidewell scale` in small. It checks the answers, and not the figures.

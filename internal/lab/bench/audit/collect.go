@@ -15,8 +15,8 @@ import (
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/lab/bench/part"
-	"keelson.dev/keelson/internal/lab/process"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 const (

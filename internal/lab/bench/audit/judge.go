@@ -7,7 +7,7 @@ import (
 
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 // clockSlack is how far the cluster's time may be from the observers' before a signal that lost to

@@ -9,8 +9,8 @@ import (
 
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
-	"keelson.dev/keelson/internal/lab/process"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 const ms = time.Millisecond

@@ -24,7 +24,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 const (

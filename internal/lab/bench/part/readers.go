@@ -9,7 +9,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 // catchUpTime is how long a reader may still need for its stream when all else is over.

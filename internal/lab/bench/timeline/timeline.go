@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 )
 
 // Step is a step that counts, in the order in which a booking takes them.

@@ -16,7 +16,7 @@ import (
 const (
 	Keelson    = "cmd/keelson"
 	Tidewell   = "cmd/tidewell"
-	FaultyNode = "internal/lab/faultynode"
+	FaultyNode = "internal/lab/cmd/faultynode"
 )
 
 var programs sync.Map // folder -> func() (string, error)

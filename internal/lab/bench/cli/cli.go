@@ -1,5 +1,5 @@
-// Package tidewellcli is the tidewell command.
-package tidewellcli
+// Package cli is the tidewell command.
+package cli
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/part"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/workloads"
 )
 

@@ -13,7 +13,7 @@ import (
 	"os"
 
 	"keelson.dev/keelson/internal/cli"
-	"keelson.dev/keelson/internal/lab/fault"
+	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/store"

@@ -1,10 +1,10 @@
-// Package sim is a small simulated world: nodes with disks and clocks, the
+// Package virtual is a small simulated world: nodes with disks and clocks, the
 // processes on them, and the network between them. All of it runs on one
 // goroutine in virtual time, so one seed replays a run.
 //
 // Code under test that draws on crypto/rand, as Raft does, also needs
 // testing/cryptotest.SetGlobalRandom.
-package sim
+package virtual
 
 import (
 	"container/heap"

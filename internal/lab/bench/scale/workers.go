@@ -12,7 +12,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 var nothing = keelson.NewWorkflow[string, string]("nothing")

@@ -1,4 +1,4 @@
-package tidewellcli
+package cli
 
 import (
 	"bytes"

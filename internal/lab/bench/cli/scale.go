@@ -1,11 +1,11 @@
-package tidewellcli
+package cli
 
 import (
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson/internal/lab/scale"
+	"keelson.dev/keelson/internal/lab/bench/scale"
 )
 
 func scaleCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/dev"
-	"keelson.dev/keelson/internal/lab/process"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/witness"
 )
 

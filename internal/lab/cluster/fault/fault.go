@@ -1,5 +1,5 @@
 // Package fault gives a node a disk, a network and a clock that fail on order. Only
-// internal/lab/faultynode puts them to use: the keelson program does not contain them.
+// internal/lab/cmd/faultynode puts them to use: the keelson program does not contain them.
 package fault
 
 import (

@@ -13,7 +13,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/bench"
-	"keelson.dev/keelson/internal/lab/workload"
+	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/workloads"
 )
 

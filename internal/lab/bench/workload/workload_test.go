@@ -20,7 +20,7 @@ func parse(t *testing.T, text string) *Workload {
 }
 
 func TestEveryFileParses(t *testing.T) {
-	files, _ := filepath.Glob("../../../workloads/*.json")
+	files, _ := filepath.Glob("../../../../workloads/*.json")
 	if len(files) == 0 {
 		t.Fatal("found no workload files")
 	}

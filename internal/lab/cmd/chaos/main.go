@@ -1,4 +1,4 @@
-// Chaosrun is `make chaos`: see package chaos. It is also the worker that such a run starts.
+// Command chaos is `make chaos`: see package chaos. It is also the worker that such a run starts.
 package main
 
 import (
