@@ -77,6 +77,9 @@ Six nodes, two partitions, 3,000 bookings a second, on a shared machine. Two nod
 Half a second of the command is its wait before it looks. In the second kind we looked twice for runs that were still open once the paused ones were resumed, and found none.
 Only the last run of each kind had the change to leases.
 
+Two rougher trials are not kept. In both, the command and random survivors were killed during the recovery, and it was run again. One lost nothing, recovered twice in a row
+with splits under way, and let one old node restart and another thaw: all promises held in 18 runs. The other lost writes during a split or a drain, and every run ended in all 49.
+
 The simulator kills one node, lets the others commit, and kills a second. Nothing is then lost, so all six promises must hold: 600 seeds passed. It plays the
 operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `inquest_test.go`, and in `trials/majority_test.go` with processes.
 
