@@ -559,3 +559,13 @@ It only asked whether the node had a cluster, so a balancer would go on sending 
 that. In a small program the sending thread went on 98 times in 100. So the worker could pass its next check of the lease, rightly, and freeze before it told of that.
 
 **Fixed** in the subject, which now waits for SIGCONT. The test's checks are as they were.
+
+## An HTTP error with no code and no outcome
+
+**Found by** `make verify`, about once in 20 s: a bare 504 for a request with a time-out of a few milliseconds, and a bare 499 from a node that was ending. No data was harmed.
+
+**Cause.** Connect looks at a call's context just before the handler, and returns that context's own error, which has no code of ours.
+
+**Fix.** The interceptor looks first, and says `unavailable`, not applied. If the context ends between the two looks, it says that the outcome is unknown.
+
+**Test.** `TestACallThatIsOverBeforeItBeginsSaysThatItWasNotApplied`.

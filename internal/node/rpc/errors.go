@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -88,14 +89,34 @@ func cutShort(ctx context.Context, err error) error {
 	return &api.Error{Code: ended.Code, Message: ended.Message, OutcomeUnknown: known.GetOutcomeUnknown() || known == nil && err != nil}
 }
 
+// interrupted gives a code to the bare error of a context that has ended, and leaves any other as it is.
+func interrupted(err error, mayHaveApplied bool) error {
+	refusal := &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: mayHaveApplied}
+	switch {
+	case driver.Refusal(err) != nil:
+		return err
+	case errors.Is(err, context.DeadlineExceeded):
+		refusal.Message = "the request's time ran out"
+	case errors.Is(err, context.Canceled):
+		refusal.Message = "the node is stopping: use another"
+	default:
+		return err
+	}
+	return refusal
+}
+
 // errorCodes is the interceptor that applies wireError.
 type errorCodes struct{}
 
 func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		// Connect would turn such a call away itself, but could not say that it was not applied.
+		if ctx.Err() != nil {
+			return nil, wireError(cmp.Or(cutShort(ctx, nil), interrupted(ctx.Err(), false)))
+		}
 		response, err := next(ctx, request)
 		if err != nil {
-			return nil, wireError(cutShort(ctx, err))
+			return nil, wireError(interrupted(cutShort(ctx, err), true))
 		}
 		return response, nil
 	}
@@ -103,7 +124,7 @@ func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return wireError(cutShort(ctx, next(ctx, conn)))
+		return wireError(interrupted(cutShort(ctx, next(ctx, conn)), false)) // streams only read
 	}
 }
 

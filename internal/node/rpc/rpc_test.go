@@ -19,6 +19,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/rpc"
 )
@@ -150,6 +151,37 @@ func TestErrorsCarryTheirCodeAndDetails(t *testing.T) {
 	empty := &api.Transaction{Effects: []*api.Effect{{}}, Conditions: []*api.Condition{{}}}
 	if code, e := refusal(service(g, apiconnect.NewTransactionsClient).Commit(g.ctx, empty)); e.GetCode() != api.Code_CODE_INVALID {
 		t.Errorf("empty operations: %v, %v", code, e)
+	}
+}
+
+func TestACallThatIsOverBeforeItBeginsSaysThatItWasNotApplied(t *testing.T) {
+	t.Parallel()
+	const stoppingHeader = "Test-Stopping"
+	// A node that stops cancels the contexts of the requests that it is still reading.
+	cancelMarked := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			if r.Header.Get(stoppingHeader) != "" {
+				cancel()
+			}
+			next.ServeHTTP(w, r.WithContext(ctx))
+		})
+	}
+	g := dial(t, nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) { cfg.Wrap = cancelMarked }}).Addrs[0])
+	for _, header := range []string{"Connect-Timeout-Ms", stoppingHeader} {
+		request := must(http.NewRequestWithContext(g.ctx, http.MethodPost, g.url+"/keelson.v1.Keys/Put", strings.NewReader(`{"key": "a"}`)))(g)
+		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set(header, "0")
+		response := must(g.http.Do(request))(g)
+		response.Body.Close()
+		code, outcome := response.Header.Get(rpc.CodeHeader), response.Header.Get(rpc.OutcomeHeader)
+		if response.StatusCode != http.StatusServiceUnavailable || code != "unavailable" || outcome != "not-applied" {
+			t.Errorf("with %s: %s, the code %q and the outcome %q", header, response.Status, code, outcome)
+		}
+	}
+	if _, e := refusal(service(g, apiconnect.NewKeysClient).Get(g.ctx, &api.Get{Key: "a"})); e.GetCode() != api.Code_CODE_NOT_FOUND {
+		t.Errorf("a put was applied after all: %v", e)
 	}
 }
 
