@@ -77,6 +77,11 @@ export function isPermanent(thrown: unknown): boolean {
 }
 
 /** @internal */
+export function isConflict(thrown: unknown): boolean {
+  return chainOf(thrown).some((error) => error instanceof KeelsonError && error.code === "conflict");
+}
+
+/** @internal */
 export function isCancellation(thrown: unknown): boolean {
   return chainOf(thrown).some((error) => error instanceof Failure && error.is(KIND_MARKS[Failure_Kind.CANCELED]!));
 }

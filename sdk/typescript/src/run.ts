@@ -6,7 +6,7 @@ import { failedWith, type Attempt, type Policy, type Product } from "./engine/at
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
 import { messageOf, refuse } from "./errors.js";
-import { Failure, isCancellation, recordOf } from "./failure.js";
+import { Failure, isCancellation, isConflict, recordOf } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
@@ -108,7 +108,8 @@ export class Run<In = never> {
    * a route, which need not be the run's.
    *
    * `code` runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but use `tx`, and hand
-   * everything back through its result. That may be the answer to one of its writes. If it throws, none of the writes applies.
+   * everything back through its result. That may be the answer to one of its writes. If it throws, none of the writes applies,
+   * and it is tried again, unless it threw a `PermanentError`, or the `"conflict"` of a write whose own condition did not hold.
    */
   commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: CodedStepOptions<T>): Promise<T>;
   /** By default the result goes through JSON, also the first time. */
@@ -125,7 +126,10 @@ export class Run<In = never> {
         const value = await code(tx);
         return value instanceof Pending ? json.encode({ resultOfEffect: value.effect }) : encode(codec, value);
       });
-      return Object.assign("value" in outcome ? { result: outcome.value } : failedWith(outcome.thrown), draft);
+      if ("value" in outcome) return Object.assign(draft, { result: outcome.value });
+      const failed = failedWith(outcome.thrown);
+      failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
+      return Object.assign(failed, draft);
     };
     const event = await this.#branch.take(StepKind.COMMIT, name, (step) =>
       step.commit(policy, attempt, (conflict) => contention.lost(conflict)),

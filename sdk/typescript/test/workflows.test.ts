@@ -42,6 +42,19 @@ describe("a workflow", { concurrency: true }, () => {
     assert.match(seen.join(" "), /^top top (top )*finally( top finally)*$/);
   });
 
+  test("is told of a failed swap in a commit, which is not tried again", async (t) => {
+    let attempts = 0;
+    const taken = workflow("taken", async (run) => {
+      await run.commit("first", async (tx) => void (await counts.put(tx, "seat", 1)));
+      const second = run.commit("second", async (tx) => (attempts++, void (await counts.put(tx, "seat", 2, { ifVersion: 0 }))), {
+        maxAttempts: 2,
+      });
+      return second.catch((failure: Failure) => failure.code);
+    });
+    assert.equal(await taken.execute(await serve(t, [taken]), "r", undefined), "conflict");
+    assert.equal(attempts, 1);
+  });
+
   test("stays with a worker whose lease it has roused", async (t) => {
     const clock = workflow("clock", async () => {});
     // A stall of a second may rightly cost a roused lease, so the test is content with one try of three.
