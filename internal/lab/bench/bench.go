@@ -125,7 +125,8 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	addr, src := r.Addr, &r.source
-	if src.Namespace = api.DefaultNamespace; addr != "" {
+	src.Namespace = api.DefaultNamespace
+	if addr != "" {
 		src.Namespace = "tidewell-" + strconv.FormatInt(time.Now().UnixMilli(), 36)
 		r.say("Using the namespace %s of the cluster at %s.", src.Namespace, addr)
 	} else {
@@ -194,7 +195,8 @@ func (r *run) close(passed bool) (err error) {
 		_ = r.source.Driver.Close()
 	}
 	if r.cluster != nil {
-		if err = r.cluster.Close(); !passed {
+		err = r.cluster.Close()
+		if !passed {
 			err = nil // a crash has already been told as the reason
 		}
 	}

@@ -194,7 +194,8 @@ func (c *crew) seat(ctx context.Context, conn net.Conn, orders part.Encoder, hel
 	w, s := c.run.Workload, c.seats[hello.Name]
 	if s == nil {
 		s = &seat{role: hello.Role, number: c.workerCount}
-		if c.seats[hello.Name] = s; hello.Role == part.Worker {
+		c.seats[hello.Name] = s
+		if hello.Role == part.Worker {
 			c.workerCount++
 		}
 	}

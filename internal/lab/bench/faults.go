@@ -133,7 +133,8 @@ func (f *injection) restartInTurn(ctx context.Context, targets []target) (undone
 		if err = t.node.Start(waiting); err == nil {
 			err = f.cluster.AwaitCaughtUp(waiting)
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return 0, err
 		}
 		f.say("       %s stopped in %.2f s, and caught up in %.2f s", t.name, (stopped - began).Seconds(), f.now().Seconds()-undone)
@@ -158,7 +159,8 @@ func (f *injection) undoAll(ctx context.Context, undos []undo) error {
 	missed := make([]bool, len(undos))
 	err := process.Count(len(undos), len(undos), func(i int) error {
 		err := undos[i](ctx)
-		if missed[i] = errors.Is(err, cluster.ErrMissed); missed[i] {
+		missed[i] = errors.Is(err, cluster.ErrMissed)
+		if missed[i] {
 			return nil
 		}
 		return err

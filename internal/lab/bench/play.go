@@ -86,7 +86,8 @@ func (r *run) lastDue() time.Duration {
 	longest := workload.Seconds(max(w.Timeout[1], w.SignalAfter[1])).Duration() + w.TimeoutAlign.Duration()
 	for i := r.schedule.Len() - 1; i >= 0 && r.schedule.Arrival(i)+longest > last; i-- {
 		b := r.schedule.Booking(i)
-		if last = max(last, b.Deadline); b.Signaled {
+		last = max(last, b.Deadline)
+		if b.Signaled {
 			last = max(last, b.SignalAt)
 		}
 	}
@@ -150,7 +151,8 @@ func (r *run) meter(ctx context.Context) error {
 			return err
 		}
 		cost := r.crew.cost()
-		if cost.Harness += part.OwnCPU(); r.cluster != nil {
+		cost.Harness += part.OwnCPU()
+		if r.cluster != nil {
 			cost.Nodes = r.cluster.Usage()
 		}
 		r.costs = append(r.costs, cost)

@@ -136,7 +136,8 @@ func (s *strike) ambush(m moment, cause func() error, blow card) error {
 	if err != nil || tripped == nil {
 		return err
 	}
-	if s.node = tripped; m.after > 0 || s.IntN(3) == 0 {
+	s.node = tripped
+	if m.after > 0 || s.IntN(3) == 0 {
 		sleep(s.ctx, s.upTo(m.after+1))
 		s.node = pick(s.Rand, s.inside())
 	}
@@ -282,7 +283,8 @@ func (s *strike) oversleep(sleeper, other *cluster.Node) error {
 	if s.IntN(3) > 0 { // or the fork may be waiting in its sockets
 		wake = func() error { return errors.Join(sleeper.Kill(), s.start(sleeper)) }
 	}
-	if s.node = other; s.IntN(3) == 0 {
+	s.node = other
+	if s.IntN(3) == 0 {
 		return wake()
 	}
 	s.detail += ", and " + other.Name + " is wiped"

@@ -49,7 +49,8 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 		{"as a group becomes joint", func() error { return errors.Join(s.makeRoom(), s.setDutyOf(1, api.Duty_DUTY_REMOVE)) }},
 	} {
 		tripped, err := s.lieInWait(momentNamed(stage.moment), stage.cause)
-		if check(err); tripped == nil {
+		check(err)
+		if tripped == nil {
 			t.Fatalf("no node came to the moment %q", stage.moment)
 		}
 		check(s.powerOff(tripped), s.start(tripped), awaitAtRest(ctx, c))

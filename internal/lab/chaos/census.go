@@ -29,7 +29,8 @@ func Scans(_ context.Context, l *Load) (func(context.Context) error, error) {
 		op := history.Op{Kind: history.Enrol, Name: roll(puts.Add(1))}
 		op.Value = op.Name + a.token()
 		put := a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Put(a.client.With(ctx), op.Value, "") })
-		if op.Kind = history.StrikeOff; put.Outcome == history.Done && a.oneIn(4) {
+		op.Kind = history.StrikeOff
+		if put.Outcome == history.Done && a.oneIn(4) {
 			a.rest(300 * time.Millisecond)
 			a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Delete(a.client.With(ctx), op.Value) })
 		}
@@ -45,7 +46,8 @@ func Scans(_ context.Context, l *Load) (func(context.Context) error, error) {
 				if err != nil {
 					return err
 				}
-				if op.Values = append(op.Values, entry.Key); slow && len(op.Values)%100 == 1 {
+				op.Values = append(op.Values, entry.Key)
+				if slow && len(op.Values)%100 == 1 {
 					a.rest(100 * time.Millisecond)
 				}
 			}

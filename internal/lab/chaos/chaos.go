@@ -203,7 +203,8 @@ func save(path string, ops []history.Op) error {
 func Judge(out io.Writer, ops []history.Op) (err error) {
 	outcomes, struck := map[history.Outcome]int{}, map[string]bool{}
 	for _, op := range ops {
-		if outcomes[op.Outcome]++; op.Kind == history.Fault {
+		outcomes[op.Outcome]++
+		if op.Kind == history.Fault {
 			struck[op.Name] = true
 		}
 	}

@@ -82,7 +82,8 @@ func (s *strike) rewind() error {
 	if err != nil {
 		return err
 	}
-	switch delete(s.backups, id); {
+	delete(s.backups, id)
+	switch {
 	case !kept:
 		backup = fresh
 	case s.corrupted == nil && id != 0: // or the copy would bring the damage back after a wipe

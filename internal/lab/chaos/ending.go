@@ -91,7 +91,8 @@ func checkFolder(n *cluster.Node, layout *api.Layout) error {
 			have = append(have, name)
 		}
 	}
-	if slices.Sort(want); !slices.Equal(want, slices.Sorted(slices.Values(have))) {
+	slices.Sort(want)
+	if !slices.Equal(want, slices.Sorted(slices.Values(have))) {
 		return fmt.Errorf("%s holds %v, and should hold %v", n.Name, have, want)
 	}
 	return nil

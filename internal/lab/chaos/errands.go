@@ -64,7 +64,8 @@ func (a *actor) insist(send func(ctx context.Context) error) {
 	for a.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(a.ctx, a.upTo(2*time.Second))
 		err := send(ctx)
-		if cancel(); !errors.Is(err, keelson.ErrUnavailable) && !errors.Is(err, keelson.ErrOverloaded) {
+		cancel()
+		if !errors.Is(err, keelson.ErrUnavailable) && !errors.Is(err, keelson.ErrOverloaded) {
 			return
 		}
 	}

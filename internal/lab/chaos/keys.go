@@ -133,7 +133,8 @@ func (a *actor) watch(cursor string, keys *atomic.Int64) error {
 				a.note(history.Op{Kind: history.Change, Client: a.id, Name: change.Key, Value: change.Value, Number: change.Version})
 			}
 			if strings.HasPrefix(change.Value, sealPrefix) {
-				if sealed[change.Key] = true; int64(len(sealed)) == keys.Load() {
+				sealed[change.Key] = true
+				if int64(len(sealed)) == keys.Load() {
 					return nil
 				}
 			}

@@ -225,7 +225,8 @@ func (a *actor) call(ctx context.Context, op history.Op, send request) history.O
 	op.Client, op.Call = a.session, history.Now()
 	err := send(ctx, &op)
 	op.Return = history.Now()
-	if op.Outcome, op.Code = outcomeOf(err); err == nil {
+	op.Outcome, op.Code = outcomeOf(err)
+	if err == nil {
 		a.acknowledged.Add(1)
 	}
 	a.record(op)
@@ -234,7 +235,8 @@ func (a *actor) call(ctx context.Context, op history.Op, send request) history.O
 
 // must is call for a request that has to succeed.
 func (a *actor) must(ctx context.Context, op history.Op, send request) error {
-	if op = a.call(ctx, op, send); op.Outcome != history.Done {
+	op = a.call(ctx, op, send)
+	if op.Outcome != history.Done {
 		return fmt.Errorf("a request failed while nothing was wrong: %v", op)
 	}
 	return nil

@@ -106,7 +106,8 @@ func (n *nemesis) deal(ctx context.Context, random *rand.Rand, until time.Time, 
 		for ctx.Err() == nil && time.Now().Before(until) {
 			next, random := d.draw()
 			s := &strike{nemesis: n, Rand: random, run: ctx, until: until}
-			if sleep(ctx, min(s.upTo(d.rest), time.Until(until))); time.Now().Before(until) {
+			sleep(ctx, min(s.upTo(d.rest), time.Until(until)))
+			if time.Now().Before(until) {
 				if err := s.play(ctx, next); err != nil {
 					stop(fmt.Errorf("%s: %w", next.name, err))
 				}
@@ -136,7 +137,8 @@ func (s *strike) play(ctx context.Context, c card) (err error) {
 		done := s.allowTime()
 		err = s.do(c, underWay(s.cluster.NewestLayout(ctx)))
 		done()
-		if release(); !errors.Is(err, cluster.ErrMissed) {
+		release()
+		if !errors.Is(err, cluster.ErrMissed) {
 			break
 		}
 	}
@@ -162,7 +164,8 @@ func (s *strike) do(c card, race string) error {
 	}
 	err := c.strike(s)
 	op.Value = s.detail
-	if op = shown(op); errors.Is(err, cluster.ErrMissed) {
+	op = shown(op)
+	if errors.Is(err, cluster.ErrMissed) {
 		op.Outcome = history.NotApplied
 	}
 	s.report(op)
@@ -204,7 +207,8 @@ func (s *strike) claim(ctx context.Context, sc scope) (release func()) {
 		}
 	}
 	if sc >= oneDisk && s.corrupted != nil {
-		if s.node = s.corrupted; s.node.Outside() {
+		s.node = s.corrupted
+		if s.node.Outside() {
 			s.node, s.corrupted = pick(s.Rand, s.inside()), nil
 		}
 	}

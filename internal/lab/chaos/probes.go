@@ -88,7 +88,8 @@ func (l *Load) keysOf(node *cluster.Node) apiconnect.KeysClient {
 
 // probed takes "not found" for an answer like any other.
 func probed(op history.Op, err error) history.Op {
-	if op = shown(op); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+	op = shown(op)
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		op.Outcome = history.Unknown
 	}
 	return op

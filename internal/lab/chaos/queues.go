@@ -41,7 +41,8 @@ func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
 			}
 			return err
 		})
-		if drained.Store(true); err != nil {
+		drained.Store(true)
+		if err != nil {
 			return err
 		}
 		if err := all(ctx, consumers); err != nil {
@@ -83,7 +84,8 @@ func (a *actor) consume() {
 	}
 	pop.Name, pop.Number, pop.Attempt, pop.Return = job.Payload.Name, job.FencingToken, job.Attempt, history.Now()
 	pop.Outcome, pop.Code = outcomeOf(err)
-	if a.record(pop); err != nil {
+	a.record(pop)
+	if err != nil {
 		return
 	}
 	held := func(kind history.Kind) history.Op { return history.Op{Kind: kind, Name: pop.Name, Number: pop.Number} }

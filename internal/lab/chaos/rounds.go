@@ -27,7 +27,8 @@ func (r workerRecord) rounds(run *keelson.Run, t tour) ([]effect, error) {
 	if err == nil {
 		err = r.callStep(run, fmt.Sprint("call ", stop))
 	}
-	if t.Effects = append(t.Effects, did); err != nil || len(t.Effects) == len(t.Stops) {
+	t.Effects = append(t.Effects, did)
+	if err != nil || len(t.Effects) == len(t.Stops) {
 		return t.Effects, err
 	}
 	return nil, rounds.ContinueAsNew(t)

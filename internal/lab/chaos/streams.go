@@ -114,13 +114,15 @@ func (g *consumerGroup) join(a *actor) error {
 				a.note(history.Op{Kind: history.Handled, Client: a.id, Name: r.Stream, Value: r.Value, Number: r.Offset})
 			}
 			if r.Value == sealPrefix+r.Stream {
-				if g.sealed[r.Stream] = true; len(g.sealed) == len(g.streams) {
+				g.sealed[r.Stream] = true
+				if len(g.sealed) == len(g.streams) {
 					g.finished()
 				}
 			}
 			return nil
 		})
-		if leave(); err != nil {
+		leave()
+		if err != nil {
 			return err
 		}
 	}
@@ -137,7 +139,8 @@ func (l *Load) seal(ctx context.Context, names []string) error {
 		}
 		return a.must(ctx, history.Op{Kind: history.Kept, Name: name}, func(ctx context.Context, op *history.Op) error {
 			for record, err := range streams.Read(ctx, a.client, name, keelson.ReadOptions{}) {
-				if op.Values = append(op.Values, record.Value); err != nil || record.Value == seal {
+				op.Values = append(op.Values, record.Value)
+				if err != nil || record.Value == seal {
 					return err
 				}
 			}
@@ -182,7 +185,8 @@ func Transactions(_ context.Context, l *Load) (func(context.Context) error, erro
 func (a *actor) compareTally(ctx context.Context, op *history.Op) error {
 	return a.client.Transact(ctx, func(tx *keelson.Tx) error {
 		count, err := counts.Lookup(tx, op.Name)
-		if op.Expect = strconv.FormatUint(count.Value, 10); err == nil {
+		op.Expect = strconv.FormatUint(count.Value, 10)
+		if err == nil {
 			op.Number, err = streams.End(tx, op.Name)
 		}
 		return err

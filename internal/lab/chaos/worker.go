@@ -163,7 +163,8 @@ func (r workerRecord) callStep(run *keelson.Run, name string) error {
 	_, err := keelson.Call(run, name, func(ctx context.Context, key string) (string, error) {
 		answer := rand.Text()
 		r.note(history.Op{Kind: history.Outside, Name: stepName(id, name), Expect: key, Value: answer})
-		if sleep(ctx, mathrand.N(50*time.Millisecond)); mathrand.N(4) == 0 {
+		sleep(ctx, mathrand.N(50*time.Millisecond))
+		if mathrand.N(4) == 0 {
 			return "", errors.New("the service is down")
 		}
 		return answer, nil

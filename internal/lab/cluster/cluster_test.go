@@ -52,7 +52,8 @@ func (l *lab) check(errs ...error) {
 func (l *lab) add() {
 	l.t.Helper()
 	got, err := counter.Add(l.client.With(l.ctx), "", 1).Get()
-	if l.count++; err != nil || got != l.count {
+	l.count++
+	if err != nil || got != l.count {
 		l.t.Fatalf("the counter is %d, want %d: %v", got, l.count, err)
 	}
 }

@@ -70,7 +70,8 @@ func TestPartitionsServeAndLayoutsSpreadWhileTheDirectoryIsDown(t *testing.T) {
 		l.check(err)
 		defer client.Close()
 		got, err := keelson.NewKeys[int64]("").Add(client.With(l.ctx), fmt.Sprint(name), 1).Get()
-		if l.count++; err != nil || got != l.count {
+		l.count++
+		if err != nil || got != l.count {
 			t.Fatalf("the counter is %d, want %d: %v", got, l.count, err)
 		}
 	}

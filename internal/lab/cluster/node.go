@@ -157,7 +157,8 @@ func (n *Node) AwaitCaughtUp(ctx context.Context) error {
 
 func (n *Node) close() error {
 	_ = n.Process.Kill() // it may be down already
-	if n.port.Release(); n.control != nil {
+	n.port.Release()
+	if n.control != nil {
 		n.control.Release()
 	}
 	return n.Reboot()

@@ -214,7 +214,8 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	}
 	outcomes := map[gateway.Outcome]int{}
 	t.check(source.Gateway.Ledger(t.ctx, func(e gateway.Entry) { outcomes[e.Outcome]++ }))
-	if t.Logf("%d bookings, of which %d were charged for by both clusters", b.Len(), outcomes[gateway.Repeated]); outcomes[gateway.Repeated] == 0 {
+	t.Logf("%d bookings, of which %d were charged for by both clusters", b.Len(), outcomes[gateway.Repeated])
+	if outcomes[gateway.Repeated] == 0 {
 		t.Error("no idempotency key was put to the test")
 	}
 }

@@ -95,7 +95,8 @@ func TestALostDiskWaitsForTheOnlyPeerWithTheNewestWrites(t *testing.T) {
 				t.Errorf("a stale read through the lost disk got %q", got)
 			}
 			for n, r := range t.Replicas(t.ctx, 1) {
-				if t.Logf("%s: %s; %s", n.Name, r.Role, r.Problem); r.Role == "leader" {
+				t.Logf("%s: %s; %s", n.Name, r.Role, r.Problem)
+				if r.Role == "leader" {
 					t.Errorf("%s leads", n.Name)
 				}
 			}

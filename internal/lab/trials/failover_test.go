@@ -88,7 +88,8 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 	adders.Wait()
 	total, err := counter.Get(client.With(t.ctx), "count")
 	t.check(append(failures, err)...)
-	if slices.Sort(sums); missed == len(heals) || total != adds || sums[adds-1] != adds || len(slices.Compact(sums)) != adds {
+	slices.Sort(sums)
+	if missed == len(heals) || total != adds || sums[adds-1] != adds || len(slices.Compact(sums)) != adds {
 		t.Errorf("%d nodes dropped no reply, and %d adds left %d with the answers %v", missed, adds, total, sums)
 	}
 }

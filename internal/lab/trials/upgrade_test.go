@@ -38,7 +38,8 @@ func (t *trial) buildNextRelease() (program string) {
 	dir, replace := t.TempDir(), map[string]string{}
 	for name, edit := range nextRelease {
 		source, err := os.ReadFile(filepath.Join(root, name))
-		if t.check(err); !strings.Contains(string(source), edit[0]) {
+		t.check(err)
+		if !strings.Contains(string(source), edit[0]) {
 			t.Fatalf("%s no longer has %q", name, edit[0])
 		}
 		edited := filepath.Join(dir, filepath.Base(name))

@@ -101,7 +101,8 @@ func (a *Audit) breach(p promise, format string, args ...any) {
 		a.breaches[p] = new(breaches)
 	}
 	b := a.breaches[p]
-	if b.count++; len(b.examples) < maxExamples {
+	b.count++
+	if len(b.examples) < maxExamples {
 		b.examples = append(b.examples, fmt.Sprintf(format, args...))
 	}
 }
@@ -168,7 +169,8 @@ func (a *Audit) noteRecord(shipper int, offset uint64, record []byte) {
 	}
 	st.Add(offset, record)
 	booking, place, ok := workload.ParseEvent(record)
-	if ok = ok && booking < len(a.bookings); ok && len(st.expected) == 0 && a.schedule.Booking(booking).Shipper == shipper {
+	ok = ok && booking < len(a.bookings)
+	if ok && len(st.expected) == 0 && a.schedule.Booking(booking).Shipper == shipper {
 		st.expected = a.schedule.EventsOf(booking)
 	}
 	if !ok || len(st.expected) == 0 || !bytes.Equal(record, st.expected[0]) || int(a.bookings[booking].events) != place {

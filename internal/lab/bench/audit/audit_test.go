@@ -70,7 +70,8 @@ func (s *story) play(i int) {
 	default:
 		s.free, s.timedOut = s.free-b.Pallets, i
 	}
-	if s.receipts = append(s.receipts, receipt); receipt.Status != tidewell.Full {
+	s.receipts = append(s.receipts, receipt)
+	if receipt.Status != tidewell.Full {
 		s.payments = append(s.payments, payment)
 		for _, event := range s.EventsOf(i) {
 			s.Readings[0].Add(uint64(len(s.records)), event)
@@ -79,7 +80,8 @@ func (s *story) play(i int) {
 	}
 	at := b.Arrival
 	for _, step := range timeline.Path(&b, receipt, nil) {
-		if s.observe(timeline.Started, step, i, at); step == timeline.Wait {
+		s.observe(timeline.Started, step, i, at)
+		if step == timeline.Wait {
 			s.observe(timeline.Waiting, step, i, at)
 			at = wake
 		}

@@ -80,7 +80,8 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 		for ended := a.bookings[booking].status != 0; !ended && ctx.Err() == nil; {
 			describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: a.runID(booking)}}
 			reply, _ := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, WaitMs: 1000, Kind: describe})
-			if ended = reply.GetRun().GetStatus().Ended(); ended {
+			ended = reply.GetRun().GetStatus().Ended()
+			if ended {
 				a.noteRun(reply.GetRun())
 			}
 		}
@@ -121,11 +122,13 @@ func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consis
 			}
 			// The newest comes first, and more may yet be created in its millisecond.
 			for _, run := range reply.GetListRuns().GetRuns() {
-				if a.noteRun(run); settled[i] == 0 || !run.Status.Ended() {
+				a.noteRun(run)
+				if settled[i] == 0 || !run.Status.Ended() {
 					settled[i] = run.CreatedAtMs - 1
 				}
 			}
-			if list.Page = reply.GetListRuns().GetNextPage(); len(list.Page) == 0 {
+			list.Page = reply.GetListRuns().GetNextPage()
+			if len(list.Page) == 0 {
 				return nil
 			}
 		}
@@ -175,7 +178,8 @@ func (a *Audit) readTrucks(ctx context.Context, src Source) error {
 	}
 	for truck := range a.free {
 		var found bool
-		if a.free[truck], found = free[tidewell.Truck(workload.TruckName(truck))]; !found {
+		a.free[truck], found = free[tidewell.Truck(workload.TruckName(truck))]
+		if !found {
 			a.breach(capacityAdds, "truck %d is gone", truck)
 		}
 	}

@@ -93,7 +93,8 @@ func (panel panel) addTo(p *plot.Plot) error {
 	if p.Y.Min > p.Y.Max {
 		return errEmpty
 	}
-	if p.Y.Label.Text = panel.y; panel.logarithmic {
+	p.Y.Label.Text = panel.y
+	if panel.logarithmic {
 		p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, plot.TickerFunc(logTicks)
 		p.Y.Min, p.Y.Max = p.Y.Min/1.5, p.Y.Max*1.5
 	} else {

@@ -90,7 +90,8 @@ func (t *tally) at(when time.Duration, add func(*window)) {
 	add(t.seconds[second])
 	if when < t.length {
 		phase := t.Schedule.PhaseAt(when)
-		if add(&t.phases[phase]); t.Schedule.Phases[phase].Measure {
+		add(&t.phases[phase])
+		if t.Schedule.Phases[phase].Measure {
 			add(&t.measured)
 		}
 	}
@@ -147,7 +148,8 @@ func (t *tally) addBooking(i int) {
 			}
 			t.sample(wakeLag, wake, acked)
 			waitingSince = max(ready, wake)
-			if took = acked.Duration() - waitingSince; seen.Waiting != 0 {
+			took = acked.Duration() - waitingSince
+			if seen.Waiting != 0 {
 				took = seen.Waiting.Duration() - ready
 			}
 		case timeline.Charge:

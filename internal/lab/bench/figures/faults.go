@@ -75,7 +75,8 @@ func (t *tally) aftermath(from, to float64) *Aftermath {
 	var streak int // of healthy seconds, until it has reached two
 	for second := int(from); second < min(max(int(to), int(from)+1), len(t.seconds)); second++ {
 		w := t.seconds[second]
-		if a.Seconds++; w.load().Healthy {
+		a.Seconds++
+		if w.load().Healthy {
 			streak++
 		} else {
 			a.UnhealthySeconds, a.SettledAfter = a.UnhealthySeconds+1, round(float64(second+1)-from, 1)

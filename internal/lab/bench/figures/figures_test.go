@@ -46,7 +46,8 @@ func TestAStallShowsWhereItsWorkWasDue(t *testing.T) {
 	for i := range s.Len() {
 		at := s.Arrival(i)
 		after := func(took time.Duration, kind timeline.Kind, step timeline.Step) {
-			if at += took; at > 2500*ms && at < 3200*ms {
+			at += took
+			if at > 2500*ms && at < 3200*ms {
 				at = 3200 * ms
 			}
 			if i != 0 || step != timeline.Reserve {

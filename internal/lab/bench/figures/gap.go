@@ -40,7 +40,8 @@ func (a *activity) gaps(visit func(from, length time.Duration)) {
 	}
 	for i := len(a.grains) - 1; i >= 0; i-- {
 		if g := a.grains[i]; g.any {
-			if gapAfter(g.last); next.any {
+			gapAfter(g.last)
+			if next.any {
 				g.waitingSince = min(g.waitingSince, next.waitingSince)
 			}
 			next = g

@@ -50,7 +50,8 @@ func (h *Histogram) Merge(other *Histogram) {
 func (h *Histogram) quantile(q float64) time.Duration {
 	rank, seen := uint64(math.Ceil(q*float64(h.total))), uint64(0)
 	for bucket, count := range h.counts {
-		if seen += uint64(count); seen >= rank {
+		seen += uint64(count)
+		if seen >= rank {
 			shift := max(bucket>>precisionBits-1, 0)
 			return min(time.Duration(bucket-shift<<precisionBits+1)<<shift*time.Microsecond, h.max)
 		}

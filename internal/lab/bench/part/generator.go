@@ -113,7 +113,8 @@ func (g *generator) push(ctx context.Context, booking int) {
 	if !g.answered(ctx, err, "the push", booking) {
 		return
 	}
-	if g.observe(timeline.Pushed, booking); g.Booking(booking).RepeatPush {
+	g.observe(timeline.Pushed, booking)
+	if g.Booking(booking).RepeatPush {
 		again, err := tidewell.Place(ctx, g.shippers, order)
 		if g.answered(ctx, err, "the repeated push", booking) && again != job {
 			g.find("booking %d became the job %s, and when repeated also %s", booking, job, again)
@@ -133,7 +134,8 @@ func (g *generator) signalAll(ctx context.Context) {
 		if !g.answered(ctx, tidewell.Accept(ctx, g.carriers, run, Carrier), "the signal", booking) {
 			return
 		}
-		if g.observe(timeline.Signaled, booking); b.RepeatSignal {
+		g.observe(timeline.Signaled, booking)
+		if b.RepeatSignal {
 			accepted, err := tidewell.Accepted.Send(g.carriers.With(ctx), run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true}).Get()
 			if g.answered(ctx, err, "the repeated signal", booking) && accepted {
 				g.find("booking %d accepted the same signal twice", booking)

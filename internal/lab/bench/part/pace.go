@@ -44,7 +44,8 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 			// Requests that wait on one context all take its lock.
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			if send(ctx, i); stays {
+			send(ctx, i)
+			if stays {
 				for i := range next {
 					send(ctx, i)
 				}

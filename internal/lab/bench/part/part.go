@@ -145,11 +145,13 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 
 	reported := make(chan error, 1)
 	go func() { reported <- l.report(out) }()
-	if err = work(ctx, l); ctx.Err() != nil {
+	err = work(ctx, l)
+	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	l.tell(func(r *Report) {
-		if r.Stage = Finished; err != nil {
+		r.Stage = Finished
+		if err != nil {
 			r.Error = err.Error()
 		}
 	})

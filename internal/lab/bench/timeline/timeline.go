@@ -108,7 +108,8 @@ func New(s *workload.Schedule) *Timeline {
 func (t *Timeline) Add(o Observation) (first bool, err error) {
 	at := Time(max(1, (time.UnixMicro(o.Micros).Sub(t.Start)+unit-1)/unit))
 	earliest := func(known *Time) {
-		if first = *known == 0; first || at < *known {
+		first = *known == 0
+		if first || at < *known {
 			*known = at
 		}
 	}

@@ -89,7 +89,8 @@ func (s *Schedule) PhaseOf(booking int) (phase int) {
 // PhaseAt is the phase that holds a time, or the last one.
 func (w *Workload) PhaseAt(t time.Duration) (phase int) {
 	for ; phase < len(w.Phases)-1; phase++ {
-		if t -= w.Phases[phase].Seconds.Duration(); t < 0 {
+		t -= w.Phases[phase].Seconds.Duration()
+		if t < 0 {
 			break
 		}
 	}

@@ -50,7 +50,8 @@ func (c *checker) checkCounts() {
 		var sent, acknowledged []Time
 		for _, op := range ops {
 			if op.Kind == Shelve && op.Outcome != NotApplied {
-				if sent = append(sent, op.Call); op.Outcome == Done {
+				sent = append(sent, op.Call)
+				if op.Outcome == Done {
 					acknowledged = append(acknowledged, op.Return)
 				}
 			}

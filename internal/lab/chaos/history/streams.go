@@ -48,7 +48,8 @@ func (c *checker) checkAppends(name string, ops []Op, kept []string) {
 			c.hold(StepsOnce, applied && counted, "a recorded step's effect is missing, or is not the one recorded", op, offset)
 			continue
 		}
-		if c.holdOutcome(op, applied); !applied {
+		c.holdOutcome(op, applied)
+		if !applied {
 			continue
 		}
 		whole := slices.Equal(op.Values, kept[offset:min(offset+len(op.Values), len(kept))])

@@ -88,7 +88,8 @@ func (f *file) settle(covered uint64, failed bool) {
 	if failed {
 		_, rest = undo(d.writes[f.inode]), nil // the sync has an error to return already
 	}
-	if d.writes[f.inode] = rest; len(rest) == 0 {
+	d.writes[f.inode] = rest
+	if len(rest) == 0 {
 		delete(d.writes, f.inode)
 	}
 }

@@ -81,7 +81,8 @@ func (p *Process) Start(program string, args ...string) error {
 		// The child dies with the thread that started it, so that thread must stay.
 		runtime.LockOSThread()
 		err := cmd.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = cmd.Wait()
 			l.state = cmd.ProcessState
 			close(l.exited)
@@ -102,7 +103,8 @@ func (p *Process) noteExit(l *life, state *os.ProcessState) {
 		return
 	}
 	p.past, p.life = p.past.Plus(Usage{CPU: state.UserTime() + state.SystemTime()}), nil
-	if p.ended = p.MayEnd && state.Success(); p.crash == nil && !p.ended {
+	p.ended = p.MayEnd && state.Success()
+	if p.crash == nil && !p.ended {
 		p.crash = fmt.Errorf("%s ended by itself (%s). The end of %s:\n%s", p.Name, state, p.Log, p.LogTail())
 	}
 }
@@ -126,7 +128,8 @@ func (p *Process) end(signal syscall.Signal) error {
 	p.past.RSSBytes = 0
 	err := p.signal(l, signal)
 	late := time.AfterFunc(endTime, func() { _ = l.Kill() }) // it may have just gone
-	if <-l.exited; !late.Stop() && signal != syscall.SIGKILL {
+	<-l.exited
+	if !late.Stop() && signal != syscall.SIGKILL {
 		return fmt.Errorf("%s was still running %v after the signal %q", p.Name, endTime, signal)
 	}
 	return err
@@ -136,7 +139,8 @@ func (p *Process) end(signal syscall.Signal) error {
 func (p *Process) signal(l *life, signal syscall.Signal) error {
 	err := l.Signal(signal)
 	if p.MayEnd && errors.Is(err, os.ErrProcessDone) {
-		if <-l.exited; l.state.Success() {
+		<-l.exited
+		if l.state.Success() {
 			return nil
 		}
 	}

@@ -33,7 +33,8 @@ func main() {
 	for range *clients {
 		all.Go(func() {
 			for ctx.Err() == nil {
-				if _ = behave(ctx, f); ctx.Err() == nil {
+				_ = behave(ctx, f)
+				if ctx.Err() == nil {
 					f.count("connection ended")
 					sleep(ctx, time.Second)
 				}

@@ -71,7 +71,8 @@ func huntAll(dir string, names []string) error {
 			return nil
 		})
 	}
-	if _ = hunts.Wait(); missed.Load() > 0 {
+	_ = hunts.Wait()
+	if missed.Load() > 0 {
 		return fmt.Errorf("%d of %d bugs were not caught", missed.Load(), len(chosen))
 	}
 	return nil

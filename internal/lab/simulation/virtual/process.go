@@ -81,7 +81,8 @@ func (p *Process) Do(f func()) {
 		p.backlog = append(p.backlog, f)
 		return
 	}
-	if p.run(f); p.advancing {
+	p.run(f)
+	if p.advancing {
 		return
 	}
 	// Whatever else is due at this instant shares the Advance.
