@@ -74,9 +74,10 @@ func (d sdkDoor) sendToQueue(ctx context.Context, op *record.Op) error {
 	switch op.Kind {
 	case record.Push:
 		opts := keelson.PushOptions{Delay: op.Span, MaxAttempts: attempts(op.Name), FairnessKey: op.Key}
-		if op.Name == record.OrderedQueue {
+		switch op.Name {
+		case record.OrderedQueue:
 			opts.OrderKey = op.Key
-		} else if op.Name == record.ReceiptQueue {
+		case record.ReceiptQueue:
 			opts.Route = receiptRoute
 		}
 		return queue.Push(d.With(ctx), op.Value, opts).Err()
