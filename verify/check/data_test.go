@@ -66,6 +66,7 @@ var writeForgeries = []forgery{
 	{"a misuse is let through", misuseIsRefused, func(s *story) {
 		s.then(record.Op{Kind: record.Misuse, Key: "too_large", Code: either(s, "too_large", ""), Outcome: either(s, record.NotApplied, record.OK)})
 	}},
+	{"half of a refused request applies", misuseIsRefused, func(s *story) { s.audit(record.Scan, record.Stray, either(s, nil, []string{"x"})...) }},
 	{"a transaction applies without its ack", receiptsAreWrittenOnce, func(s *story) {
 		s.then(record.Op{Kind: record.Ack, Name: record.ReceiptQueue, Value: "j", Outcome: either(s, record.Unknown, record.NotApplied)})
 		s.audit(record.Read, record.Receipts, "j")

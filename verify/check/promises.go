@@ -31,7 +31,7 @@ var promises = []promise{
 	promised("1e", "A write that is said to be not applied never applies.", refusedWritesNeverApply),
 	promised("1f", "Every error says not applied or outcome unknown; over HTTP only the latter is 504.", errorsNameTheirOutcome),
 	promised("1g", "Repeats under an idempotency key apply once, and get the first answer.", idempotencyKeysApplyOnce),
-	promised("1h", "A request that is malformed or too large, or whose condition fails, is refused whole with its code.", misuseIsRefused, versionsRiseAndAreNotReused),
+	promised("1h", "A request that is malformed or too large, or whose condition fails, is refused whole with its code.", misuseIsRefused),
 	promised("1i", "A transaction with an idempotency key, or with an ack in it, applies once.", receiptsAreWrittenOnce),
 	promised("2a", "Reads, scans, puts and swaps of a key are linearizable.", keysAreLinearizable),
 	promised("2b", "A stale read is never older than what its session knows.", staleReadsNeverGoBack),

@@ -141,6 +141,9 @@ func misuseIsRefused(h *history, f *finding) {
 			f.require(op.Code == op.Key && op.Outcome == record.NotApplied, "%v has the code %q", op, op.Code)
 		}
 	}
+	for _, final := range h.audited(record.Stray, record.Scan) {
+		f.require(final.Items == nil, "%v found %v", final, final.Items)
+	}
 }
 
 // A receipt is there once if a transaction that appends it was acknowledged, and never if all were refused.

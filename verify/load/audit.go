@@ -154,7 +154,7 @@ func (l *Load) readData() error {
 		}
 	}
 	a := l.auditor
-	read(record.Scan, a.door.send, record.Registers, record.Entries, record.Deleted)
+	read(record.Scan, a.door.send, record.Registers, record.Entries, record.Deleted, record.Stray)
 	read(record.Get, a.door.send, record.Guard)
 	read(record.Dead, a.deadLetters, record.DoomedQueue)
 	read(record.Get, a.door.send, counters...)

@@ -15,6 +15,7 @@ const (
 	Counters  = "counter/"  // keys that are added to under idempotency keys
 	Deleted   = "deleted/"  // keys that are written and then deleted
 	Guard     = "guard"     // a number that must stay between 0 and Seats
+	Stray     = "{stray}"   // keys that only requests which must be refused would write
 	Heartbeat = "{tick}/up" // a key that shows when the schedule's partition was serving
 
 	Logs     = "log/"       // streams that are kept, and read by a consumer group

@@ -64,7 +64,7 @@ func (c *Cluster) Start(shape Shape) (err error) {
 		}
 		c.certs = certs
 	}
-	c.net = &network{conns: map[net.Conn]bool{}, pids: c.pids}
+	c.net = &network{conns: map[net.Conn]bool{}, sources: sources{pids: c.pids}}
 	if err := c.layOut(shape, host); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 )
 
 // An end of a connection is a node's place in the cluster, or one of these.
@@ -16,8 +17,7 @@ const (
 // network stands a proxy before each node, at the address that the node advertises. A cut holds
 // bytes back, as TCP would, so they arrive late unless their connection is reset first.
 type network struct {
-	// pids has each node's process, by which the source of a connection is found.
-	pids func() []int64
+	sources sources
 
 	mu        sync.Mutex
 	cut       func(from, to int) bool
@@ -55,7 +55,8 @@ func (n *network) carry(caller net.Conn, node int, target string) {
 	n.mu.Lock()
 	n.conns[caller] = true
 	n.mu.Unlock()
-	source := sync.OnceValue(func() int { return sourceOf(caller, n.pids()) })
+	accepted := time.Now()
+	source := sync.OnceValue(func() int { return n.sources.of(caller, accepted) })
 	go func() {
 		n.pump(caller, callee, func() (int, int) { return node, source() })
 		caller.Close()

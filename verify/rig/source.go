@@ -6,28 +6,48 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// sourceOf finds out which of some processes has the other end of a connection on this machine.
-func sourceOf(conn net.Conn, pids []int64) int {
+// sources finds out which node has the other end of a connection on this machine.
+type sources struct {
+	// pids has each node's process.
+	pids func() []int64
+
+	// A cut asks about hundreds of connections at once, so they share one look at the nodes' files.
+	mu     sync.Mutex
+	looked time.Time
+	owners map[string]int
+}
+
+func (s *sources) of(conn net.Conn, accepted time.Time) int {
 	socket := otherEnd(conn)
-	if socket == 0 {
-		return unknown
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.looked.After(accepted) {
+		s.look()
 	}
-	for node, pid := range pids {
-		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is sound
-		for _, file := range files {
-			if link, _ := os.Readlink(file); link == fmt.Sprintf("socket:[%d]", socket) {
-				return node
-			}
-		}
-	}
-	if otherEnd(conn) != socket { // a node may have closed it meanwhile
+	if node, ok := s.owners[fmt.Sprintf("socket:[%d]", socket)]; ok {
+		return node
+	} else if socket == 0 || otherEnd(conn) != socket { // a node may have closed it before the look
 		return unknown
 	}
 	return outside
+}
+
+func (s *sources) look() {
+	s.looked, s.owners = time.Now(), map[string]int{}
+	for node, pid := range s.pids() {
+		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is sound
+		for _, file := range files {
+			if link, err := os.Readlink(file); err == nil {
+				s.owners[link] = node
+			}
+		}
+	}
 }
 
 // The request and the answer of sock_diag(7). Reading /proc/net/tcp instead takes a core or two.

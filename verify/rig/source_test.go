@@ -4,6 +4,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"time"
 )
 
 // If this failed, cuts would cut the wrong connections, or all of them.
@@ -22,10 +23,13 @@ func TestTheSourceOfAConnectionIsFound(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer callee.Close()
+	sourceAmong := func(pids []int64) int {
+		return (&sources{pids: func() []int64 { return pids }}).of(callee, time.Now())
+	}
 	pids := []int64{int64(os.Getppid()), int64(os.Getpid())}
-	among, without := sourceOf(callee, pids), sourceOf(callee, pids[:1])
+	among, without := sourceAmong(pids), sourceAmong(pids[:1])
 	caller.Close()
-	if closed := sourceOf(callee, pids); among != 1 || without != outside || closed != unknown {
+	if closed := sourceAmong(pids); among != 1 || without != outside || closed != unknown {
 		t.Errorf("got %d among the processes, %d without its own, and %d once it was closed", among, without, closed)
 	}
 }
