@@ -43,28 +43,36 @@ func rewind(h *hand, op *record.Op) error {
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
 }
 
-// corrupt changes a few bytes in one of the files of a node's replicas.
+// corrupt lets a node serve with a damaged file. Then it gets an empty disk, since damage that it has
+// yet to notice would make the next fault's disk the second one lost.
 func corrupt(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
 	if !h.Settle() {
 		return errUnwell
 	}
-	defer h.Settle()
-	return h.bounce(syscall.SIGKILL, func() error {
-		files, _ := filepath.Glob(filepath.Join(n.disk, "partition-*", "*", "*", "*")) // the pattern is sound
-		for _, i := range h.Perm(len(files)) {
-			content, err := os.ReadFile(files[i])
-			// A log's file may be mostly room that is yet to be used.
-			if used := len(bytes.TrimRight(content, "\x00")); err == nil && used > 0 {
-				for range 4 {
-					content[h.IntN(used)] ^= 1 << h.IntN(8)
-				}
-				op.Value = files[i]
-				return os.WriteFile(files[i], content, 0o644)
-			}
-		}
-		return errors.New("the node has no replica")
+	err := h.bounce(syscall.SIGKILL, func() (err error) {
+		op.Value, err = h.flipBits(n)
+		return err
 	}, &n.process)
+	h.linger(2*time.Second, 5*time.Second)
+	defer h.Settle()
+	return errors.Join(err, h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process))
+}
+
+// flipBits damages some file of a stopped node's replicas, and names it.
+func (h *hand) flipBits(n *node) (string, error) {
+	files, _ := filepath.Glob(filepath.Join(n.disk, "partition-*", "*", "*", "*")) // the pattern is sound
+	for _, i := range h.Perm(len(files)) {
+		content, err := os.ReadFile(files[i])
+		// A log's file may be mostly room that is yet to be used.
+		if used := len(bytes.TrimRight(content, "\x00")); err == nil && used > 0 {
+			for range 4 {
+				content[h.IntN(used)] ^= 1 << h.IntN(8)
+			}
+			return files[i], os.WriteFile(files[i], content, 0o644)
+		}
+	}
+	return "", errors.New("the node has no replica")
 }
 
 // Betray breaks what Keelson assumes: every disk goes back a few seconds. It is made only when
