@@ -10,7 +10,6 @@ import (
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // leader is the commit path, for one term.
@@ -37,40 +36,29 @@ type leader struct {
 	pausedUntil time.Duration
 	cut         *Request
 
-	polls *lot
-	// stirred are the topics on which a parked poll may find work.
-	stirred []state.Topic
-	// served has the sums of the polls that have just found work. A copy of one needs none: it may
-	// be the only one whose caller still listens.
+	polls *parkingLot
+	// promising are the topics on which a parked poll may find work.
+	promising []state.Topic
+	// served has the bodyHash of each poll that has just found work. If one was sent twice, its twin is
+	// logged even where no work is left, to get the same reply: it may be the one whose caller still listens.
 	served map[uint64]bool
-	// arrivals are the polls that have not been looked at yet.
-	arrivals []*Request
+	// newPolls have not been looked at yet.
+	newPolls []*Request
 
 	// riders are the reads that the next entry will confirm, and receipts the relay batches that are
 	// applied and not yet answered.
 	riders, receipts []*Request
 
-	// abroad are the steps whose replies are held back.
-	abroad  *lot
-	sluice  sluice
-	courier *courier
-	turns   *turns
-}
-
-// batch is the requests of one entry, in the entry's order.
-type batch struct {
-	entry                    *viewpb.Entry // until it has an index
-	index                    uint64
-	child                    uint32   // the new half, if the entry is a split
-	cut                      *Request // the order, if it is a backup's cut
-	relayed, commands, polls []*Request
-	riders                   []*Request
-	proposedAt               time.Duration
+	// remoteSteps are the steps whose replies are held back.
+	remoteSteps *parkingLot
+	ration      deadlineRation
+	courier     *courier
+	turns       *turns
 }
 
 func newLeader(p *Partition) *leader {
 	return &leader{
-		Partition: p, queue: queue{lines: map[lineName]*line{}}, polls: newLot(), abroad: newLot(), served: map[uint64]bool{},
+		Partition: p, queue: queue{lines: map[lineName]*line{}}, polls: newParkingLot(), remoteSteps: newParkingLot(), served: map[uint64]bool{},
 		courier: newCourier(p), turns: newTurns(p),
 	}
 }
@@ -93,7 +81,7 @@ func (l *leader) enqueue(r *Request) {
 	r.queuedAt = l.host.Mono()
 	l.queue.add(r)
 	l.turns.queued(r.command)
-	l.welcome(r)
+	l.releaseArrived(r)
 }
 
 // propose makes the entries whose time has come, and says how long the next can wait.
@@ -108,7 +96,7 @@ func (l *leader) propose() time.Duration {
 			}
 		}
 		b := l.next
-		index, err := l.log(b)
+		index, err := l.proposeBatch(b)
 		if errors.Is(err, replica.ErrBusy) {
 			break // It stays first, or small entries could keep out a large one for ever.
 		}
@@ -124,7 +112,7 @@ func (l *leader) propose() time.Duration {
 	return replica.TickInterval
 }
 
-func (l *leader) log(b *batch) (index uint64, err error) {
+func (l *leader) proposeBatch(b *batch) (index uint64, err error) {
 	if b.child != 0 {
 		return l.ProposeFork(b.child, api.Encode(b.entry))
 	}
@@ -134,98 +122,12 @@ func (l *leader) log(b *batch) (index uint64, err error) {
 	return l.Propose(api.Encode(b.entry))
 }
 
-// gather makes the next entry, or says how long that can wait.
-func (l *leader) gather() (*batch, time.Duration) {
-	if l.cut != nil {
-		return l.cutEntry(), 0
-	}
-	if wait := max(l.proposedAt+l.pace(), l.pausedUntil) - l.host.Mono(); wait > 0 {
-		return nil, wait
-	}
-	if b := l.splitEntry(); b != nil {
-		return b, 0
-	}
-	entry := &viewpb.Entry{Config: l.newConfig(), DeadlineRows: l.sluice.ration()}
-	b := &batch{entry: entry, proposedAt: l.host.Mono()}
-	fed := l.takeQueued(b, entry)
-	l.takePolls(b, entry, fed)
-	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
-		if len(l.inFlight) > 0 {
-			return nil, replica.TickInterval
-		}
-		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil {
-			return nil, wait
-		}
-	}
-	entry.Delivered = l.courier.takeDelivered()
-	b.riders, l.riders = l.riders, nil
-	return b, 0
-}
-
-// pace is how long after the last entry the next may be made.
-func (l *leader) pace() time.Duration {
-	switch {
-	case l.queue.fillsEntry():
-		return 0
-	case len(l.inFlight) > 0:
-		return gatherTime
-	}
-	return min(time.Duration(l.lastSize)*gatherPerRequest, gatherTime)
-}
-
-// takeQueued fills an entry from the queue, and returns the topics that it will feed.
-func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
-	var crews []state.Topic
-	for _, r := range l.queue.take() {
-		if r.relayed {
-			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
-			continue
-		}
-		b.commands, entry.Commands = append(b.commands, r), append(entry.Commands, r.body)
-		if l.polls.len() == 0 {
-			continue
-		}
-		fed = view.Feeds(fed, r.command)
-		if view.CountsCrew(r.command) {
-			crews = append(crews, state.WorkTopic(r.command.Namespace))
-		}
-	}
-	entry.Claiming = l.claiming(crews)
-	return fed
-}
-
-// newConfig is what the layout says about this partition, if the views don't know that yet.
-func (l *leader) newConfig() *viewpb.Config {
-	known := l.views.Config()
-	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
-		return nil
-	}
-	config := &viewpb.Config{
-		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
-	}
-	if known.LayoutVersion == 0 {
-		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))
-	}
-	return config
-}
-
-// untilDue is how long the partition can do without an entry, if no request comes.
-func (l *leader) untilDue() time.Duration {
-	deadline, chore := l.views.NextDue()
-	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
-	wait := due.Sub(time.UnixMicro(l.Now().Time))
-	if len(l.courier.delivered) > 0 {
-		wait = min(wait, l.proposedAt+housekeepingDelay-l.host.Mono())
-	}
-	return wait
-}
-
 // patience is how long all that waits at the leader can do without another look.
 func (l *leader) patience(now time.Duration) time.Duration {
 	if len(l.turns.wanted) > 0 || l.courier.isCarrying() {
 		return replica.TickInterval
 	}
-	return min(l.polls.patience(now), l.abroad.patience(now))
+	return min(l.polls.patience(now), l.remoteSteps.patience(now))
 }
 
 // turnAway refuses an entry that was not logged, as happens while leadership is being handed over.
@@ -248,7 +150,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		b = l.inFlight[0]
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
 		now := l.host.Mono()
-		l.sluice.observe(b.proposedAt, now, applied.Behind)
+		l.ration.observe(b.proposedAt, now, applied.Behind)
 		l.work.Commits.Add(now - b.proposedAt)
 	}
 	l.work.add(applied)
@@ -274,13 +176,13 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		}
 		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Polls[i]), Index: index})
 		// It may have left work for the next in line.
-		l.stir(r.topic)
+		l.markPromising(r.topic)
 		if l.polls.has(r.topic) {
-			l.served[r.sum] = true
+			l.served[r.bodyHash] = true
 		}
 	}
 	for _, topic := range applied.Woken {
-		l.stir(topic)
+		l.markPromising(topic)
 		l.releaseWoken(topic)
 		l.courier.unread = l.courier.unread || topic == relay.Sent
 	}

@@ -14,15 +14,15 @@ const (
 	gatherPerRequest = 200 * time.Microsecond
 	gatherTime       = 3 * time.Millisecond
 
-	// An entry handles between these many deadlines, if so many are due. See sluice.
+	// An entry handles between these many deadlines, if so many are due. See deadlineRation.
 	minDeadlines = 8
 	maxDeadlines = 2 * entryRequests
 	// A wave of deadlines may make entries take waveSlowdown times as long as usual, or quickEntry.
 	waveSlowdown = 2
 	quickEntry   = 4 * time.Millisecond
-	// sluiceResponse is how soon the ration follows. What a deadline costs shows only after its run's
+	// rationResponse is how soon the ration follows. What a deadline costs shows only after its run's
 	// outside calls, so a quicker response would overshoot.
-	sluiceResponse = 250 * time.Millisecond
+	rationResponse = 250 * time.Millisecond
 	// These are how soon a change in the time of entries counts as usual.
 	learnUsual       = time.Second
 	learnUsualInWave = time.Minute
@@ -48,8 +48,8 @@ const (
 	otherWorkPerSlice = 3
 	// busyLeader is how long after an entry a leader rests between the slices of a page.
 	busyLeader = 4 * gatherTime
-	// drafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
-	drafts = 16
+	// maxDrafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
+	maxDrafts = 16
 
 	// followerPatience is how long a follower tries to reach a stale read's index before it passes
 	// the read on to the leader.
@@ -64,9 +64,9 @@ const (
 	// receiptDelay is how long a busy leader gathers its answers to relay batches.
 	receiptDelay = 20 * time.Millisecond
 
-	// abroadPatience is how long a step's reply waits for the outcome from another partition. Until then
+	// remoteStepPatience is how long a step's reply waits for the outcome from another partition. Until then
 	// the partition must keep all later replies to the same session.
-	abroadPatience = 250 * time.Millisecond
+	remoteStepPatience = 250 * time.Millisecond
 
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second

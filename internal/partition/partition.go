@@ -13,7 +13,6 @@ import (
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
 )
 
 // Host is all that a partition knows of the world besides its disk.
@@ -36,7 +35,7 @@ type Partition struct {
 
 	reads  reads
 	leader *leader // nil on a follower
-	out    outbox
+	out    answers
 
 	store    *store.Store
 	commands uint64
@@ -48,7 +47,7 @@ type Partition struct {
 
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
-	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newLot(), browsing: newLot()}, out: outbox{partition: cfg.Group}}
+	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newParkingLot(), browsing: newParkingLot()}, out: answers{partition: cfg.Group}}
 	cfg.Placement = placement(layout.Partition(p.id))
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
@@ -85,8 +84,8 @@ func (p *Partition) Submit(r *Request) {
 		p.refuse(r, r.refusal)
 	case r.query != nil:
 		p.reads.arrived = append(p.reads.arrived, r)
-	case r.command == nil && !r.relayed && r.cut == nil:
-		p.eachLot(func(l *lot) { l.withdraw(r.caller, r.tag) })
+	case r.command == nil && !r.isRelay && r.cut == nil:
+		p.eachParkingLot(func(l *parkingLot) { l.withdraw(r.caller, r.tag) })
 	case p.leader == nil:
 		p.refuse(r, errNotLeader)
 	case r.cut != nil:
@@ -100,17 +99,17 @@ func (p *Partition) Submit(r *Request) {
 
 // Forget drops the parked requests of a caller that has gone.
 func (p *Partition) Forget(caller Caller) {
-	p.eachLot(func(l *lot) {
+	p.eachParkingLot(func(l *parkingLot) {
 		l.takeAny(func(r *Request) bool { return r.caller == caller })
 	})
 }
 
-func (p *Partition) eachLot(do func(*lot)) {
+func (p *Partition) eachParkingLot(do func(*parkingLot)) {
 	do(p.reads.parked)
 	do(p.reads.browsing)
 	if p.leader != nil {
 		do(p.leader.polls)
-		do(p.leader.abroad)
+		do(p.leader.remoteSteps)
 	}
 }
 
@@ -161,62 +160,4 @@ func (p *Partition) serve() (wait time.Duration) {
 	p.leader.courier.carry()
 	wait, now := p.leader.propose(), p.host.Mono()
 	return min(wait, p.reads.patience(now), p.leader.patience(now))
-}
-
-func (p *Partition) refuse(r *Request, err *api.Error) {
-	p.out.add(r, &api.Answer{Reply: err.Encoded()})
-}
-
-var (
-	errNotLeader  = api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica does not lead its partition")
-	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
-)
-
-func errTooNew(needed, clusters uint32) *api.Error {
-	if needed <= clusters {
-		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the partition is about to be raised to format %d, which the command needs", needed)
-	}
-	return api.Errorf(api.Code_CODE_INVALID, "the command uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", needed, clusters)
-}
-
-// machine is the Partition as its replica sees it.
-type machine Partition
-
-func (m *machine) Load(s *store.Store) {
-	m.store, m.views = s, view.New(s)
-	m.reads.wakeAll()
-}
-
-func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
-	applied, err := m.views.Apply(ViewTime(at, m.Format()), at.Term, data)
-	if err != nil {
-		panic(store.Failure{Err: err})
-	}
-	m.commands += uint64(len(applied.Commands))
-	for _, topic := range applied.Woken {
-		m.reads.woken = m.reads.parked.take(m.reads.woken, topic, every)
-	}
-	if m.leader != nil {
-		m.leader.applied(index, applied)
-	}
-	if applied.Split {
-		(*Partition)(m).afterSplit()
-	}
-}
-
-func (m *machine) Lead(leading bool) {
-	m.leader = nil
-	if leading {
-		m.leader = newLeader((*Partition)(m))
-	}
-	m.host.Leading(leading)
-}
-
-func (m *machine) Leap(times uint64) { m.views.Leap(times * replica.LeapSize) }
-
-// ViewTime is the stamp of an entry as views see it.
-func ViewTime(at replica.Stamp, format uint32) state.Time {
-	return state.Time{
-		Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000, Format: format,
-	}
 }

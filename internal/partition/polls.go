@@ -20,17 +20,17 @@ import (
 // would be wrong, since another copy of the request might still find work.
 
 func (l *leader) submitPoll(r *Request) {
-	if l.polls.len()+len(l.arrivals) >= parkedRequests {
+	if l.polls.len()+len(l.newPolls) >= parkedRequests {
 		l.refuse(r, errOverloaded)
 		return
 	}
 	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
 	r.topic, r.limit = view.Awaits(r.command)
-	r.wants, r.sum = wants(r.command.Effects[0]), xxhash.Sum64(r.body)
-	l.arrivals = append(l.arrivals, r)
+	r.sourceHash, r.bodyHash = sourceHash(r.command.Effects[0]), xxhash.Sum64(r.body)
+	l.newPolls = append(l.newPolls, r)
 }
 
-func wants(effect *api.Effect) uint64 {
+func sourceHash(effect *api.Effect) uint64 {
 	if pop := effect.GetPop(); pop != nil {
 		return xxhash.Sum64String(pop.Route)
 	}
@@ -39,24 +39,24 @@ func wants(effect *api.Effect) uint64 {
 
 // admitPolls parks new polls, and queues those that need not or may not wait any longer.
 func (l *leader) admitPolls() {
-	for _, r := range l.arrivals {
+	for _, r := range l.newPolls {
 		if l.views.Judged(r.command) {
 			l.enqueue(r)
 		} else {
 			l.polls.park(r)
-			l.stir(r.topic)
+			l.markPromising(r.topic)
 		}
 	}
-	l.arrivals = emptied(l.arrivals)
+	l.newPolls = emptied(l.newPolls)
 	now := l.host.Mono()
 	for r := l.polls.overdue(now); r != nil; r = l.polls.overdue(now) {
 		l.enqueue(r)
 	}
 }
 
-func (l *leader) stir(topic state.Topic) {
+func (l *leader) markPromising(topic state.Topic) {
 	if l.polls.has(topic) {
-		l.stirred = append(l.stirred, topic)
+		l.promising = append(l.promising, topic)
 	}
 }
 
@@ -76,32 +76,32 @@ func (l *leader) claiming(topics []state.Topic) (leases []uint64) {
 // takePolls adds to an entry the first polls in each line, until they would take all the work there
 // is. fed has a topic once for each piece of work that the entry will make.
 func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
-	if len(fed)+len(l.stirred) == 0 {
+	if len(fed)+len(l.promising) == 0 {
 		return
 	}
 	coming := map[state.Topic]int{}
 	for _, topic := range fed {
 		coming[topic]++
 	}
-	topics := append(l.stirred, fed...)
+	topics := append(l.promising, fed...)
 	slices.Sort(topics)
-	l.stirred = nil
+	l.promising = nil
 
 	// Hashes can be made to collide, and one namespace's lack of work must not be taken for another's.
 	type supply struct {
-		namespace string
-		wants     uint64
+		namespace  string
+		sourceHash uint64
 	}
 	left, size := map[supply]int{}, 0
 	for _, topic := range slices.Compact(topics) {
 		clear(left)
 		b.polls = l.polls.take(b.polls, topic, func(r *Request) bool {
 			if len(entry.Polls) >= entryRequests || size >= entryBytes {
-				l.stirred = append(l.stirred, topic)
+				l.promising = append(l.promising, topic)
 				return false
 			}
-			if !l.served[r.sum] {
-				from := supply{r.command.Namespace, r.wants}
+			if !l.served[r.bodyHash] {
+				from := supply{r.command.Namespace, r.sourceHash}
 				work, known := left[from]
 				if !known {
 					work = l.views.Work(r.command) + coming[topic]

@@ -24,10 +24,10 @@ type reads struct {
 	// early ones are stale reads of an index that has not been applied here.
 	early  []*Request
 	woken  []*Request
-	parked *lot
+	parked *parkingLot
 
-	// browsing is that line: a lot with one topic.
-	browsing *lot
+	// browsing is that line: a parkingLot with one topic.
+	browsing *parkingLot
 	// slicedAt is when the line was last served, or found empty.
 	slicedAt time.Duration
 	// restUntil is set by a busy leader in the middle of a page. A loop that never sleeps keeps a thread
@@ -134,39 +134,6 @@ func (rs *reads) patience(now time.Duration) time.Duration {
 	return rs.parked.patience(now)
 }
 
-// browse gives the line a slice, if its time has come. It is told how long all other work can wait, and
-// returns that for the line too. While that work is urgent, the line gets only its share of the time.
-func (p *Partition) browse(wait time.Duration) time.Duration {
-	rs, now := &p.reads, p.host.Mono()
-	share := (now - rs.slicedAt) / otherWorkPerSlice
-	if now < rs.restUntil || wait == 0 && share < browseSlice {
-		return min(wait, max(rs.restUntil-now, 0))
-	}
-	defer p.failOnBadRead()
-	end := now + min(max(browseSlice, share), maxBrowseSlice)
-	late := func() bool { return p.host.Mono() >= end }
-	for more := true; more; more = rs.browsing.len() > 0 && !late() {
-		r := rs.browsing.first(0)
-		if !p.mayAnswer(r, r.answeredBefore) {
-			continue
-		}
-		reply, topic, draft := p.views.Browse(r.query, r.draft, late)
-		r.draft = nil
-		if draft == nil || rs.browsing.len() >= drafts && !draft.Empty() {
-			p.answerOrPark(r, reply, topic, now)
-		} else {
-			r.draft, r.answeredBefore = draft, rs.answered
-			rs.browsing.park(r)
-			if p.leader != nil && now-p.leader.proposedAt < busyLeader {
-				rs.restUntil = p.host.Mono() + browseSlice
-			}
-		}
-	}
-	p.out.flush()
-	rs.slicedAt = p.host.Mono()
-	return 0
-}
-
 // mayAnswer turns a query away if the replica cannot serve, or has answered too much since a count.
 func (p *Partition) mayAnswer(r *Request, since int) bool {
 	switch {
@@ -186,7 +153,7 @@ func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic
 		p.reads.parked.park(r)
 		return
 	}
-	reply.Busy = r.busy
+	reply.Busy = r.keyIsBusy
 	encoded := api.Encode(reply)
 	p.out.add(r, &api.Answer{Reply: encoded, Index: p.Applied()})
 	p.reads.answered += len(encoded)

@@ -55,7 +55,7 @@ func (t *turns) join(r *Request) bool {
 		return false
 	}
 	if r.query.Turn == api.Turn_TURN_NOT_YET {
-		r.busy = true
+		r.keyIsBusy = true
 		return false
 	}
 	if lost || len(k.writes) > 0 {

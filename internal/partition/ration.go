@@ -2,7 +2,7 @@ package partition
 
 import "time"
 
-// sluice decides how many deadlines an entry handles. Each makes work that comes back to the partition
+// deadlineRation decides how many deadlines an entry handles. Each makes work that comes back to the partition
 // a little later: a claim and the run's further steps, or a pop and its ack. So a wave of them is kept
 // on the agenda, and let out only as fast as leaves new requests about twice their usual time.
 //
@@ -12,30 +12,30 @@ import "time"
 //
 //   - If entries are slow at the least ration, that is not the wave's doing, and soon counts as usual.
 //   - If a wave goes on for long, then what it costs slowly counts as usual too.
-type sluice struct {
+type deadlineRation struct {
 	// extra is how far the ration is above the least.
 	extra     float64
 	usual, at time.Duration
 }
 
-func (s *sluice) ration() uint32 { return minDeadlines + uint32(s.extra) }
+func (d *deadlineRation) rows() uint32 { return minDeadlines + uint32(d.extra) }
 
 // observe takes in an entry that has just been applied. Each counts for as long as it was the only news.
-func (s *sluice) observe(proposedAt, now time.Duration, behind bool) {
-	took, weight := now-proposedAt, now-max(s.at, proposedAt)
-	s.at = now
+func (d *deadlineRation) observe(proposedAt, now time.Duration, behind bool) {
+	took, weight := now-proposedAt, now-max(d.at, proposedAt)
+	d.at = now
 	share := func(of time.Duration) float64 { return min(float64(weight)/float64(of), 1) }
 
 	learning := learnUsual
-	if behind && s.extra > 0 {
+	if behind && d.extra > 0 {
 		learning = learnUsualInWave
 	}
-	s.usual += time.Duration(float64(took-s.usual) * share(learning))
+	d.usual += time.Duration(float64(took-d.usual) * share(learning))
 
 	change := -share(learnUsual)
 	if behind {
-		goal := max(waveSlowdown*s.usual, quickEntry)
-		change = (1 - float64(took)/float64(goal)) * share(sluiceResponse)
+		goal := max(waveSlowdown*d.usual, quickEntry)
+		change = (1 - float64(took)/float64(goal)) * share(rationResponse)
 	}
-	s.extra = min(max(s.extra+change*(minDeadlines+s.extra), 0), maxDeadlines-minDeadlines)
+	d.extra = min(max(d.extra+change*(minDeadlines+d.extra), 0), maxDeadlines-minDeadlines)
 }

@@ -11,9 +11,9 @@ import (
 	"keelson.dev/keelson/internal/view/state"
 )
 
-// lot parks requests until their topic is woken or their deadline comes. Each topic's line is
+// parkingLot parks requests until their topic is woken or their deadline comes. Each topic's line is
 // first come, first served.
-type lot struct {
+type parkingLot struct {
 	lines      map[state.Topic]*list.List
 	byTag      map[callerTag]*Request
 	byDeadline deadlines
@@ -24,15 +24,15 @@ type callerTag struct {
 	tag    uint64
 }
 
-func newLot() *lot {
-	return &lot{lines: map[state.Topic]*list.List{}, byTag: map[callerTag]*Request{}}
+func newParkingLot() *parkingLot {
+	return &parkingLot{lines: map[state.Topic]*list.List{}, byTag: map[callerTag]*Request{}}
 }
 
-func (l *lot) len() int { return len(l.byDeadline) }
+func (l *parkingLot) len() int { return len(l.byDeadline) }
 
-func (l *lot) has(topic state.Topic) bool { return l.lines[topic] != nil }
+func (l *parkingLot) has(topic state.Topic) bool { return l.lines[topic] != nil }
 
-func (l *lot) park(r *Request) {
+func (l *parkingLot) park(r *Request) {
 	line := l.lines[r.topic]
 	if line == nil {
 		line = list.New()
@@ -43,7 +43,7 @@ func (l *lot) park(r *Request) {
 	heap.Push(&l.byDeadline, r)
 }
 
-func (l *lot) remove(r *Request) {
+func (l *parkingLot) remove(r *Request) {
 	line := l.lines[r.topic]
 	line.Remove(r.inLine)
 	if line.Len() == 0 {
@@ -54,7 +54,7 @@ func (l *lot) remove(r *Request) {
 }
 
 // take moves the requests of a topic that pick chooses to the end of taken.
-func (l *lot) take(taken []*Request, topic state.Topic, pick func(*Request) bool) []*Request {
+func (l *parkingLot) take(taken []*Request, topic state.Topic, pick func(*Request) bool) []*Request {
 	line := l.lines[topic]
 	if line == nil {
 		return taken
@@ -71,14 +71,14 @@ func (l *lot) take(taken []*Request, topic state.Topic, pick func(*Request) bool
 }
 
 // first takes the first request of a topic, which must have one.
-func (l *lot) first(topic state.Topic) *Request {
+func (l *parkingLot) first(topic state.Topic) *Request {
 	r := l.lines[topic].Front().Value.(*Request)
 	l.remove(r)
 	return r
 }
 
 // takeAny is take for all topics.
-func (l *lot) takeAny(pick func(*Request) bool) (taken []*Request) {
+func (l *parkingLot) takeAny(pick func(*Request) bool) (taken []*Request) {
 	for _, r := range slices.Clone(l.byDeadline) {
 		if pick(r) {
 			l.remove(r)
@@ -91,7 +91,7 @@ func (l *lot) takeAny(pick func(*Request) bool) (taken []*Request) {
 func every(*Request) bool { return true }
 
 // overdue takes a request whose deadline has come, or returns nil.
-func (l *lot) overdue(now time.Duration) *Request {
+func (l *parkingLot) overdue(now time.Duration) *Request {
 	if l.len() == 0 || l.byDeadline[0].deadline > now {
 		return nil
 	}
@@ -101,14 +101,14 @@ func (l *lot) overdue(now time.Duration) *Request {
 }
 
 // patience is how long it is until the first deadline. That need not be met to better than a tick.
-func (l *lot) patience(now time.Duration) time.Duration {
+func (l *parkingLot) patience(now time.Duration) time.Duration {
 	if l.len() == 0 {
 		return api.MaxWait
 	}
 	return max(l.byDeadline[0].deadline-now, replica.TickInterval)
 }
 
-func (l *lot) withdraw(caller Caller, tag uint64) {
+func (l *parkingLot) withdraw(caller Caller, tag uint64) {
 	if r := l.byTag[callerTag{caller, tag}]; r != nil {
 		l.remove(r)
 	}

@@ -11,37 +11,37 @@ import (
 // in the queue, its next step is logged behind it.
 //
 // Nothing here is needed for a right answer. After a refusal, after any other news of the run, or
-// after abroadPatience, the reply leaves as it is, and the worker asks the views.
+// after remoteStepPatience, the reply leaves as it is, and the worker asks the views.
 
 // holdBack reports false if the reply should be sent now.
 func (l *leader) holdBack(r *Request, reply []byte, topic state.Topic) bool {
-	if topic == 0 || l.abroad.len() >= parkedRequests {
+	if topic == 0 || l.remoteSteps.len() >= parkedRequests {
 		return false
 	}
-	r.reply, r.topic, r.deadline = reply, topic, l.host.Mono()+abroadPatience
-	l.abroad.park(r)
+	r.reply, r.topic, r.deadline = reply, topic, l.host.Mono()+remoteStepPatience
+	l.remoteSteps.park(r)
 	return true
 }
 
-// welcome answers the steps whose outcomes are in a batch that has just been queued.
-func (l *leader) welcome(batch *Request) {
+// releaseArrived answers the steps whose outcomes are in a batch that has just been queued.
+func (l *leader) releaseArrived(batch *Request) {
 	var room [1]*Request
 	for _, arrival := range batch.arrivals {
-		for _, r := range l.abroad.take(room[:0], arrival.Topic, func(r *Request) bool { return arrival.Concerns(r.command.Step) }) {
+		for _, r := range l.remoteSteps.take(room[:0], arrival.Topic, func(r *Request) bool { return arrival.Concerns(r.command.Step) }) {
 			l.release(r, arrival.Event)
 		}
 	}
 }
 
 func (l *leader) releaseWoken(topic state.Topic) {
-	for _, r := range l.abroad.take(nil, topic, every) {
+	for _, r := range l.remoteSteps.take(nil, topic, every) {
 		l.release(r, nil)
 	}
 }
 
 func (l *leader) releaseOverdue() {
 	now := l.host.Mono()
-	for r := l.abroad.overdue(now); r != nil; r = l.abroad.overdue(now) {
+	for r := l.remoteSteps.overdue(now); r != nil; r = l.remoteSteps.overdue(now) {
 		l.release(r, nil)
 	}
 }

@@ -8,7 +8,7 @@ import (
 // model is a partition whose entries take a fixed time, and more for each deadline. Half of what a
 // deadline costs comes 100 entries later.
 type model struct {
-	sluice
+	deadlineRation
 	now, fixed time.Duration
 	late       [100]int
 	entries    int
@@ -21,7 +21,7 @@ func (m *model) play(span time.Duration, behind bool) (handled int, longest time
 	for end := m.now + span; m.now < end; m.entries++ {
 		var due int
 		if behind {
-			due = int(m.ration())
+			due = int(m.rows())
 		}
 		late := &m.late[m.entries%len(m.late)]
 		took := m.fixed + time.Duration(due+*late)*perDeadline/2
@@ -36,7 +36,7 @@ func TestAWaveGetsAboutHalfOfThePartitionWhateverItsUsualSpeed(t *testing.T) {
 		m := &model{fixed: fixed}
 		for range 2 { // The second wave must not begin at the pace at which the first ended.
 			m.play(10*time.Second, false)
-			first := m.ration()
+			first := m.rows()
 			handled, longest := m.play(10*time.Second, true)
 			if share := float64(handled) * perDeadline.Seconds() / 10; first != minDeadlines || share < 0.4 || longest > 3*fixed {
 				t.Errorf("with entries of %s, a wave began at %d, got a share of %.2f, and made an entry take %s", fixed, first, share, longest)
@@ -50,8 +50,8 @@ func TestAWaveIsNotStarvedByLoadThatComesWithIt(t *testing.T) {
 	m.play(10*time.Second, false)
 	m.fixed = 30 * time.Millisecond
 	m.play(10*time.Second, true)
-	if m.ration() < 4*minDeadlines {
-		t.Fatalf("after 10 s, the ration is %d", m.ration())
+	if m.rows() < 4*minDeadlines {
+		t.Fatalf("after 10 s, the ration is %d", m.rows())
 	}
 }
 

@@ -1,0 +1,55 @@
+package partition
+
+import (
+	"keelson.dev/keelson/api"
+)
+
+// Caller is where calls come from, usually one connection.
+type Caller interface {
+	// Answer gets all of one Advance's answers at once. It must not block or keep the slice.
+	Answer([]*api.Answer)
+}
+
+// answers gathers the answers of one Advance, so that each caller gets them in one write.
+type answers struct {
+	partition uint32
+	callers   []Caller
+	byCaller  map[Caller][]*api.Answer
+}
+
+func (a *answers) add(r *Request, answer *api.Answer) {
+	if a.byCaller == nil {
+		a.byCaller = map[Caller][]*api.Answer{}
+	}
+	answer.Tag, answer.Partition = r.tag, a.partition
+	earlier := a.byCaller[r.caller]
+	if earlier == nil {
+		a.callers = append(a.callers, r.caller)
+	}
+	a.byCaller[r.caller] = append(earlier, answer)
+}
+
+func (a *answers) flush() {
+	for _, caller := range a.callers {
+		caller.Answer(a.byCaller[caller])
+	}
+	clear(a.byCaller)
+	clear(a.callers)
+	a.callers = a.callers[:0]
+}
+
+func (p *Partition) refuse(r *Request, err *api.Error) {
+	p.out.add(r, &api.Answer{Reply: err.Encoded()})
+}
+
+var (
+	errNotLeader  = api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica does not lead its partition")
+	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
+)
+
+func errTooNew(needed, clusters uint32) *api.Error {
+	if needed <= clusters {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the partition is about to be raised to format %d, which the command needs", needed)
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "the command uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", needed, clusters)
+}

@@ -1,0 +1,107 @@
+package partition
+
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// batch is the requests of one entry, in the entry's order.
+type batch struct {
+	entry                    *viewpb.Entry // until it has an index
+	index                    uint64
+	child                    uint32   // the new half, if the entry is a split
+	cut                      *Request // the order, if it is a backup's cut
+	relayed, commands, polls []*Request
+	riders                   []*Request
+	proposedAt               time.Duration
+}
+
+// gather makes the next entry, or says how long that can wait.
+func (l *leader) gather() (*batch, time.Duration) {
+	if l.cut != nil {
+		return l.cutEntry(), 0
+	}
+	if wait := max(l.proposedAt+l.pace(), l.pausedUntil) - l.host.Mono(); wait > 0 {
+		return nil, wait
+	}
+	if b := l.splitEntry(); b != nil {
+		return b, 0
+	}
+	entry := &viewpb.Entry{Config: l.newConfig(), DeadlineRows: l.ration.rows()}
+	b := &batch{entry: entry, proposedAt: l.host.Mono()}
+	fed := l.takeQueued(b, entry)
+	l.takePolls(b, entry, fed)
+	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
+		if len(l.inFlight) > 0 {
+			return nil, replica.TickInterval
+		}
+		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil {
+			return nil, wait
+		}
+	}
+	entry.Delivered = l.courier.takeDelivered()
+	b.riders, l.riders = l.riders, nil
+	return b, 0
+}
+
+// pace is how long after the last entry the next may be made.
+func (l *leader) pace() time.Duration {
+	switch {
+	case l.queue.fillsEntry():
+		return 0
+	case len(l.inFlight) > 0:
+		return gatherTime
+	}
+	return min(time.Duration(l.lastSize)*gatherPerRequest, gatherTime)
+}
+
+// takeQueued fills an entry from the queue, and returns the topics that it will feed.
+func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
+	var crews []state.Topic
+	for _, r := range l.queue.take() {
+		if r.isRelay {
+			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
+			continue
+		}
+		b.commands, entry.Commands = append(b.commands, r), append(entry.Commands, r.body)
+		if l.polls.len() == 0 {
+			continue
+		}
+		fed = view.Feeds(fed, r.command)
+		if view.CountsCrew(r.command) {
+			crews = append(crews, state.WorkTopic(r.command.Namespace))
+		}
+	}
+	entry.Claiming = l.claiming(crews)
+	return fed
+}
+
+// newConfig is what the layout says about this partition, if the views don't know that yet.
+func (l *leader) newConfig() *viewpb.Config {
+	known := l.views.Config()
+	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
+		return nil
+	}
+	config := &viewpb.Config{
+		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
+	}
+	if known.LayoutVersion == 0 {
+		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))
+	}
+	return config
+}
+
+// untilDue is how long the partition can do without an entry, if no request comes.
+func (l *leader) untilDue() time.Duration {
+	deadline, chore := l.views.NextDue()
+	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
+	wait := due.Sub(time.UnixMicro(l.Now().Time))
+	if len(l.courier.delivered) > 0 {
+		wait = min(wait, l.proposedAt+housekeepingDelay-l.host.Mono())
+	}
+	return wait
+}

@@ -1,0 +1,73 @@
+package partition
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/view"
+)
+
+var (
+	commandShape = format.ShapeOf(new(api.Command).ProtoReflect().Descriptor())
+	queryShape   = format.ShapeOf(new(api.Query).ProtoReflect().Descriptor())
+)
+
+// Decode needs no partition, so that connections can do this work beside its loop.
+func Decode(caller Caller, call *api.Call) *Request {
+	r := &Request{caller: caller, tag: call.Tag}
+	switch {
+	case len(call.Command) > api.MaxCommandBytes:
+		r.refusal = api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d",
+			len(call.Command), api.MaxCommandBytes)
+	case len(call.Command) > 0:
+		command := new(api.Command)
+		r.format, r.refusal = decode(call.Command, commandShape, command, call)
+		if r.refusal == nil {
+			r.command, r.body, r.line = command, call.Command, lineOf(command)
+		}
+	case len(call.Query) > 0:
+		query := new(api.Query)
+		_, r.refusal = decode(call.Query, queryShape, query, call)
+		if r.refusal == nil {
+			r.query = query
+		}
+	case len(call.Relay) > 0:
+		r.isRelay, r.body, r.line, r.arrivals = true, call.Relay, runsLine, view.Arrivals(call.Relay)
+	case len(call.Cut) > 0:
+		r.cut = new(api.CutOrder)
+		if err := r.cut.UnmarshalVT(call.Cut); err != nil {
+			r.refusal = api.Errorf(api.Code_CODE_INVALID, "the order cannot be decoded: %v", err)
+		}
+	}
+	return r
+}
+
+// decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
+func decode(data []byte, shape *format.Shape, body interface {
+	proto.Message
+	UnmarshalVTUnsafe([]byte) error
+	Check() *api.Error
+	Permitted(*api.Grant) *api.Error
+	GetNamespace() string
+}, call *api.Call) (needs uint32, refusal *api.Error) {
+	if refusal := api.CheckFields(data, body); refusal != nil {
+		return 0, refusal
+	}
+	if err := body.UnmarshalVTUnsafe(data); err != nil {
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
+	}
+	// A gateway keeps clients from the directory's slot. But a command without a route can be sent to any.
+	if body.GetNamespace() == api.DirectoryNamespace && call.Slot != api.DirectorySlot {
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
+	}
+	if refusal := body.Permitted(call.Grant); refusal != nil {
+		return 0, refusal
+	}
+	needs, err := shape.Needs(data)
+	if err != nil {
+		return 0, api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, "+
+			"so the client may be newer than the cluster: %v", err)
+	}
+	return needs, body.Check()
+}

@@ -1,0 +1,50 @@
+package partition
+
+import (
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// machine is the Partition as its replica sees it.
+type machine Partition
+
+func (m *machine) Load(s *store.Store) {
+	m.store, m.views = s, view.New(s)
+	m.reads.wakeAll()
+}
+
+func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
+	applied, err := m.views.Apply(ViewTime(at, m.Format()), at.Term, data)
+	if err != nil {
+		panic(store.Failure{Err: err})
+	}
+	m.commands += uint64(len(applied.Commands))
+	for _, topic := range applied.Woken {
+		m.reads.woken = m.reads.parked.take(m.reads.woken, topic, every)
+	}
+	if m.leader != nil {
+		m.leader.applied(index, applied)
+	}
+	if applied.Split {
+		(*Partition)(m).afterSplit()
+	}
+}
+
+func (m *machine) Lead(leading bool) {
+	m.leader = nil
+	if leading {
+		m.leader = newLeader((*Partition)(m))
+	}
+	m.host.Leading(leading)
+}
+
+func (m *machine) Leap(times uint64) { m.views.Leap(times * replica.LeapSize) }
+
+// ViewTime is the stamp of an entry as views see it.
+func ViewTime(at replica.Stamp, format uint32) state.Time {
+	return state.Time{
+		Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000, Format: format,
+	}
+}
