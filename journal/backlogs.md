@@ -27,7 +27,7 @@ ration too; each run was loaded twice; and expired leases were not covered. Rati
 one number in the entry, and covers leases, delays and retries. Its price is that later deadlines wait behind a wave
 for as long as it drains, even those of other workflows, and the end of a dead worker's lease.
 
-The ration is not a constant, since a timer's cost depends on its workflow and the machine. `partition.sluice` moves
+The ration is not a constant, since a timer's cost depends on its workflow and the machine. `partition.deadlineRation` moves
 it so that entries take twice their usual time, or 4 ms. Relative to the usual, it leaves a wave about half of the
 partition on a slow disk too.
 

@@ -130,7 +130,7 @@ they made 100,000 writes, 175,000 reads and 92,000 futex calls. Followers' `sysm
 
 | kept | why it was waste |
 |---|---|
-| A read that can wait is confirmed by a busy leader's next entry (`partition/thrift.go`) | 100 readers of streams kept rounds of heartbeats going, which cost about as much as the appends. Such a read now waits for an entry even if it has data |
+| A read that can wait is confirmed by a busy leader's next entry (`partition/piggyback.go`) | 100 readers of streams kept rounds of heartbeats going, which cost about as much as the appends. Such a read now waits for an entry even if it has data |
 | A busy leader answers relay batches every 20 ms | each answer woke a gateway and a loop, only to tidy an outbox |
 | The thread that wrote the log takes the next turn | it woke another, and went to sleep |
 | A busy node naps in the kernel (`collector/vigil.go`), on one more processor | `sysmon` sleeps when all processors are idle, and a system call wakes it to poll every 20 µs. It now backs off to 10 ms. So it also takes that long to free a processor that is held by a system call, as it already did in leaders |

@@ -39,7 +39,7 @@ local step, and each kind of step has the same limit, so it decided the highest 
 
 But the event is final after the second entry: home will record it whatever happens. So the site makes the whole event,
 its time included. Home's leader holds back its reply to the step, and adds the event when the site's batch *arrives*
-(`partition/abroad.go`). That batch is then ahead of the worker's next step in the queue. If a new leader gets them the
+(`partition/remote.go`). That batch is then ahead of the worker's next step in the queue. If a new leader gets them the
 other way round, the step is told that it is too early, changes nothing, and is sent again.
 
 Only events are passed on like this. A batch can come twice, so a refusal in it may be an earlier attempt's, while an
@@ -143,6 +143,6 @@ follow it, but cannot cancel it.
 four stages, with every relay batch delivered twice. `TestRandomRuns` delays, repeats and cuts short the batches, and
 checks that each effect applied exactly if its step was recorded; it has passed 1,000 seeds. Fifteen faults were planted
 in the view, one at a time, and the package's tests caught each. These tests run the machines alone: they kill no process.
-`visit_test.go` does the same for a visit, and `partition/abroad_test.go` covers the early answer. The simulator cuts the power of
+`visit_test.go` does the same for a visit, and `partition/remote_test.go` covers the early answer. The simulator cuts the power of
 either leader at every stage of a relayed, a contested and a visiting step. In 1,000 of its seeds, 175,130 visits were asked for
 and 56,443 steps came too early.

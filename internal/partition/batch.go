@@ -33,9 +33,10 @@ func (l *leader) gather() (*batch, time.Duration) {
 	}
 	entry := &viewpb.Entry{Config: l.newConfig(), DeadlineRows: l.ration.rows()}
 	b := &batch{entry: entry, proposedAt: l.host.Mono()}
-	fed := l.takeQueued(b, entry)
-	l.takePolls(b, entry, fed)
+	fed := l.takeQueued(b)
+	l.takePolls(b, fed)
 	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
+		// An empty entry is made only for what is due, to begin a term, or to bring a new config.
 		if len(l.inFlight) > 0 {
 			return nil, replica.TickInterval
 		}
@@ -60,14 +61,16 @@ func (l *leader) pace() time.Duration {
 }
 
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.
-func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
+func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 	var crews []state.Topic
 	for _, r := range l.queue.take() {
 		if r.isRelay {
-			b.relayed, entry.Relayed = append(b.relayed, r), append(entry.Relayed, r.body)
+			b.relayed = append(b.relayed, r)
+			b.entry.Relayed = append(b.entry.Relayed, r.body)
 			continue
 		}
-		b.commands, entry.Commands = append(b.commands, r), append(entry.Commands, r.body)
+		b.commands = append(b.commands, r)
+		b.entry.Commands = append(b.entry.Commands, r.body)
 		if l.polls.len() == 0 {
 			continue
 		}
@@ -76,7 +79,7 @@ func (l *leader) takeQueued(b *batch, entry *viewpb.Entry) (fed []state.Topic) {
 			crews = append(crews, state.WorkTopic(r.command.Namespace))
 		}
 	}
-	entry.Claiming = l.claiming(crews)
+	b.entry.Claiming = l.claiming(crews)
 	return fed
 }
 

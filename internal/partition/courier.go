@@ -40,7 +40,7 @@ type channel struct {
 	refused   bool
 	// movedAt is when a message last arrived, or was queued behind no other.
 	movedAt time.Duration
-	// round tells the answers to batches from before a restart, whose refusals mean nothing.
+	// round counts restarts. The refusal of a batch from an earlier round means nothing.
 	round int
 }
 
@@ -60,6 +60,7 @@ func (c *courier) takeDelivered() []uint64 {
 	return taken
 }
 
+// carry sends all that the channels have not sent yet, and restarts those that are stuck.
 func (c *courier) carry() {
 	if c.unread {
 		c.deal()
@@ -83,7 +84,7 @@ func (c *courier) isCarrying() bool {
 	return slices.ContainsFunc(c.channels, func(ch *channel) bool { return len(ch.queue) > 0 })
 }
 
-// deal reads on in the outbox.
+// deal reads on in the outbox, and gives each message to its channel.
 func (c *courier) deal() {
 	var rows int
 	c.views.Unsent(c.read, func(message *viewpb.RelayMessage) bool {
@@ -92,16 +93,25 @@ func (c *courier) deal() {
 		if len(ch.queue) == 0 {
 			ch.movedAt = c.host.Mono()
 		}
-		if message.Number > ch.last && !ch.overflowed {
-			ch.overflowed = len(ch.queue) >= channelMessages || ch.bytes >= channelBytes
-			if !ch.overflowed {
-				ch.queue, ch.bytes, ch.last = append(ch.queue, message), ch.bytes+len(message.Body), message.Number
-			}
-		}
+		ch.offer(message)
 		rows++
 		return rows < outboxScan
 	})
 	c.unread = rows == outboxScan
+}
+
+// offer queues a message, unless it has been queued before or there is no room.
+func (ch *channel) offer(message *viewpb.RelayMessage) {
+	if message.Number <= ch.last || ch.overflowed {
+		return
+	}
+	if len(ch.queue) >= channelMessages || ch.bytes >= channelBytes {
+		ch.overflowed = true
+		return
+	}
+	ch.queue = append(ch.queue, message)
+	ch.bytes += len(message.Body)
+	ch.last = message.Number
 }
 
 func (c *courier) channelTo(to *api.Partition) *channel {
@@ -146,13 +156,16 @@ func (c *courier) arrived(ch *channel, through uint64) {
 		c.delivered = append(c.delivered, ch.queue[n].Number)
 		ch.bytes -= len(ch.queue[n].Body)
 	}
-	ch.queue, ch.sent = slices.Delete(ch.queue, 0, n), max(ch.sent-n, 0)
+	ch.queue = slices.Delete(ch.queue, 0, n)
+	ch.sent = max(ch.sent-n, 0)
 	ch.movedAt = c.host.Mono()
 	ch.refused = ch.refused && ch.sent > 0
 	if !ch.refused {
 		ch.restartAt = ch.movedAt + relayTimeout
 	}
 	if ch.overflowed && len(ch.queue) <= channelMessages/2 && ch.bytes <= channelBytes/2 {
-		ch.overflowed, c.read, c.unread = false, min(c.read, ch.last), true
+		// Go back for what was left in the outbox.
+		ch.overflowed = false
+		c.read, c.unread = min(c.read, ch.last), true
 	}
 }

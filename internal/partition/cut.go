@@ -20,7 +20,7 @@ func (l *leader) submitCut(r *Request) {
 	switch order, term := r.cut, l.Now().Term; {
 	case l.lastIndex == 0: // It has no entry to name yet.
 		l.refuse(r, errNotLeader)
-	case order.Backup == 0:
+	case order.Backup == 0: // The first round, which only pauses.
 		l.pausedUntil = l.host.Mono() + min(time.Duration(order.PauseMs)*time.Millisecond, MaxPause)
 		l.out.add(r, &api.Answer{Term: term, Index: l.lastIndex})
 	case order.Term != term || order.Index != l.lastIndex || l.next != nil || l.cut != nil:

@@ -33,7 +33,8 @@ func Decode(caller Caller, call *api.Call) *Request {
 			r.query = query
 		}
 	case len(call.Relay) > 0:
-		r.isRelay, r.body, r.line, r.arrivals = true, call.Relay, runsLine, view.Arrivals(call.Relay)
+		r.isRelay, r.body, r.line = true, call.Relay, runsLine
+		r.arrivals = view.Arrivals(call.Relay)
 	case len(call.Cut) > 0:
 		r.cut = new(api.CutOrder)
 		if err := r.cut.UnmarshalVT(call.Cut); err != nil {
@@ -43,14 +44,16 @@ func Decode(caller Caller, call *api.Call) *Request {
 	return r
 }
 
-// decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
-func decode(data []byte, shape *format.Shape, body interface {
+type commandOrQuery interface {
 	proto.Message
 	UnmarshalVTUnsafe([]byte) error
 	Check() *api.Error
 	Permitted(*api.Grant) *api.Error
 	GetNamespace() string
-}, call *api.Call) (needs uint32, refusal *api.Error) {
+}
+
+// decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
+func decode(data []byte, shape *format.Shape, body commandOrQuery, call *api.Call) (needs uint32, refusal *api.Error) {
 	if refusal := api.CheckFields(data, body); refusal != nil {
 		return 0, refusal
 	}

@@ -32,7 +32,7 @@ type leader struct {
 	proposedAt time.Duration
 	lastSize   int
 
-	// For a backup, it makes no entry before pausedUntil, and then cut's before any other.
+	// For a backup: no entry is made before pausedUntil, except that of cut, which goes ahead of all others.
 	pausedUntil time.Duration
 	cut         *Request
 
@@ -58,8 +58,13 @@ type leader struct {
 
 func newLeader(p *Partition) *leader {
 	return &leader{
-		Partition: p, queue: queue{lines: map[lineName]*line{}}, polls: newParkingLot(), remoteSteps: newParkingLot(), served: map[uint64]bool{},
-		courier: newCourier(p), turns: newTurns(p),
+		Partition:   p,
+		queue:       queue{lines: map[lineName]*line{}},
+		polls:       newParkingLot(),
+		served:      map[uint64]bool{},
+		remoteSteps: newParkingLot(),
+		courier:     newCourier(p),
+		turns:       newTurns(p),
 	}
 }
 
@@ -78,7 +83,7 @@ func (l *leader) submit(r *Request) {
 }
 
 func (l *leader) enqueue(r *Request) {
-	r.queuedAt = l.host.Mono()
+	r.since = l.host.Mono()
 	l.queue.add(r)
 	l.turns.queued(r.command)
 	l.releaseArrived(r)
@@ -105,7 +110,8 @@ func (l *leader) propose() time.Duration {
 			l.turnAway(b, err)
 			break
 		}
-		l.lastIndex, l.proposedAt, l.lastSize = index, l.host.Mono(), len(b.relayed)+len(b.commands)
+		l.lastIndex, l.proposedAt = index, l.host.Mono()
+		l.lastSize = len(b.relayed) + len(b.commands)
 		b.index, b.entry = index, nil
 		l.inFlight = append(l.inFlight, b)
 	}
@@ -170,20 +176,13 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		}
 	}
 	for i, r := range b.polls {
-		if applied.Polls[i] == nil {
-			l.polls.park(r)
-			continue
-		}
-		l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Polls[i]), Index: index})
-		// It may have left work for the next in line.
-		l.markPromising(r.topic)
-		if l.polls.has(r.topic) {
-			l.served[r.bodyHash] = true
-		}
+		l.answerPoll(r, applied.Polls[i], index)
 	}
 	for _, topic := range applied.Woken {
 		l.markPromising(topic)
 		l.releaseWoken(topic)
-		l.courier.unread = l.courier.unread || topic == relay.Sent
+		if topic == relay.Sent {
+			l.courier.unread = true
+		}
 	}
 }

@@ -49,7 +49,8 @@ type rate struct {
 func (r *rate) update(count uint64, now time.Duration) uint64 {
 	if passed := (now - r.at).Seconds(); r.at != 0 && passed > 0 {
 		kept := math.Exp(-passed / rateTime.Seconds())
-		r.sum, r.weight = r.sum*kept+float64(count-r.count)/passed*(1-kept), r.weight*kept+1-kept
+		r.sum = r.sum*kept + float64(count-r.count)/passed*(1-kept)
+		r.weight = r.weight*kept + 1 - kept
 	}
 	r.count, r.at = count, now
 	if r.weight == 0 {
@@ -58,6 +59,7 @@ func (r *rate) update(count uint64, now time.Duration) uint64 {
 	return uint64(math.Round(r.sum / r.weight))
 }
 
+// slotSample is a ring of the slots of recent commands.
 type slotSample struct {
 	slots [sampleSize]uint16
 	seen  uint64

@@ -42,9 +42,13 @@ func (m *machine) Lead(leading bool) {
 
 func (m *machine) Leap(times uint64) { m.views.Leap(times * replica.LeapSize) }
 
-// ViewTime is the stamp of an entry as views see it.
+// ViewTime is the stamp of an entry as views see it, in milliseconds.
 func ViewTime(at replica.Stamp, format uint32) state.Time {
 	return state.Time{
-		Now: at.Time / 1000, Steady: at.Steady / 1000, Lag: (at.Time+at.Lag)/1000 - at.Time/1000, Ceiling: at.Ceiling / 1000, Format: format,
+		Now:     at.Time / 1000,
+		Steady:  at.Steady / 1000,
+		Lag:     (at.Time+at.Lag)/1000 - at.Time/1000,
+		Ceiling: at.Ceiling / 1000,
+		Format:  format,
 	}
 }

@@ -70,8 +70,17 @@ func (l *parkingLot) take(taken []*Request, topic state.Topic, pick func(*Reques
 	return taken
 }
 
-// first takes the first request of a topic, which must have one.
-func (l *parkingLot) first(topic state.Topic) *Request {
+// each shows visit the requests of a topic, and leaves them parked.
+func (l *parkingLot) each(topic state.Topic, visit func(*Request)) {
+	if line := l.lines[topic]; line != nil {
+		for e := line.Front(); e != nil; e = e.Next() {
+			visit(e.Value.(*Request))
+		}
+	}
+}
+
+// takeFirst takes the first request of a topic, which must have one.
+func (l *parkingLot) takeFirst(topic state.Topic) *Request {
 	r := l.lines[topic].Front().Value.(*Request)
 	l.remove(r)
 	return r
@@ -90,8 +99,8 @@ func (l *parkingLot) takeAny(pick func(*Request) bool) (taken []*Request) {
 
 func every(*Request) bool { return true }
 
-// overdue takes a request whose deadline has come, or returns nil.
-func (l *parkingLot) overdue(now time.Duration) *Request {
+// takeOverdue takes a request whose deadline has come, or returns nil.
+func (l *parkingLot) takeOverdue(now time.Duration) *Request {
 	if l.len() == 0 || l.byDeadline[0].deadline > now {
 		return nil
 	}
@@ -114,6 +123,7 @@ func (l *parkingLot) withdraw(caller Caller, tag uint64) {
 	}
 }
 
+// deadlines is a heap, with the earliest on top.
 type deadlines []*Request
 
 func (d deadlines) Len() int           { return len(d) }

@@ -1,9 +1,3 @@
-// Package partition joins a replica to the views, and does a leader's duties: it batches commands
-// into entries, answers reads, parks what must wait, and carries messages to other partitions.
-//
-// Like the replica it is single-threaded and has no goroutine, clock or socket of its own. Its owner
-// makes any number of calls, then calls Advance. All that it holds beyond the views is soft: when
-// leadership ends it is dropped, and callers send their requests again to the next leader.
 package partition
 
 import (
@@ -47,7 +41,11 @@ type Partition struct {
 
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
-	p := &Partition{id: cfg.Group, host: host, layout: layout, reads: reads{parked: newParkingLot(), browsing: newParkingLot()}, out: answers{partition: cfg.Group}}
+	p := &Partition{
+		id: cfg.Group, host: host, layout: layout,
+		reads: reads{parked: newParkingLot(), browsing: newParkingLot()},
+		out:   answers{partition: cfg.Group},
+	}
 	cfg.Placement = placement(layout.Partition(p.id))
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
@@ -84,7 +82,7 @@ func (p *Partition) Submit(r *Request) {
 		p.refuse(r, r.refusal)
 	case r.query != nil:
 		p.reads.arrived = append(p.reads.arrived, r)
-	case r.command == nil && !r.isRelay && r.cut == nil:
+	case r.command == nil && !r.isRelay && r.cut == nil: // an empty call withdraws the one with its tag
 		p.eachParkingLot(func(l *parkingLot) { l.withdraw(r.caller, r.tag) })
 	case p.leader == nil:
 		p.refuse(r, errNotLeader)
@@ -128,7 +126,8 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 		p.slotEnd = end
 		p.expectSplit()
 	}
-	if p.Pending() || p.Applied() != applied || p.leader != leader || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
+	changed := p.Applied() != applied || p.leader != leader
+	if p.Pending() || changed || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
 		wait = 0
 	}
 	if err == nil && p.reads.browsing.len() > 0 {
@@ -144,6 +143,7 @@ func (p *Partition) failOnBadRead() {
 	}
 }
 
+// serve answers what can be answered, and has a leader make its next entries.
 func (p *Partition) serve() (wait time.Duration) {
 	defer p.failOnBadRead()
 	p.answerReads()

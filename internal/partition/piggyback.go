@@ -15,14 +15,15 @@ func (l *leader) takeRider(r *Request) bool {
 	return rides
 }
 
-// holdReceipt answers a relay batch. A refusal leaves at once, since it stops the channel. A
-// success only lets the sender tidy its outbox.
+// holdReceipt answers a relay batch. A refusal leaves at once, since it stops the sender's channel. A
+// success, the receipt, only lets the sender tidy its outbox, and can wait for others.
 func (l *leader) holdReceipt(r *Request, reply []byte) {
 	if len(reply) > 0 {
 		l.out.add(r, &api.Answer{Reply: reply, Index: l.Applied()})
 		return
 	}
-	r.body, r.arrivals, r.deadline = nil, nil, l.host.Mono()+receiptDelay
+	r.body, r.arrivals = nil, nil
+	r.deadline = l.host.Mono() + receiptDelay
 	l.receipts = append(l.receipts, r)
 }
 

@@ -8,7 +8,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // A poll is a pop or a claim that can wait. It stays out of the log until there seems to be work for
@@ -49,7 +48,7 @@ func (l *leader) admitPolls() {
 	}
 	l.newPolls = emptied(l.newPolls)
 	now := l.host.Mono()
-	for r := l.polls.overdue(now); r != nil; r = l.polls.overdue(now) {
+	for r := l.polls.takeOverdue(now); r != nil; r = l.polls.takeOverdue(now) {
 		l.enqueue(r)
 	}
 }
@@ -64,9 +63,8 @@ func (l *leader) markPromising(topic state.Topic) {
 func (l *leader) claiming(topics []state.Topic) (leases []uint64) {
 	slices.Sort(topics)
 	for _, topic := range slices.Compact(topics) {
-		l.polls.take(nil, topic, func(r *Request) bool {
+		l.polls.each(topic, func(r *Request) {
 			leases = append(leases, r.command.Effects[0].GetClaim().GetLease())
-			return false
 		})
 	}
 	slices.Sort(leases)
@@ -75,7 +73,7 @@ func (l *leader) claiming(topics []state.Topic) (leases []uint64) {
 
 // takePolls adds to an entry the first polls in each line, until they would take all the work there
 // is. fed has a topic once for each piece of work that the entry will make.
-func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
+func (l *leader) takePolls(b *batch, fed []state.Topic) {
 	if len(fed)+len(l.promising) == 0 {
 		return
 	}
@@ -92,11 +90,12 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 		namespace  string
 		sourceHash uint64
 	}
-	left, size := map[supply]int{}, 0
+	left := map[supply]int{} // the work that the polls taken so far would not use up
+	size := 0
 	for _, topic := range slices.Compact(topics) {
 		clear(left)
 		b.polls = l.polls.take(b.polls, topic, func(r *Request) bool {
-			if len(entry.Polls) >= entryRequests || size >= entryBytes {
+			if len(b.entry.Polls) >= entryRequests || size >= entryBytes {
 				l.promising = append(l.promising, topic)
 				return false
 			}
@@ -111,9 +110,23 @@ func (l *leader) takePolls(b *batch, entry *viewpb.Entry, fed []state.Topic) {
 					return false
 				}
 			}
-			entry.Polls, size = append(entry.Polls, r.body), size+len(r.body)
+			b.entry.Polls = append(b.entry.Polls, r.body)
+			size += len(r.body)
 			return true
 		})
 	}
 	clear(l.served)
+}
+
+// answerPoll is for a poll whose entry has been applied. Without a reply, it has found nothing.
+func (l *leader) answerPoll(r *Request, reply []byte, index uint64) {
+	if reply == nil {
+		l.polls.park(r)
+		return
+	}
+	l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, reply), Index: index})
+	l.markPromising(r.topic) // It may have left work for the next in line.
+	if l.polls.has(r.topic) {
+		l.served[r.bodyHash] = true
+	}
 }

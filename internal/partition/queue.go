@@ -59,7 +59,7 @@ func lineOf(cmd *api.Command) lineName {
 func (q *queue) hasRoom(name lineName, now time.Duration) bool {
 	l := q.lines[name]
 	switch {
-	case l != nil && now-l.requests[0].queuedAt > queueDelay:
+	case l != nil && now-l.requests[0].since > queueDelay:
 		return false
 	case name == renewalsLine:
 		return q.len < queuedRequests+entryRequests && q.bytes < queuedBytes+2*api.MaxCommandBytes
@@ -75,12 +75,15 @@ func (q *queue) add(r *Request) {
 	l := q.lines[r.line]
 	if l == nil {
 		l = &line{name: r.line}
-		q.lines[r.line], q.order = l, append(q.order, l)
+		q.lines[r.line] = l
+		q.order = append(q.order, l)
 	}
 	q.added++
 	r.number = q.added
-	l.requests, l.bytes = append(l.requests, r), l.bytes+len(r.body)
-	q.len, q.bytes = q.len+1, q.bytes+len(r.body)
+	l.requests = append(l.requests, r)
+	l.bytes += len(r.body)
+	q.len++
+	q.bytes += len(r.body)
 }
 
 func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= entryBytes }
@@ -90,16 +93,11 @@ func (q *queue) take() []*Request {
 	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
 	hasRoom := func() bool { return len(taken) < cap(taken) && size < entryBytes }
 	for hasRoom() {
-		l, turn := q.order[0], 1
-		if !q.fillsEntry() {
-			turn = len(l.requests)
-		} else if l.name == runsLine || l.name == renewalsLine {
-			turn = runsWeight * max(len(q.lines)-1, 1)
-		}
-		for ; turn > 0 && len(l.requests) > 0 && hasRoom(); turn-- {
-			r := l.requests[0]
-			l.requests[0], l.requests, l.bytes = nil, l.requests[1:], l.bytes-len(r.body)
-			taken, size = append(taken, r), size+len(r.body)
+		l := q.order[0]
+		for n := q.share(l); n > 0 && len(l.requests) > 0 && hasRoom(); n-- {
+			r := l.pop()
+			taken = append(taken, r)
+			size += len(r.body)
 		}
 		q.order = q.order[1:]
 		if len(l.requests) > 0 {
@@ -108,7 +106,27 @@ func (q *queue) take() []*Request {
 			delete(q.lines, l.name)
 		}
 	}
-	q.len, q.bytes = q.len-len(taken), q.bytes-size
+	q.len -= len(taken)
+	q.bytes -= size
 	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.number, b.number) })
 	return taken
+}
+
+// share is how many requests a line may put into an entry before the next line has its turn.
+func (q *queue) share(l *line) int {
+	switch {
+	case !q.fillsEntry():
+		return len(l.requests)
+	case l.name == runsLine || l.name == renewalsLine:
+		return runsWeight * max(len(q.lines)-1, 1)
+	}
+	return 1
+}
+
+func (l *line) pop() *Request {
+	r := l.requests[0]
+	l.requests[0] = nil
+	l.requests = l.requests[1:]
+	l.bytes -= len(r.body)
+	return r
 }

@@ -14,13 +14,15 @@ import "time"
 //   - If a wave goes on for long, then what it costs slowly counts as usual too.
 type deadlineRation struct {
 	// extra is how far the ration is above the least.
-	extra     float64
-	usual, at time.Duration
+	extra float64
+	usual time.Duration // what an entry takes
+	at    time.Duration // when the last was applied
 }
 
 func (d *deadlineRation) rows() uint32 { return minDeadlines + uint32(d.extra) }
 
-// observe takes in an entry that has just been applied. Each counts for as long as it was the only news.
+// observe takes in an entry that has just been applied, and whether it left deadlines over. Entries
+// overlap, so each is weighted by the time since it was proposed or the last was applied, whichever is less.
 func (d *deadlineRation) observe(proposedAt, now time.Duration, behind bool) {
 	took, weight := now-proposedAt, now-max(d.at, proposedAt)
 	d.at = now

@@ -14,9 +14,8 @@ import (
 // enough for its consistency. If the views then have nothing for it yet, it is parked; since the
 // state only gets newer, it may be answered whenever it is woken.
 //
-// A query for one row is answered at once, since a step may be waiting for it. One for many rows could
-// hold up every write for tens of milliseconds. So those stand in line, and between two looks at all
-// its other work the loop gives them one short slice of time. Whoever is not done by then goes to the back.
+// A query for one row is answered at once, since a step may be waiting for it. One for many rows
+// stands in line (browse.go).
 type reads struct {
 	arrived []*Request
 	// confirming counts those that wait for a majority to confirm the leader.
@@ -37,11 +36,12 @@ type reads struct {
 	answered int
 }
 
+// admitReads sends each new query the way that its consistency calls for.
 func (p *Partition) admitReads() {
 	rs, now := &p.reads, p.host.Mono()
 	var linearizable []*Request
 	for _, r := range rs.arrived {
-		r.deadline = now
+		r.since = now
 		if p.leader != nil {
 			p.leader.turns.end(r.query.Namespace, r.query.EndsTurn)
 		}
@@ -56,10 +56,12 @@ func (p *Partition) admitReads() {
 		case p.leader == nil:
 			p.refuse(r, errNotLeader)
 		case r.query.Turn != api.Turn_TURN_UNSPECIFIED && p.leader.turns.join(r):
+			// It is answered in its turn.
 		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied():
 			// A leader that is behind its caller may have been deposed, and must find out.
 			rs.admit(r)
 		case p.leader.takeRider(r):
+			// The next entry confirms the leader for it.
 		default:
 			linearizable = append(linearizable, r)
 		}
@@ -70,6 +72,7 @@ func (p *Partition) admitReads() {
 	}
 }
 
+// confirm admits queries once a majority has said that this replica still leads.
 func (p *Partition) confirm(batch []*Request) {
 	p.reads.confirming += len(batch)
 	p.Barrier(func(err error) {
@@ -84,21 +87,22 @@ func (p *Partition) confirm(batch []*Request) {
 	})
 }
 
-// admit moves a query's deadline from its arrival to the end of its wait.
+// admit is for a query for which the state is new enough.
 func (rs *reads) admit(r *Request) {
-	r.deadline += waitOf(r.query.WaitMs)
+	r.deadline = r.since + waitOf(r.query.WaitMs)
 	rs.woken = append(rs.woken, r)
 }
 
 func (rs *reads) wakeAll() { rs.woken = append(rs.woken, rs.parked.takeAny(every)...) }
 
-func (p *Partition) answerReads() {
-	rs, now := &p.reads, p.host.Mono()
+// admitEarly looks again at the stale reads that the state was too old for.
+func (p *Partition) admitEarly(now time.Duration) {
+	rs := &p.reads
 	rs.early = slices.DeleteFunc(rs.early, func(r *Request) bool {
 		switch {
 		case p.Serving() && r.query.MinIndex <= p.Applied():
 			rs.admit(r)
-		case now-r.deadline >= followerPatience:
+		case now-r.since >= followerPatience:
 			p.out.add(r, &api.Answer{Behind: true})
 		default:
 			p.ApplyNow()
@@ -106,19 +110,24 @@ func (p *Partition) answerReads() {
 		}
 		return true
 	})
-	for r := rs.parked.overdue(now); r != nil; r = rs.parked.overdue(now) {
+}
+
+func (p *Partition) answerReads() {
+	rs, now := &p.reads, p.host.Mono()
+	p.admitEarly(now)
+	for r := rs.parked.takeOverdue(now); r != nil; r = rs.parked.takeOverdue(now) {
 		rs.woken = append(rs.woken, r)
 	}
 	if rs.browsing.len() == 0 {
 		rs.slicedAt = now
 	}
-	round := rs.answered
+	answeredBefore := rs.answered
 	for _, r := range rs.woken {
 		switch {
 		case view.Browses(r.query):
-			r.topic, r.answeredBefore = 0, round
+			r.topic, r.answeredBefore = browsingTopic, answeredBefore
 			rs.browsing.park(r)
-		case p.mayAnswer(r, round):
+		case p.mayAnswer(r, answeredBefore):
 			reply, topic := p.views.Query(r.query)
 			p.answerOrPark(r, reply, topic, now)
 		}
@@ -134,12 +143,13 @@ func (rs *reads) patience(now time.Duration) time.Duration {
 	return rs.parked.patience(now)
 }
 
-// mayAnswer turns a query away if the replica cannot serve, or has answered too much since a count.
-func (p *Partition) mayAnswer(r *Request, since int) bool {
+// mayAnswer turns a query away if the replica cannot serve, or if too many bytes have been answered
+// since reads.answered stood at answeredBefore.
+func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 	switch {
 	case !p.Serving():
 		p.out.add(r, &api.Answer{Behind: true})
-	case p.reads.answered-since >= readBytesPerRound:
+	case p.reads.answered-answeredBefore >= readBytesPerRound:
 		p.refuse(r, errOverloaded)
 	default:
 		return true

@@ -34,7 +34,8 @@ type Request struct {
 	arrivals []view.Arrival
 	reply    []byte
 
-	queuedAt, deadline time.Duration
+	// since is when a command was queued, or a query arrived. deadline ends its time in a parkingLot.
+	since, deadline time.Duration
 	// Where it stands in the queue.
 	line   lineName
 	number uint64

@@ -39,10 +39,12 @@ func (p *Partition) owedSplit() *viewpb.Split {
 	if end == 0 {
 		return nil
 	}
-	for owner := p.layout.Owner(end - 1); owner != nil && owner.Parent != 0 && owner.Id != p.id; owner = p.layout.Partition(owner.Parent) {
+	owner := p.layout.Owner(end - 1)
+	for owner != nil && owner.Parent != 0 && owner.Id != p.id {
 		if owner.Parent == p.id {
 			return &viewpb.Split{Partition: owner.Id, Slot: owner.Slot, SlotEnd: end}
 		}
+		owner = p.layout.Partition(owner.Parent)
 	}
 	return nil
 }

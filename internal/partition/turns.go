@@ -21,7 +21,7 @@ type turns struct {
 	wanted []*busyKey
 	held   map[uint64]*busyKey
 
-	last    uint64
+	last    uint64 // the number of the latest turn
 	sweptAt time.Duration
 }
 
@@ -44,7 +44,8 @@ func newTurns(p *Partition) *turns {
 
 // join puts a reader in line, and reports false if it should simply be answered.
 func (t *turns) join(r *Request) bool {
-	name, lost := keyName{r.query.Namespace, r.query.GetGet().Key}, r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
+	name := keyName{r.query.Namespace, r.query.GetGet().Key}
+	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
 	k := t.busy[name]
 	if k == nil && lost && len(t.busy) < busyKeys {
 		// The names lie in a buffer that should not be kept for long.
@@ -73,24 +74,30 @@ func (t *turns) grant() {
 	now := t.host.Mono()
 	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
 		// One that has waited this long is about to be sent again, and would leave its turn unused.
-		for len(k.line) > 0 && now-k.line[0].deadline >= turnPatience {
+		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
 			t.answerFirst(k, 0)
 		}
 		if len(k.line) > 0 && (k.turn == 0 || now >= k.turnUntil) {
 			t.end(k.namespace, k.turn)
 			t.last++
-			k.turn, k.turnUntil, t.held[t.last] = t.last, now+api.TurnTime, k
+			k.turn, k.turnUntil = t.last, now+api.TurnTime
+			t.held[k.turn] = k
 			t.answerFirst(k, k.turn)
 		}
 		return len(k.line) == 0
 	})
 	if now-t.sweptAt >= time.Second {
-		t.sweptAt = now
-		for name, k := range t.busy {
-			if now >= k.busyUntil && len(k.line) == 0 {
-				t.end(k.namespace, k.turn)
-				delete(t.busy, name)
-			}
+		t.sweep(now)
+	}
+}
+
+// sweep forgets the keys that are busy no longer.
+func (t *turns) sweep(now time.Duration) {
+	t.sweptAt = now
+	for name, k := range t.busy {
+		if now >= k.busyUntil && len(k.line) == 0 {
+			t.end(k.namespace, k.turn)
+			delete(t.busy, name)
 		}
 	}
 }

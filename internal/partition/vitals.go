@@ -54,7 +54,7 @@ func (p *Partition) Backlog() *Backlog {
 	b := &Backlog{Queued: l.queue.len, Parked: l.polls.len() + p.reads.parked.len()}
 	b.Deadlines, b.Chores = p.views.Overdue(state.Deadlines), p.views.Overdue(state.Chores)
 	for _, line := range l.queue.order {
-		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].queuedAt)
+		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].since)
 	}
 	for _, ch := range l.courier.channels {
 		b.Relay += len(ch.queue)
