@@ -42,7 +42,7 @@ func BenchmarkPeak(b *testing.B) {
 	l.run(b, func(n uint64) {
 		l.reserve(n)
 		if n >= bookingsPerWait {
-			l.settle(n - bookingsPerWait)
+			l.awaitCleaning(n - bookingsPerWait)
 		}
 	})
 }
@@ -162,7 +162,7 @@ func (l *load) reserve(n uint64) {
 	}
 }
 
-func (l *load) settle(n uint64) {
+func (l *load) awaitCleaning(n uint64) {
 	l.Delete(l.key(deadlines, n+bookingsPerWait, scramble(n)))
 	for size := 600; size <= 800; size += 100 {
 		l.update(l.key(runs, scramble(n), n), size)
@@ -239,6 +239,6 @@ func (l *load) value(size int) []byte {
 func scramble(n uint64) uint64 { return (n + 1) * 0x9E3779B97F4A7C15 }
 
 func awaitCompactions(s *Store) {
-	for s.disk.guard.awaitCompaction() {
+	for s.disk.scheduler.awaitCompaction() {
 	}
 }

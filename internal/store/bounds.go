@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// bounds are the keys between the leaves of a sorted. Leaf i holds those from bound i-1 up to bound i.
+// bounds are the keys between the leaves of a sortedRows. Leaf i holds those from bound i-1 up to bound i.
 type bounds struct {
 	keys   [][]byte
 	prefix []byte   // of all the keys
@@ -45,11 +45,13 @@ func (b *bounds) insert(at int, key []byte) {
 			b.marks[i] = markOf(other[shared:])
 		}
 	}
-	b.keys, b.marks = slices.Insert(b.keys, at, key), slices.Insert(b.marks, at, markOf(key[len(b.prefix):]))
+	b.keys = slices.Insert(b.keys, at, key)
+	b.marks = slices.Insert(b.marks, at, markOf(key[len(b.prefix):]))
 }
 
 func (b *bounds) remove(at int) {
-	b.keys, b.marks = slices.Delete(b.keys, at, at+1), slices.Delete(b.marks, at, at+1)
+	b.keys = slices.Delete(b.keys, at, at+1)
+	b.marks = slices.Delete(b.marks, at, at+1)
 }
 
 func sharedBytes(a, b []byte) (n int) {

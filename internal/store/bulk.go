@@ -13,8 +13,8 @@ import (
 const (
 	// bulkWriteBytes is the size of a write to a table or a blob file. Pebble's own are of 4 KiB.
 	bulkWriteBytes = 128 << 10
-	// stint is how long a flush or a compaction works before it rests for as long, if it has time to spare.
-	stint = 500 * time.Microsecond
+	// workTime is how long a flush or a compaction works before it rests for as long, if it has time to spare.
+	workTime = 500 * time.Microsecond
 	// There is time to spare while flushes are this far apart, and level 0 is no deeper than this.
 	leisureFlushGap = time.Second
 	leisureDepth    = compactionDepth * 5 / 4
@@ -40,8 +40,8 @@ func newBulkFile(f vfs.File, leisure *atomic.Bool) *bulkFile {
 }
 
 func (f *bulkFile) Write(p []byte) (int, error) {
-	if f.leisure.Load() && time.Since(f.rested) > stint {
-		time.Sleep(stint)
+	if f.leisure.Load() && time.Since(f.rested) > workTime {
+		time.Sleep(workTime)
 		f.rested = time.Now()
 	}
 	return f.buffer.Write(p)

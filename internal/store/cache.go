@@ -40,7 +40,8 @@ func NewRowCache(budget int) *RowCache {
 	c := &RowCache{shards: make([]shard, min(1+budget/(chunksInShard*minChunkBytes), maxShards))}
 	chunkBytes := max(budget/len(c.shards)/chunksInShard, minChunkBytes)
 	for i := range c.shards {
-		c.shards[i].chunkBytes, c.shards[i].chunks = uint64(chunkBytes), make([][]byte, max(budget/len(c.shards)/chunkBytes, 2))
+		c.shards[i].chunkBytes = uint64(chunkBytes)
+		c.shards[i].chunks = make([][]byte, max(budget/len(c.shards)/chunkBytes, 2))
 	}
 	return c
 }
@@ -67,6 +68,7 @@ func (c cacheShare) shard(keyHash uint64) (s *shard, hash uint64) {
 	return &c.shards[uint16(hash>>32)%uint16(len(c.shards))], hash
 }
 
+// get has the results of Store.Get, if known is true.
 func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known bool) {
 	s, hash := c.shard(keyHash)
 	if !s.TryLock() {
@@ -77,17 +79,18 @@ func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known boo
 	if slot == nil {
 		return nil, false, false
 	}
-	age := s.end - *slot&positionMask
-	if age > s.capacity() {
+	position := *slot & positionMask
+	age := s.end - position
+	if age > s.capacity() { // the ring has come round and overwritten it
 		return nil, false, false
 	}
-	r := s.read(*slot & positionMask)
+	r := s.read(position)
 	if r.store != c.store || !bytes.Equal(r.key, key) {
 		return nil, false, false
 	}
 	r.key, r.value = key, bytes.Clone(r.value)
 	if age > s.capacity()/2 && r.size() <= maxReadRow {
-		s.write(slot, hash, r)
+		s.write(slot, hash, r) // a row that is in use moves to the young end
 	}
 	return r.value, r.exists, true
 }
@@ -110,7 +113,7 @@ func (c cacheShare) follow(keyHash uint64, flushed *row) {
 	switch slot := s.find(hash); {
 	case flushed.keep && r.size() <= maxKeptRow:
 		s.write(s.choose(hash), hash, r)
-	case slot == nil:
+	case slot == nil: // it was not cached
 	case r.size() <= maxReadRow:
 		s.write(slot, hash, r)
 	default:
@@ -173,7 +176,8 @@ func (s *shard) choose(hash uint64) *uint64 {
 
 func (s *shard) read(position uint64) record {
 	data := s.at(position)
-	keyEnd, valueLen := recordHeader+int(binary.LittleEndian.Uint16(data[4:])), int(binary.LittleEndian.Uint16(data[6:]))
+	keyEnd := recordHeader + int(binary.LittleEndian.Uint16(data[4:]))
+	valueLen := int(binary.LittleEndian.Uint16(data[6:]))
 	r := record{store: binary.LittleEndian.Uint32(data), key: data[recordHeader:keyEnd], exists: valueLen != absent}
 	if r.exists {
 		r.value = data[keyEnd : keyEnd+valueLen]
@@ -200,6 +204,7 @@ func (s *shard) write(slot *uint64, hash uint64, r record) {
 	s.end += size
 }
 
+// at gives the memory from a position to the end of its chunk, which it allocates when first needed.
 func (s *shard) at(position uint64) []byte {
 	chunk := &s.chunks[position/s.chunkBytes%uint64(len(s.chunks))]
 	size := s.chunkBytes

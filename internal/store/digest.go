@@ -7,15 +7,6 @@ import "github.com/cespare/xxhash/v2"
 // flushed or restarted. It costs nothing to read.
 func (s *Store) Digest() uint64 { return s.digest }
 
-// ContentHash is a hash of every row outside table 0, however it came to be. It reads the whole store.
-func (s *Store) ContentHash() uint64 {
-	var hash uint64
-	for key, value := range s.Scan(tableStart(localTable+1), tableStart(ownTable)) {
-		hash = fold(hash, len(key), newRow(inserted, key, value).body())
-	}
-	return hash
-}
-
 // fold is one-to-one in digest, so two digests that differ go on differing under the same writes.
 //
 // A write is its key's length, and its key and value together. A deletion has a length of 0.

@@ -29,13 +29,14 @@ const flushMarker = "flushes"
 // disk is the Pebble database under a Store. It has no write-ahead log: a flush is one batch, which
 // reaches the manifest in one edit. Only the goroutine that holds the Flush writes to it.
 type disk struct {
-	fs      vfs.FS
-	dir     string
-	guard   *guard
-	lock    *pebble.Lock
-	db      *pebble.DB
-	flushes uint64
-	bytes   atomic.Uint64 // of its files, as of the last flush
+	fs        vfs.FS
+	dir       string
+	guard     *guard
+	scheduler *scheduler
+	lock      *pebble.Lock
+	db        *pebble.DB
+	flushes   uint64
+	bytes     atomic.Uint64 // of its files, as of the last flush
 
 	idleSince time.Time   // the end of the last flush
 	leisure   atomic.Bool // flushes and compactions have time to spare
@@ -46,7 +47,7 @@ type disk struct {
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
-	d := &disk{dir: dir, guard: g, idleSince: time.Now(), repeatable: opts.Repeatable}
+	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.fs = newGuardedFS(fs, g, &d.leisure)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
@@ -65,8 +66,8 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	if err = cmp.Or(g.err(), err, d.findBlobFiles()); err != nil {
 		return nil, 0, errors.Join(err, d.close())
 	}
-	g.Done() // compactions may start
-	d.settle()
+	d.scheduler.Done() // compactions may start
+	d.awaitCleaning()
 	return d, digest, nil
 }
 
@@ -97,6 +98,7 @@ func (d *disk) findBlobFiles() error {
 	return nil
 }
 
+// readStamp sets flushes, and checks it against the marker.
 func (d *disk) readStamp() (digest uint64, err error) {
 	stamp, closer, err := d.db.Get(stampKey)
 	if err == nil {
@@ -113,7 +115,7 @@ func (d *disk) readStamp() (digest uint64, err error) {
 	return digest, err
 }
 
-func (d *disk) mark(dir string) error {
+func (d *disk) writeMarker(dir string) error {
 	marker, _, err := atomicfs.LocateMarker(d.fs, dir, flushMarker)
 	if err != nil {
 		return err
@@ -122,9 +124,10 @@ func (d *disk) mark(dir string) error {
 	return errors.Join(err, marker.RemoveObsolete(), marker.Close(), d.guard.err())
 }
 
+// write makes a flush durable, as one batch.
 func (d *disk) write(f *Flush) error {
 	if !d.repeatable {
-		d.steer()
+		d.paceCompactions()
 		defer func() { d.idleSince = time.Now() }()
 	}
 	if err := d.guard.err(); err != nil {
@@ -156,36 +159,40 @@ func (d *disk) write(f *Flush) error {
 	if err := d.warm(f.parts); err != nil {
 		return err
 	}
-	d.settle()
-	return d.mark(d.dir)
+	d.awaitCleaning()
+	return d.writeMarker(d.dir)
 }
 
+// measure updates bytes, and returns the metrics that it took for that.
 func (d *disk) measure() *pebble.Metrics {
 	m := d.db.Metrics()
 	d.bytes.Store(uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize)
 	return m
 }
 
-// steer sets how the next compactions work, and waits for them if they are far behind.
-func (d *disk) steer() {
+// paceCompactions sets how the next compactions work, and waits for them if they are far behind.
+func (d *disk) paceCompactions() {
 	m := d.measure()
 	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
 	d.leisure.Store(time.Since(d.idleSince) > leisureFlushGap && m.Levels[0].Sublevels <= leisureDepth)
-	for m.Levels[0].Sublevels > maxDepth && d.guard.awaitCompaction() {
+	for m.Levels[0].Sublevels > maxDepth && d.scheduler.awaitCompaction() {
 		m = d.db.Metrics()
 	}
 }
 
 // addRows is given them in order, which spares Pebble from sorting.
 func addRows(b *pebble.Batch, rows []*row) (err error) {
-	for i := 0; i < len(rows) && err == nil; i++ {
-		if r := rows[i]; r.exists() {
+	for _, r := range rows {
+		if r.exists() {
 			err = b.Set(r.key(), r.value(), nil)
 		} else {
 			err = b.Delete(r.key(), nil)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // warm looks up some keys, so that the loop finds their new files open, and their filters and indexes cached.
@@ -202,8 +209,8 @@ func (d *disk) warm(parts []*part) error {
 	return it.Close()
 }
 
-// settle makes a repeatable store wait for Pebble to delete the files that it is done with.
-func (d *disk) settle() {
+// awaitCleaning makes a repeatable store wait for Pebble to delete the files that it is done with.
+func (d *disk) awaitCleaning() {
 	if d.repeatable {
 		d.db.TestOnlyWaitForCleaning()
 	}
@@ -233,5 +240,5 @@ func (d *disk) checkpoint(dir string) error {
 	if err := d.db.Checkpoint(dir); err != nil {
 		return err
 	}
-	return d.mark(dir)
+	return d.writeMarker(dir)
 }

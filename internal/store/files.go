@@ -13,32 +13,32 @@ type files struct {
 	db             *pebble.DB
 	start, end     []byte
 	points, ranges *pebble.Iterator
-	leash          leash
+	budget         scanBudget
 }
 
-// leash ends a scan after some rows, counting the deleted ones that Pebble steps over by itself.
+// scanBudget ends a scan after some rows, counting the deleted ones that Pebble steps over by itself.
 //
-// Pebble shows those only to SkipPoint, and stops among them only at a limit. So the one pulls in the
-// other. No answer depends on whether Pebble notices.
-type leash struct {
+// Pebble shows those only to the SkipPoint callback, and stops among them only at a limit key. So the
+// callback counts them, and zeroes that key in place. No answer depends on whether Pebble notices.
+type scanBudget struct {
 	rows    int // 0 for no end
 	limit   []byte
-	reached []byte // once it is taut: the key after the last row
+	reached []byte // once it is spent: the key after the last row
 }
 
-func (l *leash) step(key []byte) (skip bool) {
-	l.rows--
-	if l.rows == 0 {
-		l.reached = append(bytes.Clone(key), 0)
-		clear(l.limit)
+func (b *scanBudget) step(key []byte) (skip bool) {
+	b.rows--
+	if b.rows == 0 {
+		b.reached = append(bytes.Clone(key), 0)
+		clear(b.limit)
 	}
 	return false
 }
 
 // end is where a scan ends that was to go on to a key.
-func (l *leash) end(to []byte) []byte {
-	if l.reached != nil {
-		return l.reached
+func (b *scanBudget) end(to []byte) []byte {
+	if b.reached != nil {
+		return b.reached
 	}
 	return to
 }
@@ -65,12 +65,14 @@ func (f *files) get(key []byte) ([]byte, bool) {
 
 func (f *files) scan(from, to []byte, visit visitor) bool {
 	if f.ranges == nil {
-		f.ranges = f.open(f.leash.step)
+		f.ranges = f.open(f.budget.step)
 	}
-	it, l := f.ranges, &f.leash
-	l.limit = append(l.limit[:0], to...)
-	// Pebble may return a key past the limit, if it is already there.
-	for at := it.SeekGEWithLimit(from, l.limit); at == pebble.IterValid && bytes.Compare(it.Key(), l.end(to)) < 0; at = it.NextWithLimit(l.limit) {
+	it, b := f.ranges, &f.budget
+	b.limit = append(b.limit[:0], to...)
+	for at := it.SeekGEWithLimit(from, b.limit); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
+		if bytes.Compare(it.Key(), b.end(to)) >= 0 {
+			break // Pebble may return a key past the limit, if it is already there
+		}
 		value, err := it.ValueAndErr()
 		must(err)
 		if !visit(it.Key(), value) {
@@ -89,8 +91,8 @@ func (f *files) steps() int {
 	return f.ranges.Stats().ForwardStepCount[pebble.InternalIterCall]
 }
 
-// surrender appends the iterators to open, for the caller to close. The next read opens new ones.
-func (f *files) surrender(open []*pebble.Iterator) []*pebble.Iterator {
+// takeIterators appends the iterators to open, for the caller to close. The next read opens new ones.
+func (f *files) takeIterators(open []*pebble.Iterator) []*pebble.Iterator {
 	for _, it := range []*pebble.Iterator{f.points, f.ranges} {
 		if it != nil {
 			open = append(open, it)

@@ -51,10 +51,14 @@ func (f *filter) add(key []byte) {
 	}
 }
 
+// follow adds the rows of a flush. A nil filter has nothing to do.
 func (f *filter) follow(rows []*row) {
-	for i := 0; f != nil && i < len(rows); i++ {
-		if rows[i].exists() {
-			f.add(rows[i].key())
+	if f == nil {
+		return
+	}
+	for _, r := range rows {
+		if r.exists() {
+			f.add(r.key())
 		} else {
 			f.deleted++
 		}
@@ -63,62 +67,63 @@ func (f *filter) follow(rows []*row) {
 
 func (f *filter) full() bool { return f.added > keysPerWord*len(f.words) }
 
-// sieve keeps a table supplied with a filter, and belongs to its flushes.
+// filterBuilder keeps a table supplied with a filter, and belongs to its flushes.
 //
 // A filter forgets no key, so it fills up. Then each flush reads some more of the files into a new
 // one, and adds its own rows to both, until the new one can take over.
-type sieve struct {
+type filterBuilder struct {
 	ready, next *filter
 	resume      []byte // next has the keys before this
 	tooMany     bool   // the table has outgrown any filter, and does without
 }
 
-func (s *sieve) follow(db *pebble.DB, p *part) error {
-	s.ready.follow(p.rows)
-	s.next.follow(p.rows)
+func (b *filterBuilder) follow(db *pebble.DB, p *part) error {
+	b.ready.follow(p.rows)
+	b.next.follow(p.rows)
 	switch {
-	case s.tooMany:
-	case s.next != nil:
-		if s.next.full() {
-			s.begin(p.table, s.next.added)
+	case b.tooMany:
+	case b.next != nil:
+		if b.next.full() {
+			b.begin(p.table, b.next.added)
 		}
-	case s.ready == nil:
-		s.begin(p.table, len(p.rows))
-	case s.ready.full():
-		s.begin(p.table, s.ready.added-s.ready.deleted)
+	case b.ready == nil:
+		b.begin(p.table, len(p.rows))
+	case b.ready.full():
+		b.begin(p.table, b.ready.added-b.ready.deleted)
 	}
-	if s.next == nil {
+	if b.next == nil {
 		return nil
 	}
-	return s.readOn(db, p)
+	return b.readOn(db, p)
 }
 
-func (s *sieve) begin(table byte, keys int) {
+func (b *filterBuilder) begin(table byte, keys int) {
 	if keys > maxFilterKeys/2 {
-		*s = sieve{tooMany: true}
+		*b = filterBuilder{tooMany: true}
 		return
 	}
 	room := min(filterGrowth*max(keys, minFilterKeys), maxFilterKeys)
-	s.next, s.resume = &filter{words: make([]atomic.Uint64, room/keysPerWord)}, tableStart(int(table))
+	b.next = &filter{words: make([]atomic.Uint64, room/keysPerWord)}
+	b.resume = tableStart(int(table))
 }
 
 // readOn reads several keys for each that the flush wrote, so that it outruns them.
-func (s *sieve) readOn(db *pebble.DB, p *part) error {
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: s.resume, UpperBound: tableStart(int(p.table) + 1)})
+func (b *filterBuilder) readOn(db *pebble.DB, p *part) error {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: b.resume, UpperBound: tableStart(int(p.table) + 1)})
 	if err != nil {
 		return err
 	}
 	more := it.First()
 	for left := filterGrowth * max(len(p.rows), minFilterKeys); more && left > 0; left-- {
-		s.next.add(it.Key())
+		b.next.add(it.Key())
 		more = it.Next()
 	}
 	if more {
-		s.resume = bytes.Clone(it.Key())
+		b.resume = bytes.Clone(it.Key())
 	}
 	if err := it.Close(); err != nil || more {
 		return err
 	}
-	s.ready, s.next = s.next, nil
+	b.ready, b.next = b.next, nil
 	return nil
 }

@@ -19,11 +19,11 @@ type Flush struct {
 
 // part is one table's share of a flush.
 type part struct {
-	table  byte
-	frozen *hashed // nobody changes it
-	rows   []*row  // those of frozen, once Write has sorted them
-	cached bool
-	sieve  *sieve
+	table   byte
+	frozen  *hashedRows // nobody changes it
+	rows    []*row      // those of frozen, once Write has sorted them
+	cached  bool
+	builder *filterBuilder
 }
 
 // Freeze ends all savepoints and starts a flush of everything written so far, which must
@@ -33,16 +33,17 @@ func (s *Store) Freeze() *Flush {
 		panic("store: Freeze before the last flush has finished")
 	}
 	s.Forget()
-	s.flush, s.dirty = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}, 0
+	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}
+	s.dirty = 0
 	for id, t := range s.tables {
 		if t == nil || t.active.empty() {
 			continue
 		}
-		if t.sieve == nil && t.vainReads >= vainReadsForFilter {
-			t.sieve = new(sieve)
+		if t.builder == nil && t.vainReads >= vainReadsForFilter {
+			t.builder = new(filterBuilder)
 		}
 		t.freeze()
-		s.flush.parts = append(s.flush.parts, &part{table: byte(id), frozen: &t.frozen.hashed, cached: t.cached, sieve: t.sieve})
+		s.flush.parts = append(s.flush.parts, &part{table: byte(id), frozen: &t.frozen.hashedRows, cached: t.cached, builder: t.builder})
 	}
 	return s.flush
 }
@@ -67,11 +68,13 @@ func (f *Flush) write() error {
 		return err
 	}
 	for _, p := range f.parts {
-		for i := 0; p.cached && i < len(p.rows); i++ {
-			f.cache.follow(xxhash.Sum64(p.rows[i].key()), p.rows[i])
+		if p.cached {
+			for _, r := range p.rows {
+				f.cache.follow(xxhash.Sum64(r.key()), r)
+			}
 		}
-		if p.sieve != nil {
-			if err := p.sieve.follow(f.disk.db, p); err != nil {
+		if p.builder != nil {
+			if err := p.builder.follow(f.disk.db, p); err != nil {
 				return err
 			}
 		}
@@ -100,8 +103,8 @@ func (s *Store) Finish(f *Flush) {
 	for _, p := range f.parts {
 		t := s.tables[p.table]
 		t.frozen = new(layer)
-		if p.sieve != nil {
-			t.filter = p.sieve.ready
+		if p.builder != nil {
+			t.filter = p.builder.ready
 		}
 	}
 	s.flush, f.parts = nil, nil

@@ -13,9 +13,9 @@ var seed = maphash.MakeSeed()
 
 func hashOf(key []byte) uint64 { return maphash.Bytes(seed, key) }
 
-// hashed finds rows by key, with linear probing. Unlike a Go map it waits for memory only once before
+// hashedRows finds rows by key, with linear probing. Unlike a Go map it waits for memory only once before
 // it has the row, and one search serves both to read a slot and to write it.
-type hashed struct {
+type hashedRows struct {
 	slots []slot // at most half are in use
 	shift uint8  // leaves of a hash the number of its first slot
 	count int
@@ -26,7 +26,7 @@ type slot struct {
 	row  *row
 }
 
-func (h *hashed) get(hash uint64, key []byte) *row {
+func (h *hashedRows) get(hash uint64, key []byte) *row {
 	if h.count == 0 {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (h *hashed) get(hash uint64, key []byte) *row {
 }
 
 // find returns the key's slot, or the free one that it would take.
-func (h *hashed) find(hash uint64, key []byte) int {
+func (h *hashedRows) find(hash uint64, key []byte) int {
 	for i := int(hash >> h.shift); ; i = (i + 1) & (len(h.slots) - 1) {
 		if s := h.slots[i]; s.row == nil || s.hash == hash && bytes.Equal(s.row.key(), key) {
 			return i
@@ -43,14 +43,14 @@ func (h *hashed) find(hash uint64, key []byte) int {
 }
 
 // reserve is find before a set.
-func (h *hashed) reserve(hash uint64, key []byte) int {
+func (h *hashedRows) reserve(hash uint64, key []byte) int {
 	if 2*h.count >= len(h.slots) {
 		h.grow()
 	}
 	return h.find(hash, key)
 }
 
-func (h *hashed) grow() {
+func (h *hashedRows) grow() {
 	old := h.slots
 	h.slots = make([]slot, max(2*len(old), minSlots))
 	h.shift = uint8(bits.LeadingZeros64(uint64(len(h.slots) - 1)))
@@ -67,7 +67,7 @@ func (h *hashed) grow() {
 }
 
 // set fills a slot, or with nil frees it.
-func (h *hashed) set(i int, hash uint64, r *row) {
+func (h *hashedRows) set(i int, hash uint64, r *row) {
 	switch was := h.slots[i].row; {
 	case r != nil:
 		h.slots[i] = slot{hash, r}
@@ -80,7 +80,7 @@ func (h *hashed) set(i int, hash uint64, r *row) {
 }
 
 // free moves later rows back into the hole, so that no search stops short of them.
-func (h *hashed) free(hole int) {
+func (h *hashedRows) free(hole int) {
 	mask := len(h.slots) - 1
 	for i := (hole + 1) & mask; h.slots[i].row != nil; i = (i + 1) & mask {
 		if first := int(h.slots[i].hash >> h.shift); (i-first)&mask >= (i-hole)&mask {
@@ -92,13 +92,13 @@ func (h *hashed) free(hole int) {
 }
 
 // rows lists them all, in order.
-func (h *hashed) rows() []*row {
+func (h *hashedRows) rows() []*row {
 	rows := h.unordered()
 	sortRows(rows)
 	return rows
 }
 
-func (h *hashed) unordered() []*row {
+func (h *hashedRows) unordered() []*row {
 	rows := make([]*row, 0, h.count)
 	for _, s := range h.slots {
 		if s.row != nil {

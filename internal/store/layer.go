@@ -13,9 +13,9 @@ import (
 // An order that was made ahead of a scan, as for a query, goes with its layer: one look at a table
 // must not make its writes cost more for ever.
 type layer struct {
-	hashed
-	order *sorted // has no deleted rows, so that a scan never steps over them
-	least []byte  // without an order: no row but a deleted one has a lower key
+	hashedRows
+	order *sortedRows // has no deleted rows, so that a scan never steps over them
+	least []byte      // without an order: no row but a deleted one has a lower key
 	// unsorted are the rows that it had when the order was begun, and that are not in it yet.
 	unsorted []*row
 	lasting  bool // later layers keep an order too
@@ -35,7 +35,7 @@ func (l *layer) apply(k kind, key, value []byte) (before, after *row) {
 	i := l.reserve(hash, key)
 	before = l.slots[i].row
 	switch isNew := before != nil && before.kind == inserted; {
-	case k == deleted && isNew:
+	case k == deleted && isNew: // it leaves no trace
 	case k == deleted || before == nil:
 		after = newRow(k, key, value)
 	case isNew:
@@ -53,6 +53,7 @@ func (l *layer) restore(key []byte, r *row) {
 	l.fill(l.reserve(hash, key), hash, key, r)
 }
 
+// fill puts r, which may be nil, in slot i, and keeps the order in step.
 func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 	switch {
 	case l.order == nil:
@@ -67,18 +68,15 @@ func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 	l.set(i, hash, r)
 }
 
-// A visitor is shown rows in order, and returns false to stop. So does a function that takes one,
-// if it was stopped.
-type visitor = func(key, value []byte) bool
-
 // next is the layer that takes this one's place.
 func (l *layer) next() *layer {
 	if !l.lasting {
 		return new(layer)
 	}
-	return &layer{order: new(sorted), lasting: true}
+	return &layer{order: new(sortedRows), lasting: true}
 }
 
+// seek sorts the layer if need be, and finds the place of a key.
 func (l *layer) seek(key []byte) cursor {
 	l.lasting = l.lasting || l.order == nil
 	l.sort(math.MaxInt)
@@ -89,7 +87,8 @@ func (l *layer) seek(key []byte) cursor {
 // sort puts so many rows in order, and reports whether all are. Writes may go on between its calls.
 func (l *layer) sort(rows int) bool {
 	if l.order == nil {
-		l.order, l.least, l.unsorted = new(sorted), nil, l.unordered()
+		l.order, l.least = new(sortedRows), nil
+		l.unsorted = l.unordered()
 	}
 	for ; rows > 0 && len(l.unsorted) > 0; rows-- {
 		r := l.unsorted[0]
@@ -102,56 +101,4 @@ func (l *layer) sort(rows int) bool {
 		l.unsorted = nil
 	}
 	return l.unsorted == nil
-}
-
-// merge puts a layer's rows, from a key on, between those that a scan finds below it.
-type merge struct {
-	layer *layer
-	from  []byte
-	at    cursor // once the scan has come to the layer
-}
-
-// upTo returns the next row. It may return nil instead of one that lies beyond key.
-func (m *merge) upTo(key []byte) *row {
-	if l := m.layer; m.at.in == nil {
-		if l.order == nil && (l.least == nil || bytes.Compare(key, l.least) < 0) {
-			return nil
-		}
-		m.at = l.seek(m.from)
-	}
-	return m.at.row()
-}
-
-// until visits the rows before key.
-func (m *merge) until(key []byte, visit visitor) bool {
-	for r := m.upTo(key); r != nil && bytes.Compare(r.key(), key) < 0; r = m.at.row() {
-		m.at.index++
-		if !visit(r.key(), r.value()) {
-			return false
-		}
-	}
-	return true
-}
-
-// through visits the rows before a row from below, then that row unless the layer replaces it.
-func (m *merge) through(key, value []byte, visit visitor) bool {
-	if !m.until(key, visit) {
-		return false
-	}
-	r := m.upTo(key)
-	return r != nil && bytes.Equal(r.key(), key) || visit(key, value)
-}
-
-func earlier(a, b []byte) []byte {
-	if bytes.Compare(a, b) <= 0 {
-		return a
-	}
-	return b
-}
-
-func later(a, b []byte) []byte {
-	if bytes.Compare(a, b) >= 0 {
-		return a
-	}
-	return b
 }

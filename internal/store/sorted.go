@@ -8,11 +8,12 @@ import (
 
 const (
 	leafRows = 64
-	// A mark is seven bytes of a key, and in its last byte the slot of the key's row.
+	// A mark abbreviates a key to seven bytes, so that most comparisons are of two numbers. In a leaf, its
+	// last byte is the slot of the key's row.
 	slotMask = 0xFF
 )
 
-// sorted is rows in the order of their keys: a list of leaves, found by binary search. Two
+// sortedRows is rows in the order of their keys: a list of leaves, found by binary search. Two
 // levels are enough, because a layer's size is bounded.
 //
 // It stands in for a general B-tree, which spent most of its time waiting for keys that it had to
@@ -20,7 +21,7 @@ const (
 // that the marks cannot tell apart.
 //
 // Any two neighbours were over half a leaf together when one of them last shrank.
-type sorted struct {
+type sortedRows struct {
 	bounds bounds
 	leaves []*leaf
 }
@@ -34,9 +35,9 @@ type leaf struct {
 	slots [leafRows]*row
 }
 
-// cursor is a place in a sorted, until that changes.
+// cursor is a place in a sortedRows, until that changes.
 type cursor struct {
-	in          *sorted
+	in          *sortedRows
 	leaf, index int
 }
 
@@ -57,7 +58,7 @@ func markOf(rest []byte) uint64 {
 func (l *leaf) mark(key []byte) uint64 { return markOf(key[l.shared:]) }
 
 // find returns the key's row, or else nil and the place where it would go.
-func (s *sorted) find(key []byte) (cursor, *row) {
+func (s *sortedRows) find(key []byte) (cursor, *row) {
 	if len(s.leaves) == 0 {
 		return cursor{in: s}, nil
 	}
@@ -100,7 +101,7 @@ func breakTie(marks []uint64, mark uint64, key []byte, keyAt func(int) []byte) (
 }
 
 // put adds a row, in place of any with its key.
-func (s *sorted) put(r *row) {
+func (s *sortedRows) put(r *row) {
 	if len(s.leaves) == 0 {
 		s.leaves = []*leaf{newLeaf()}
 	}
@@ -116,7 +117,7 @@ func (s *sorted) put(r *row) {
 }
 
 // remove takes out a key's row, if it is there.
-func (s *sorted) remove(key []byte) {
+func (s *sortedRows) remove(key []byte) {
 	at, r := s.find(key)
 	if r == nil {
 		return
@@ -151,7 +152,7 @@ func (l *leaf) open(i int, key []byte) {
 }
 
 // split halves a full leaf, unless rows are arriving in order, and would leave every leaf half empty.
-func (s *sorted) split(at cursor) {
+func (s *sortedRows) split(at cursor) {
 	left, right, kept := s.leaves[at.leaf], newLeaf(), leafRows/2
 	if at.index == leafRows && at.leaf == len(s.leaves)-1 {
 		kept = leafRows - 1
@@ -159,16 +160,16 @@ func (s *sorted) split(at cursor) {
 	s.bounds.insert(at.leaf, left.row(kept).key())
 	s.leaves = slices.Insert(s.leaves, at.leaf+1, right)
 	left.moveTo(right, kept)
-	s.remark(at.leaf)
-	s.remark(at.leaf + 1)
+	s.remakeMarks(at.leaf)
+	s.remakeMarks(at.leaf + 1)
 }
 
 // join moves the next leaf's rows into this one.
-func (s *sorted) join(left int) {
+func (s *sortedRows) join(left int) {
 	s.leaves[left+1].moveTo(s.leaves[left], 0)
 	s.bounds.remove(left)
 	s.leaves = slices.Delete(s.leaves, left+1, left+2)
-	s.remark(left)
+	s.remakeMarks(left)
 }
 
 // moveTo appends the rows from an index on to another leaf, whose marks must then be made anew.
@@ -180,8 +181,8 @@ func (l *leaf) moveTo(other *leaf, from int) {
 	l.count = from
 }
 
-// remark makes a leaf's marks for its present bounds.
-func (s *sorted) remark(at int) {
+// remakeMarks makes a leaf's marks for its present bounds.
+func (s *sortedRows) remakeMarks(at int) {
 	l := s.leaves[at]
 	l.shared = 0
 	if at > 0 && at < len(s.bounds.keys) {

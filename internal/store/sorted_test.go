@@ -14,7 +14,7 @@ import (
 func TestSortedAgainstMap(t *testing.T) {
 	parts := []string{"", "\x00", "\x00\x00\x00", "a", "b", "a long shared part", "\xff"}
 	for seed := range uint64(10) {
-		random, s, want := rand.New(rand.NewPCG(seed, 0)), new(sorted), map[string]string{}
+		random, s, want := rand.New(rand.NewPCG(seed, 0)), new(sortedRows), map[string]string{}
 		for step := range 40_000 {
 			var name strings.Builder
 			if seed%2 == 1 && random.IntN(300) > 0 {
@@ -42,7 +42,7 @@ func TestSortedAgainstMap(t *testing.T) {
 	}
 }
 
-func checkSorted(t *testing.T, s *sorted, want []string) {
+func checkSorted(t *testing.T, s *sortedRows, want []string) {
 	t.Helper()
 	var got []string
 	for at := (cursor{in: s}); at.row() != nil; at.index++ {

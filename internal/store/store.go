@@ -1,16 +1,7 @@
-// Package store holds one replica's state: ordered bytes, kept in memory and written back to Pebble.
-//
-// The Raft log is the write-ahead log, so a write need not reach the disk until the next flush,
-// seconds later. By then most rows have been deleted or rewritten, and Pebble never sees them.
-//
-// A key's first byte names its table. Table 0 is for what differs between replicas, and is left out
-// of digests. Table 0xFF is the store's own.
 package store
 
 import (
-	"bytes"
 	"fmt"
-	"iter"
 	"log/slog"
 	"sync"
 
@@ -121,7 +112,8 @@ func (s *Store) read(t *table, key []byte) (value []byte, ok bool) {
 	if value, ok, known := s.cache.get(hash, key); known {
 		return value, ok
 	}
-	if value, ok = t.files.get(key); !ok {
+	value, ok = t.files.get(key)
+	if !ok {
 		t.vainReads++
 	}
 	s.cache.offer(hash, key, value, ok)
@@ -149,7 +141,8 @@ func (s *Store) Delete(key []byte) { s.write(deleted, key, nil) }
 // flushes. It then goes to the row cache as well as to disk.
 func (s *Store) Keep(key []byte) {
 	t := s.table(key)
-	t.active.get(hashOf(key), key).keep, t.cached = true, true
+	t.active.get(hashOf(key), key).keep = true
+	t.cached = true
 }
 
 func (s *Store) write(k kind, key, value []byte) {
@@ -159,7 +152,7 @@ func (s *Store) write(k kind, key, value []byte) {
 	before, after := s.table(key).active.apply(k, key, value)
 	s.dirty += after.size() - before.size()
 	switch {
-	case key[0] == localTable:
+	case key[0] == localTable: // not in the digest
 	case k == deleted:
 		s.digest = fold(s.digest, 0, key)
 	default:
@@ -167,61 +160,6 @@ func (s *Store) write(k kind, key, value []byte) {
 	}
 	if s.saving {
 		s.undos = append(s.undos, undo{before, after})
-	}
-}
-
-// Scan yields the rows in [from, to), in order. The key and value are valid only during the step.
-// The body may Get, but must not write or Scan.
-func (s *Store) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) { s.scan(from, to, tableStart(ownTable), yield) }
-}
-
-// ScanNoFurther is Scan for a range that may have a great many deleted rows behind it. Scan itself
-// looks on to the next row, which spares a later scan a read.
-func (s *Store) ScanNoFurther(from, to []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) { s.scan(from, to, to, yield) }
-}
-
-// ScanSome is ScanNoFurther within one table, but reads at most so many rows of the files, deleted ones
-// included. If that is what ends it, it returns the key to go on from.
-func (s *Store) ScanSome(from, to []byte, rows int, visit func(key, value []byte) bool) (next []byte) {
-	leash, more := &s.table(from).files.leash, true
-	leash.rows = rows
-	defer func() { leash.rows, leash.reached = 0, nil }()
-	s.scan(from, to, to, func(key, value []byte) bool {
-		more = visit(key, value)
-		return more
-	})
-	if !more {
-		return nil
-	}
-	return leash.reached
-}
-
-// SortSome does for so many rows what the first scan of a key's table would do for all that are in
-// memory. It reports whether none are left.
-func (s *Store) SortSome(key []byte, rows int) bool {
-	t := s.table(key)
-	return t.active.sort(rows) && t.frozen.sort(rows)
-}
-
-func (s *Store) scan(from, to, horizon []byte, yield visitor) {
-	if s.scanning {
-		panic("store: Scan during a Scan: collect the keys first")
-	}
-	if bytes.Compare(from, to) >= 0 {
-		return
-	}
-	s.scanning = true
-	defer func() { s.scanning = false }()
-	first := 0
-	if len(from) > 0 {
-		first = int(from[0])
-	}
-	for id := first; id < ownTable && bytes.Compare(tableStart(id), to) < 0; id++ {
-		if !s.table(tableStart(id)).scan(later(from, tableStart(id)), earlier(to, tableStart(id+1)), horizon, yield) {
-			return
-		}
 	}
 }
 
@@ -240,7 +178,7 @@ func (s *Store) closeIterators() {
 	var open []*pebble.Iterator
 	for _, t := range s.tables {
 		if t != nil {
-			open = t.files.surrender(open)
+			open = t.files.takeIterators(open)
 		}
 	}
 	s.closing.Go(func() {

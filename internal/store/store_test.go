@@ -62,7 +62,7 @@ func TestDigestFollowsWritesAndNothingElse(t *testing.T) {
 		busy = open(t, fs, dir)
 	}
 	defer busy.Close()
-	if plain.Digest() != busy.Digest() || plain.ContentHash() != busy.ContentHash() {
+	if plain.Digest() != busy.Digest() || contentHash(plain) != contentHash(busy) {
 		t.Error("the same writes gave different hashes")
 	}
 
@@ -76,7 +76,7 @@ func TestDigestFollowsWritesAndNothingElse(t *testing.T) {
 	for _, write := range writes {
 		s := memory(t)
 		write(s)
-		digests[s.Digest()], hashes[s.ContentHash()] = true, true
+		digests[s.Digest()], hashes[contentHash(s)] = true, true
 	}
 	if len(digests) != len(writes) || len(hashes) != len(writes) {
 		t.Error("different writes gave the same hash")
@@ -189,9 +189,13 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 				continue
 			}
 			value, exists := want[string(key)]
-			if got, ok, known := c.get(hash, key); !known {
+			got, ok, known := c.get(hash, key)
+			if !known {
 				c.offer(hash, key, []byte(value), exists)
-			} else if hits++; ok != exists || string(got) != value {
+				continue
+			}
+			hits++
+			if ok != exists || string(got) != value {
 				t.Fatalf("cached %q = %q, want %q", key, got, value)
 			}
 		}
@@ -350,4 +354,13 @@ func TestValuesThatGoInOrderAreWrittenOnce(t *testing.T) {
 	if kept := m.BlobFiles.LiveCount; kept > life+2*compactionDepth {
 		t.Errorf("%d blob files are kept, and %d are alive", kept, life)
 	}
+}
+
+// contentHash is a hash of every row outside table 0, however it came to be. It reads the whole store.
+func contentHash(s *Store) uint64 {
+	var hash uint64
+	for key, value := range s.Scan(tableStart(localTable+1), tableStart(ownTable)) {
+		hash = fold(hash, len(key), newRow(inserted, key, value).body())
+	}
+	return hash
 }

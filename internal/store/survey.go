@@ -34,7 +34,8 @@ func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil 
 
 // OpenSurvey opens a store or a checkpoint.
 func OpenSurvey(fs vfs.FS, dir string) (*Survey, error) {
-	opts := pebbleOptions(&disk{fs: unlocked{fs}, guard: newGuard(slog.New(slog.DiscardHandler))}, Options{Repeatable: true})
+	g := newGuard(slog.New(slog.DiscardHandler))
+	opts := pebbleOptions(&disk{fs: unlocked{fs}, guard: g, scheduler: newScheduler(g)}, Options{Repeatable: true})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	db, err := pebble.Open(dir, opts)
 	if err != nil {
@@ -69,13 +70,15 @@ func (s *Survey) Digest() (uint64, error) {
 // Rows yields those of [from, to) in order, and in their places an error for any that cannot be read.
 func (s *Survey) Rows(from, to []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		for to := earlier(to, tableStart(ownTable)); from != nil; {
+		to := earlier(to, tableStart(ownTable))
+		for from != nil {
 			last, err := s.scan(from, to, yield)
 			if err == nil {
 				return
 			}
 			from = s.readableAfter(last, to)
-			if !yield(Row{}, fmt.Errorf("the rows after key %x and before %x cannot be read: %w", last, cmp.Or(string(from), string(to)), err)) {
+			err = fmt.Errorf("the rows after key %x and before %x cannot be read: %w", last, cmp.Or(string(from), string(to)), err)
+			if !yield(Row{}, err) {
 				return
 			}
 		}

@@ -20,15 +20,17 @@ func tableStart(id int) []byte { return tableStarts[id : id+1 : id+1] }
 
 // table is all the rows whose keys start with one byte. Tables share nothing in memory, so a busy
 // index stays small, and one table's scans cannot push out another's gaps.
+//
+// Its base is all that lies under the active layer: the frozen layer, over the files.
 type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
 
 	cached bool // the row cache may hold some of its rows
-	// filter has every key in the files, once vainReads have made one worth having. sieve makes it.
+	// filter has every key in the files, once vainReads have made one worth having. builder makes it.
 	filter    *filter
-	sieve     *sieve
+	builder   *filterBuilder
 	vainReads int
 
 	// The state of the one scan in progress, kept here to spare it allocations.
@@ -57,12 +59,12 @@ func (t *table) freeze() {
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
 	m := merge{layer: t.active, from: from}
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
-		m.until(t.files.leash.end(to), visit)
+		m.until(t.files.budget.end(to), visit)
 }
 
-// scanBase visits the rows of the base, which is the frozen layer over the files, except those that
-// the active layer deletes. It jumps over known gaps and notes new ones. It looks past to, as far as
-// the next row or the horizon, because the next scan is likely to end a little later.
+// scanBase visits the rows of the base, except those that the active layer deletes. It jumps over known
+// gaps and notes new ones. It looks past to, as far as the next row or the horizon, because the next
+// scan is likely to end a little later.
 func (t *table) scanBase(from, to, horizon []byte, visit visitor) bool {
 	t.emptySince = append(t.emptySince[:0], from...)
 	found, stopped, walked := false, false, t.walked()
@@ -86,7 +88,7 @@ func (t *table) scanBase(from, to, horizon []byte, visit visitor) bool {
 		if !whole {
 			return !stopped
 		}
-		if reached := t.files.leash.reached; reached != nil {
+		if reached := t.files.budget.reached; reached != nil {
 			t.noteGap(reached, false, walked)
 			return true
 		}
@@ -104,6 +106,7 @@ func (t *table) noteGap(end []byte, wholeScan bool, walkedBefore int) int {
 	return walked
 }
 
+// walked counts the rows that scans have stepped over, in the files and in the layers.
 func (t *table) walked() int { return t.hidden + t.files.steps() }
 
 // scanStretch is scanBase without the gaps.
@@ -112,7 +115,7 @@ func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	m := merge{layer: t.frozen, from: from}
 	return t.files.scan(from, to, func(key, value []byte) bool {
 		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
-	}) && m.until(t.files.leash.end(to), unlessDeleted)
+	}) && m.until(t.files.budget.end(to), unlessDeleted)
 }
 
 func (t *table) hides(l *layer, key []byte) bool {

@@ -68,7 +68,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
 	}
 	x := &o.Experimental
-	x.CompactionScheduler = d.guard
+	x.CompactionScheduler = d.scheduler
 	x.FileCacheShards = 1 // each has a goroutine
 	x.ReadSamplingMultiplier = -1
 	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job

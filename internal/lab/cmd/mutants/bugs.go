@@ -17,10 +17,10 @@ var bugs = []bug{
 		{"internal/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
 	}},
 	{"snapshot-without-replies", []edit{
-		{"internal/store/disk.go", "return d.mark(dir)", `const replies = 5
+		{"internal/store/disk.go", "return d.writeMarker(dir)", `const replies = 5
 			db, err := pebble.Open(dir, &pebble.Options{FS: d.fs, DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, Logger: d.guard})
 			if err != nil { return err }
-			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.mark(dir))`},
+			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.writeMarker(dir))`},
 		{"internal/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
 	}},
 	{"read-without-read-index", []edit{

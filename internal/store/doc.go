@@ -1,0 +1,20 @@
+// Package store holds one replica's state: ordered bytes, kept in memory and written back to Pebble.
+//
+// The Raft log is the write-ahead log, so a write need not reach the disk until the next flush,
+// seconds later. By then most rows have been deleted or rewritten, and Pebble never sees them.
+//
+// A key's first byte names its table. Table 0 is for what differs between replicas, and is left out
+// of digests. Table 0xFF is the store's own.
+//
+// # Where to look
+//
+// Begin with store.go, and then flush.go.
+//
+//	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them
+//	scans                 scan.go, table.go; files.go reads Pebble
+//	sparing the disk      gaps.go, filter.go, cache.go
+//	undoing, comparing    savepoint.go, digest.go
+//	Pebble                disk.go, tuning.go, scheduler.go, bulk.go
+//	when the disk fails   failure.go, guard.go, fs.go
+//	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person
+package store
