@@ -41,7 +41,7 @@ func (h *history) run(l *Log, n int) error {
 func (h history) recover(t *testing.T, fs vfs.FS) (*Log, *history) {
 	t.Helper()
 	l, found := open(t, fs, tiny), h.durable
-	if l.Writes() == h.running.writes {
+	if l.disk.layout.Writes == h.running.writes {
 		found = h.running
 	}
 	must(t, found.compare(l))

@@ -52,7 +52,7 @@ func (d *disk) append(w *Write) error {
 
 func (d *disk) write(w *Write) error {
 	l := &d.layout
-	headers, size := plan(w, l.Writes+1)
+	headers, size := planRecords(w, l.Writes+1)
 	if err := d.makeRoom(size); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (d *disk) makeRoom(size int64) error {
 	if !fits && l.Spare.File == 0 && d.tidying == nil {
 		d.startTidy()
 	}
-	if !fits || len(d.tidying) > 0 {
+	if !fits || len(d.tidying) > 0 { // the spare is needed now, or tidy has finished anyway
 		if err := d.awaitTidy(); err != nil {
 			return err
 		}

@@ -70,7 +70,8 @@ func (l *layout) apply(h header) {
 			l.spans = append(l.spans, s)
 		}
 	}
-	l.Writes, l.LastSum, l.State, l.Last = h.Write, h.Sum, h.State, h.First+uint64(h.Count)-1
+	l.Writes, l.LastSum = h.Write, h.Sum
+	l.State, l.Last = h.State, h.last()
 	l.End, l.Head.Size = s.End, max(l.Head.Size, s.End)
 	if l.Last == l.State.Base {
 		l.spans = nil

@@ -1,10 +1,3 @@
-// Package raftlog keeps one replica's Raft log and hard state on disk.
-//
-// A folder holds numbered segment files and one manifest. Each Write appends
-// checksummed records to the newest segment with one write and one fdatasync.
-// Segments are filled ahead of time, or recycled, so that this sync has no file
-// metadata to commit. The manifest says where every older entry lies, so
-// recovery replays two segments at most, however long the log is.
 package raftlog
 
 import (
@@ -61,7 +54,6 @@ type Log struct {
 	staged  bool   // there is something for Take
 	untaken uint64 // the first index that no Write has taken
 	running *Write
-	writes  uint64
 }
 
 // Write is a set of changes on its way to the disk.
@@ -88,85 +80,11 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 		last:       d.layout.Last,
 		cacheBytes: cmp.Or(opts.CacheBytes, defaultCacheBytes),
 		untaken:    d.layout.Last + 1,
-		writes:     d.layout.Writes,
 	}, nil
 }
 
 // Close drops what is staged and releases the files. No Write may be running.
 func (l *Log) Close() error { return l.disk.close() }
-
-// Writes counts the Writes that have been synced in the whole life of this
-// folder, up to the last Done. Damage to the very last one looks like a torn
-// write, and only a copy of this count that was kept elsewhere can reveal it.
-func (l *Log) Writes() uint64 { return l.writes }
-
-// HardState returns the newest hard state. After a restart its Commit may be
-// older than the one last staged.
-func (l *Log) HardState() *raftpb.HardState {
-	s := l.state
-	return &raftpb.HardState{Term: &s.Term, Vote: &s.Vote, Commit: &s.Commit}
-}
-
-// FirstIndex is as in raft.Storage. It never fails.
-func (l *Log) FirstIndex() (uint64, error) { return l.state.Base + 1, nil }
-
-// LastIndex is as in raft.Storage. It never fails.
-func (l *Log) LastIndex() (uint64, error) { return l.last, nil }
-
-// Term is as in raft.Storage. It never reads the disk.
-func (l *Log) Term(index uint64) (uint64, error) {
-	switch {
-	case index < l.state.Base:
-		return 0, raft.ErrCompacted
-	case index > l.last:
-		return 0, raft.ErrUnavailable
-	case index == l.state.Base:
-		return l.state.BaseTerm, nil
-	case index >= l.tailStart():
-		return l.tail[index-l.tailStart()].GetTerm(), nil
-	}
-	s, _ := l.disk.locate(index)
-	return s.Term, nil
-}
-
-// Entries is as in raft.Storage, but may stop short of maxSize when it has to
-// read the disk. Such a read can fail, with ErrDamaged or an I/O error. Raft
-// panics on those, so the caller must catch them first.
-func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	if lo <= l.state.Base {
-		return nil, raft.ErrCompacted
-	}
-	if hi > l.last+1 {
-		return nil, raft.ErrUnavailable
-	}
-	var entries []*raftpb.Entry
-	var size uint64
-	for read := int64(0); lo < hi && read < maxReadBytes; {
-		run, first := l.tail, l.tailStart()
-		if lo < first {
-			s, last := l.disk.locate(lo)
-			stored, err := l.disk.read(s, last)
-			if err != nil {
-				return nil, fmt.Errorf("read entry %d of raft log %s: %w", lo, l.disk.dir, err)
-			}
-			run, first = stored[:min(last+1, first)-s.First], s.First
-			read += s.size()
-		}
-		for _, e := range run[lo-first : min(hi-first, uint64(len(run)))] {
-			size += uint64(weight(e))
-			if size > maxSize && len(entries) > 0 {
-				return entries, nil
-			}
-			entries = append(entries, e)
-			lo++
-		}
-	}
-	return entries, nil
-}
-
-// BytesAfter returns roughly how much disk the written entries after index
-// take. For small Writes that is far more than their data.
-func (l *Log) BytesAfter(index uint64) int64 { return l.disk.bytesAfter(index) }
 
 // Stage sets the hard state, unless it is nil or empty, and appends entries in
 // place of any at the same or later indexes. The entries must never change
@@ -240,10 +158,10 @@ func (l *Log) Done(w *Write) {
 	}
 	l.running = nil
 	if !w.synced {
+		// Its entries are staged again, so that they stay in memory.
 		l.untaken, l.staged = max(min(l.untaken, w.first), l.state.Base+1), true
 		return
 	}
-	l.writes++
 	for l.tailBytes > l.cacheBytes && l.tailStart() < l.untaken {
 		l.evict()
 	}

@@ -120,8 +120,11 @@ func (m model) compare(l *Log) error {
 	baseTerm, _ := l.Term(first - 1)
 	hard := l.HardState()
 	got := state{hard.GetTerm(), hard.GetVote(), hard.GetCommit(), first - 1, baseTerm}
-	if got != m.state || last != m.last() || l.Writes() != m.writes {
-		return fmt.Errorf("log has %+v, last %d, %d writes; want %+v, %d, %d", got, last, l.Writes(), m.state, m.last(), m.writes)
+	if got != m.state || last != m.last() {
+		return fmt.Errorf("log has %+v, last %d; want %+v, %d", got, last, m.state, m.last())
+	}
+	if l.running == nil && l.disk.layout.Writes != m.writes { // a Write that is running owns that count
+		return fmt.Errorf("log has %d writes; want %d", l.disk.layout.Writes, m.writes)
 	}
 	for index := first; index <= last; {
 		entries, err := l.Entries(index, last+1, math.MaxUint64)

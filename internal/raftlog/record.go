@@ -50,10 +50,13 @@ type header struct {
 // size is the length of the whole record.
 func (h header) size() int64 { return wholeBlocks(int64(headerSize) + int64(h.BodySize)) }
 
+// last is the index at which the log ends after this record.
+func (h header) last() uint64 { return h.First + uint64(h.Count) - 1 }
+
 func wholeBlocks(n int64) int64 { return (n + blockSize - 1) &^ (blockSize - 1) }
 
-// plan divides a Write among records, and leaves their sums to encodeRecord.
-func plan(w *Write, number uint64) (headers []header, size int64) {
+// planRecords divides a Write among records, and leaves their sums to encodeRecord.
+func planRecords(w *Write, number uint64) (headers []header, size int64) {
 	h := header{Write: number, State: w.state, First: w.first}
 	for _, e := range w.entries {
 		n := uint32(entryPrefixSize + len(e.GetData()))
@@ -109,7 +112,9 @@ func decodeEntries(entries []*raftpb.Entry, h header, body []byte) ([]*raftpb.En
 		if len(body) < entryPrefixSize {
 			return nil, false
 		}
-		kind, size, rest := raftpb.EntryType(body[0]), uint64(byteOrder.Uint32(body[1:])), body[entryPrefixSize:]
+		kind := raftpb.EntryType(body[0])
+		size := uint64(byteOrder.Uint32(body[1:]))
+		rest := body[entryPrefixSize:]
 		if size > uint64(len(rest)) {
 			return nil, false
 		}

@@ -24,7 +24,7 @@ func openDisk(f folder, segmentBytes int64) (*disk, error) {
 	if _, err := f.fs.Stat(f.path(manifestName)); errors.Is(err, fs.ErrNotExist) && len(segments) == 0 {
 		return d, d.create()
 	}
-	if err := d.recover(segments); err != nil {
+	if err := d.load(segments); err != nil {
 		return nil, errors.Join(err, d.closeHead())
 	}
 	return d, nil
@@ -38,13 +38,13 @@ func (d *disk) create() error {
 	return d.saveManifest(d.layout)
 }
 
-// recover changes nothing on disk until it has found no damage.
+// load recovers an existing log. It changes nothing on disk until it has found no damage.
 //
 // After a killed process or a failed sync, what it reads may exist only in the
 // page cache, perhaps in pages that are marked clean. That can be true only of
 // the last Write and of the manifest's rename, so it repeats both their syncs,
 // and writes the former again first.
-func (d *disk) recover(segments []segment) error {
+func (d *disk) load(segments []segment) error {
 	manifest, err := d.readFile(manifestName, 0, toEnd)
 	if err != nil {
 		return err
@@ -68,18 +68,27 @@ func (d *disk) recover(segments []segment) error {
 			return err
 		}
 	}
-	if size := int64(len(lastWrite)); size > 0 {
-		buf := append(alignedBuffer(size)[:0], lastWrite...)
-		if _, err := d.head.WriteAt(buf, d.layout.End-size); err != nil {
-			return err
-		}
-		if err := d.head.SyncData(); err != nil {
-			return err
-		}
+	if err := d.writeAgain(lastWrite); err != nil {
+		return err
 	}
 	return durable.SyncDir(d.fs, d.dir)
 }
 
+// writeAgain puts the last Write's bytes where they were read from, and syncs them.
+func (d *disk) writeAgain(lastWrite []byte) error {
+	size := int64(len(lastWrite))
+	if size == 0 {
+		return nil
+	}
+	buf := alignedBuffer(size)
+	copy(buf, lastWrite)
+	if _, err := d.head.WriteAt(buf, d.layout.End-size); err != nil {
+		return err
+	}
+	return d.head.SyncData()
+}
+
+// checkSizes looks for files that are missing or cut short. It empties needs.
 func checkSizes(needs map[uint64]int64, segments []segment) error {
 	for _, s := range segments {
 		if s.Size < needs[s.File] {
@@ -112,27 +121,29 @@ func (d *disk) replay() (lastWrite []byte, err error) {
 			return nil, err
 		}
 	}
-	for rest := &head; ; {
-		headers, size := l.nextWrite(*rest)
-		if headers == nil && rest == &head {
-			rest = &spare
-			headers, size = l.nextWrite(spare)
-			if headers != nil {
-				l.roll()
-			}
-		}
-		if headers == nil {
-			break
-		}
-		for _, h := range headers {
-			l.apply(h)
-		}
-		lastWrite, *rest = (*rest)[:size], (*rest)[size:]
+	lastWrite, head = l.applyWrites(head)
+	if headers, _ := l.nextWrite(spare); headers != nil {
+		l.roll()
+		lastWrite, spare = l.applyWrites(spare)
 	}
 	if newest := max(newestWrite(head, l.Salt), newestWrite(spare, l.Salt)); newest > l.Writes+1 {
 		return nil, damaged("write %d is unreadable, yet write %d followed it", l.Writes+1, newest)
 	}
 	return lastWrite, nil
+}
+
+// applyWrites applies the Writes at the start of buf. It returns the bytes of the last, and those after it.
+func (l *layout) applyWrites(buf []byte) (lastWrite, rest []byte) {
+	for {
+		headers, size := l.nextWrite(buf)
+		if headers == nil {
+			return lastWrite, buf
+		}
+		for _, h := range headers {
+			l.apply(h)
+		}
+		lastWrite, buf = buf[:size], buf[size:]
+	}
 }
 
 // nextWrite returns the headers and size of the Write that continues l, if buf
@@ -143,7 +154,9 @@ func (l *layout) nextWrite(buf []byte) (headers []header, size int64) {
 		if !ok || h.Write != l.Writes+1 || h.Previous != previous {
 			return nil, 0
 		}
-		headers, size, previous = append(headers, h), size+h.size(), h.Sum
+		headers = append(headers, h)
+		size += h.size()
+		previous = h.Sum
 		if h.Final {
 			return headers, size
 		}

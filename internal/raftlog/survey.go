@@ -75,15 +75,17 @@ func (s *Survey) replay(end summary, found []located) {
 		if r.Write == previous.Write && previous.Final { // left of a torn write that had the same number
 			continue
 		}
-		for previous = r.header; len(s.records) > 0 && s.records[len(s.records)-1].First >= r.First; {
+		previous = r.header
+		for len(s.records) > 0 && s.records[len(s.records)-1].First >= r.First {
 			s.records = s.records[:len(s.records)-1]
 		}
 		s.records = append(s.records, r)
 		if r.Write >= end.Writes {
-			end.State, end.Last = r.State, r.First+uint64(r.Count)-1
+			end.State, end.Last = r.State, r.last()
 		}
 	}
-	s.First, s.Last, s.Term, s.Vote, s.Commit = end.State.Base+1, end.Last, end.State.Term, end.State.Vote, end.State.Commit
+	s.First, s.Last = end.State.Base+1, end.Last
+	s.Term, s.Vote, s.Commit = end.State.Term, end.State.Vote, end.State.Commit
 }
 
 // Entries yields those from one index to another, and in their places an error for any that cannot be read.
@@ -91,12 +93,13 @@ func (s *Survey) Entries(from, to uint64) iter.Seq2[*raftpb.Entry, error] {
 	return func(yield func(*raftpb.Entry, error) bool) {
 		next, to := max(from, s.First), min(to, s.Last)
 		for i, r := range s.records {
-			last := min(to, r.First+uint64(r.Count)-1)
+			last := min(to, r.last())
 			if i+1 < len(s.records) {
 				last = min(last, s.records[i+1].First-1)
 			}
 			if lost := min(r.First-1, to); next <= lost {
-				if !yield(nil, damaged("no record has entries %d to %d, which belong before offset %d of %s", next, lost, r.offset, segmentName(r.file))) {
+				err := damaged("no record has entries %d to %d, which belong before offset %d of %s", next, lost, r.offset, segmentName(r.file))
+				if !yield(nil, err) {
 					return
 				}
 				next = lost + 1
@@ -127,5 +130,10 @@ func (s *Survey) yieldRecord(r located, from, to uint64, yield func(*raftpb.Entr
 	if len(entries) != int(r.Count) {
 		return yield(nil, damaged("the record of entries %d to %d, at offset %d of %s, fails its checksum", from, to, r.offset, segmentName(r.file)))
 	}
-	return !slices.ContainsFunc(entries[from-r.First:to+1-r.First], func(e *raftpb.Entry) bool { return !yield(e, nil) })
+	for _, e := range entries[from-r.First : to+1-r.First] {
+		if !yield(e, nil) {
+			return false
+		}
+	}
+	return true
 }
