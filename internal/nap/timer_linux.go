@@ -30,9 +30,14 @@ func Sleep(d time.Duration) {
 		timer, _ = os.NewFile(uintptr(fd), "timer").SyscallConn() // It fails only for a nil file.
 	}
 	defer timers.Put(timer)
+	// Read calls this at once, and if it returns false, again when the timer has fired.
 	set := false
 	_ = timer.Read(func(fd uintptr) (over bool) {
-		over, set = set, true
-		return over || unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) != nil
+		if set {
+			return true
+		}
+		set = true
+		err := unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+		return err != nil
 	})
 }

@@ -29,25 +29,29 @@ type rawCall struct {
 func bare(socket net.Conn) eagerSocket {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
-		return lazySocket{socket}
+		return plainSocket{socket}
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return lazySocket{socket}
+		return plainSocket{socket}
 	}
 	s := &bareSocket{Conn: socket, raw: raw}
-	s.read.try = func(fd uintptr) bool { return s.read.make(syscall.SYS_READ, fd) != syscall.EAGAIN }
-	s.write.try = func(fd uintptr) bool { _ = s.write.make(syscall.SYS_WRITE, fd); return true }
+	s.read.try = func(fd uintptr) bool { return s.read.do(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	s.write.try = func(fd uintptr) bool {
+		_ = s.write.do(syscall.SYS_WRITE, fd) // tryWrite never waits, and needs only the count
+		return true
+	}
 	return s
 }
 
-func (c *rawCall) make(trap, fd uintptr) syscall.Errno {
-	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
-		var n uintptr
-		n, _, c.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
-		c.n = max(int(n), 0)
+func (c *rawCall) do(trap, fd uintptr) syscall.Errno {
+	for {
+		n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.buf))), uintptr(len(c.buf)))
+		c.n, c.errno = max(int(n), 0), errno
+		if errno != syscall.EINTR {
+			return errno
+		}
 	}
-	return c.errno
 }
 
 func (s *bareSocket) Read(buf []byte) (int, error) {

@@ -4,4 +4,4 @@ package transport
 
 import "net"
 
-func bare(socket net.Conn) eagerSocket { return lazySocket{socket} }
+func bare(socket net.Conn) eagerSocket { return plainSocket{socket} }

@@ -1,8 +1,3 @@
-// Package transport carries messages between processes, many to a system call.
-//
-// A connection starts as an HTTP/1.1 upgrade, so it shares a port with the rest
-// of the API. After that each side sends messages, each behind its length as a
-// varint. A message of length zero is a ping, or begins a rest, and is not delivered.
 package transport
 
 import (
@@ -55,34 +50,23 @@ type Conn struct {
 	patience int                         // in beats
 	unneeded atomic.Pointer[func() bool] // see RestWhen
 
-	mu        sync.Mutex
-	out       []byte        // encoded, and not yet claimed
-	spare     []byte        // the buffer that was written last, to be the next out
-	queued    int           // bytes of messages in out or being written
-	calls     int           // how many sends are in out
-	hurry     bool          // one of them was a SendNow
-	writing   bool          // a batch or a ping is on its way to the socket
-	gathering bool          // gather is running
-	sent      bool          // a message was queued since the last beat
-	progress  chan struct{} // if not nil, closed when queued falls or err is set
-	meter     func(int)     // see Meter
-	pinger    *time.Timer   // nil in a Pipe
-	pace      pace
-	rest      rest
-	rested    bool  // rest has changed since the last read deadline
-	err       error // why nothing more can be sent
+	mu          sync.Mutex
+	out         []byte        // encoded, and not yet claimed
+	spare       []byte        // the buffer that was written last, to be the next out
+	queued      int           // bytes of messages in out or being written
+	calls       int           // how many sends are in out
+	hurry       bool          // one of them was a SendNow
+	writing     bool          // a batch or a ping is on its way to the socket
+	gathering   bool          // gather is running
+	sent        bool          // a message was queued since the last beat
+	progress    chan struct{} // if not nil, closed when queued falls or err is set
+	meter       func(int)     // see Meter
+	pinger      *time.Timer   // nil in a Pipe
+	pace        pace
+	rest        rest
+	restChanged bool  // rest has changed since the last read deadline
+	err         error // why nothing more can be sent
 }
-
-type eagerSocket interface {
-	net.Conn
-	// tryWrite writes what the socket takes without waiting. A Write of the rest meets any error.
-	tryWrite([]byte) int
-}
-
-// lazySocket is one that may always wait, as a pipe does.
-type lazySocket struct{ net.Conn }
-
-func (lazySocket) tryWrite([]byte) int { return 0 }
 
 // Pipe returns the two ends of a connection within this process. They need no pings.
 func Pipe() (*Conn, *Conn) {
@@ -95,26 +79,13 @@ func newConn(socket net.Conn, early []byte) *Conn {
 	return &Conn{socket: eager(socket), in: newReader(early), meter: func(int) {}}
 }
 
-// watch starts the pings, and the count of the peer's silence.
-func (c *Conn) watch(patience int) *Conn {
-	c.patience = patience
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.pinger, c.pace.since = time.AfterFunc(beat, c.ping), time.Now()
-	_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // a broken socket fails its next read
-	return c
-}
-
-// Meter has hold told of each change in the size of the connection's buffers, and, with 0 if nothing
-// is freed, of each batch that the peer has taken. It must come before any other call, and hold must not block.
+// Meter has hold called with each change in the size of the connection's buffers. It is also called with 0
+// when the peer has taken a batch, as a sign of progress. It must come before any other call, and hold must not block.
 func (c *Conn) Meter(hold func(bytes int)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.meter = hold
 }
-
-// RemoteAddr returns the peer's address.
-func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
 // Close gives queued messages a moment to leave, then ends the connection and
 // every call that waits on it. It may be called again, from any goroutine.

@@ -14,9 +14,6 @@ const (
 	fewSends = 6
 )
 
-// slowPingBytes is the length zero, written in three bytes.
-var slowPingBytes = []byte{0x80, 0x80, 0}
-
 type pace struct {
 	slow  bool
 	since time.Time
@@ -65,6 +62,6 @@ func (c *Conn) hearPace(slow bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.rest == awake && c.pinger != nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(beatOf(slow))) // a broken socket fails its next read
+		c.listenFor(beatOf(slow))
 	}
 }

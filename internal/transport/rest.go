@@ -7,9 +7,6 @@ import "time"
 // may send restBytes in place of a ping. From then until its next message, neither side pings, counts
 // silence or has a timer. What the other side sends meanwhile changes nothing, so the two cannot disagree.
 
-// restBytes is the length zero, written in two bytes.
-var restBytes = []byte{0x80, 0}
-
 type rest uint8
 
 const (
@@ -42,7 +39,7 @@ func (c *Conn) setRest(r rest) {
 	} else {
 		c.pinger.Stop()
 	}
-	c.rested = true
+	c.restChanged = true
 	_ = c.socket.SetReadDeadline(deadline) // a broken socket fails its next read
 }
 
@@ -58,15 +55,4 @@ func (c *Conn) hearRest(resting bool) {
 	if !c.writing && c.queued == 0 {
 		c.dropBuffers()
 	}
-}
-
-// nextBeat sets the next read deadline, and reports whether the silence so far is excused by a rest.
-func (c *Conn) nextBeat() (excused bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.rest == awake {
-		_ = c.socket.SetReadDeadline(time.Now().Add(beat)) // as in setRest
-	}
-	excused, c.rested = c.rested, false
-	return excused
 }

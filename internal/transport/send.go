@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// crowd is how many calls in one batch show that a connection is busy.
-	crowd = 2
+	// busyCalls is how many calls in one batch show that a connection is busy.
+	busyCalls = 2
 	// gatherTime is how long a busy connection lets its next batch grow.
 	gatherTime = 600 * time.Microsecond
 	// fullBatchBytes is a batch that would gain little from growing.
@@ -111,7 +111,8 @@ func appendMessage(buf []byte, m Message) ([]byte, error) {
 	size := m.SizeVT()
 	if size > MaxMessageBytes {
 		return nil, tooLarge(uint64(size))
-	} else if size == 0 {
+	}
+	if size == 0 {
 		return buf, nil
 	}
 	if need := binary.MaxVarintLen32 + size; need > cap(buf)-len(buf) {
@@ -142,7 +143,7 @@ func (c *Conn) gather() {
 	for {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
-		busy := c.pinger != nil && c.calls >= crowd && len(c.out) < fullBatchBytes
+		busy := c.pinger != nil && c.calls >= busyCalls && len(c.out) < fullBatchBytes
 		batch := c.claim()
 		c.gathering = batch != nil
 		c.mu.Unlock()
@@ -162,7 +163,8 @@ func (c *Conn) claim() (batch []byte) {
 	if c.writing || len(c.out) == 0 {
 		return nil
 	}
-	batch, c.out, c.spare = c.out, c.spare, nil
+	batch = c.out
+	c.out, c.spare = c.spare, nil
 	c.writing, c.hurry, c.calls = true, false, 0
 	return batch
 }
@@ -198,35 +200,6 @@ func (c *Conn) release(done []byte, err error) (next []byte) {
 	}
 	c.ensureWriter()
 	return nil
-}
-
-var pingBytes = []byte{0}
-
-// ping runs on every beat. An idle Conn also gives up its buffers here.
-func (c *Conn) ping() {
-	var signal []byte
-	mayRest := c.mayRest() // asked first, so that any later message shows in sent
-	c.mu.Lock()
-	idle := c.err == nil && c.rest == awake && (!c.sent || c.pace.slow) && !c.writing && c.queued == 0
-	if idle {
-		c.dropBuffers()
-		c.writing = true
-		if mayRest {
-			c.setRest(restAsked)
-			signal = restBytes
-		} else {
-			signal = c.pace.nextPing()
-		}
-	}
-	c.sent = false
-	if c.err == nil && c.rest == awake {
-		c.pinger.Reset(beatOf(c.pace.slow))
-	}
-	c.mu.Unlock()
-	if idle {
-		_, err := c.socket.Write(signal)
-		c.write(c.release(nil, err), 0)
-	}
 }
 
 // awaitBelow waits until fewer than limit bytes are queued. The caller holds mu.

@@ -58,7 +58,8 @@ func open(path string, user int) (*File, error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
 		return nil, fmt.Errorf("open witness: %w", err)
-	} else if int(stat.Uid) != user {
+	}
+	if int(stat.Uid) != user {
 		return nil, fmt.Errorf("open witness: %s belongs to user %d, and not to this one", path, stat.Uid)
 	}
 	// A real write, because a store to a hole in a full tmpfs would kill the process.

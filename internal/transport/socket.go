@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// eagerSocket can also write without the risk of waiting, which spares SendNow a goroutine.
+type eagerSocket interface {
+	net.Conn
+	// tryWrite writes what the socket takes without waiting. A Write of the rest meets any error.
+	tryWrite([]byte) int
+}
+
+// plainSocket is one that may always wait, as a pipe does.
+type plainSocket struct{ net.Conn }
+
+func (plainSocket) tryWrite([]byte) int { return 0 }
+
+// eager wraps a socket in the fastest kind that suits it.
+func eager(socket net.Conn) eagerSocket {
+	if secured, ok := socket.(*tls.Conn); ok {
+		if c, ok := secured.NetConn().(*carrier); ok {
+			under := bare(c.Conn)
+			c.in, c.keeping = under, true
+			return &sealedSocket{eagerSocket: under, tls: secured, carrier: c}
+		}
+	}
+	return bare(socket)
+}
