@@ -108,4 +108,4 @@ only when all of its values are gone, or a compaction has copied them. At first 
 A digest is a rolling hash of the writes that were not rolled back, saved with each flush. A hash of the contents
 would need each row's old value at every write, which is often a read from disk. Table 0 is left out, since a
 replica writes its applied index there whenever it happens to flush. The digest shows that two replicas did the
-same things, not that their disks still hold them: checksums do that, and `ContentHash` in tests.
+same things, not that their disks still hold them: checksums do that.

@@ -10,8 +10,7 @@ import (
 // follow reads a stream from its start.
 func (d *desk) follow(wait time.Duration) (tag uint64) {
 	q := &api.Query{Namespace: "test", WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_Read{Read: &api.Read{Stream: "s"}}}
-	q.Address()
-	return d.submit(&api.Call{Query: api.Encode(q)})
+	return d.ask(q)
 }
 
 func TestAReadThatCanWaitIsConfirmedByTheNextEntryOfABusyLeader(t *testing.T) {
@@ -24,8 +23,7 @@ func TestAReadThatCanWaitIsConfirmedByTheNextEntryOfABusyLeader(t *testing.T) {
 	patient, hasty := d.follow(time.Minute), d.follow(0)
 	want(t, "a read that cannot wait is answered", d.reply(hasty) != nil, true)
 	for d.reply(earlier) == nil {
-		d.work[0]()
-		d.work = d.work[1:]
+		d.runNextWork()
 		d.advance()
 	}
 	want(t, "answered after an entry that was made before it came", d.reply(patient) != nil, false)
@@ -45,8 +43,7 @@ func TestABusyLeaderHoldsBackReceiptsForAWhileButNotRefusals(t *testing.T) {
 		tag = d.submit(call)
 		d.send(push())
 		for ; d.p.Applied() == applied; d.advance() {
-			d.work[0]()
-			d.work = d.work[1:]
+			d.runNextWork()
 		}
 		return tag
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
 )
 
 // The first copy came through a connection that is dead, though the leader does not know it yet.
@@ -20,15 +21,14 @@ func TestACopyOfAPollIsAnsweredAsSoonAsTheOriginalIs(t *testing.T) {
 
 func TestAClaimGoesOnPastJobsWhoseRunsExist(t *testing.T) {
 	d := newDesk(t)
-	effect := func(e *api.Effect) *api.Command { return &api.Command{Effects: []*api.Effect{e}} }
-	d.send(effect(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "old", Workflow: "other"}}}))
+	d.send(only(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "old", Workflow: "other"}}}))
 	for _, id := range []string{"old", "old", "new"} {
-		d.send(effect(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q", RunId: id}}}))
+		d.send(only(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q", RunId: id}}}))
 	}
-	opened := d.send(effect(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: time.Hour.Milliseconds()}}}))
+	opened := d.send(only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: time.Hour.Milliseconds()}}}))
 	d.commit()
 
-	claim := effect(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{
+	claim := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{
 		Lease: d.reply(opened).Results[0].GetRenew().Lease, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "q"}},
 	}}})
 	claim.WaitMs = uint32(api.MaxWait.Milliseconds())
@@ -65,7 +65,7 @@ func TestADozingLeaseIsOfTheCrewOnlyWhileItHasAClaimWaiting(t *testing.T) {
 	d := newDesk(t)
 	open := func(spare bool) uint64 {
 		renew := &api.Renew{LeaseMs: 1000, DozeMs: time.Hour.Milliseconds(), Spare: spare}
-		tag := d.send(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Renew{Renew: renew}}}})
+		tag := d.send(only(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}}))
 		d.commit()
 		return d.reply(tag).Results[0].GetRenew().Lease
 	}
@@ -77,4 +77,38 @@ func TestADozingLeaseIsOfTheCrewOnlyWhileItHasAClaimWaiting(t *testing.T) {
 	want(t, "a spare lease is opened while the crew waits", open(true) != 0, false)
 	d.p.Forget(d)
 	want(t, "a spare lease is opened once the crew has gone", open(true) != 0, true)
+}
+
+func TestAWaitingPopSharesTheEntryOfItsPush(t *testing.T) {
+	d := newDesk(t)
+	before := d.p.Applied()
+	gone, first, second := d.send(pop(time.Second)), d.send(pop(time.Second)), d.send(pop(time.Second))
+	d.p.Submit(partition.Decode(d, &api.Call{Tag: gone}))
+	d.commit()
+	want(t, "entries made for pops that wait", d.p.Applied()-before, 0)
+
+	pushed := d.send(push())
+	d.commit()
+	want(t, "jobs of the pop that was withdrawn", d.jobs(gone), unanswered)
+	want(t, "jobs of the first pop", d.jobs(first), 1)
+	want(t, "its entry", d.answers[first].Index, d.answers[pushed].Index)
+	want(t, "jobs of the second pop", d.jobs(second), unanswered)
+	d.pass(time.Second)
+	want(t, "jobs of the second pop, after its wait", d.jobs(second), 0)
+}
+
+func TestACopyOfAPopThatEndedEmptyTakesNoJob(t *testing.T) {
+	d := newDesk(t)
+	cmd := pop(time.Second)
+	original := d.send(cmd)
+	d.pass(time.Second / 2)
+	straggler := d.send(cmd)
+	d.pass(time.Second * 3 / 4)
+	want(t, "jobs of the original", d.jobs(original), 0)
+
+	other := d.send(pop(time.Second))
+	d.send(push())
+	d.commit()
+	want(t, "jobs of the copy", d.jobs(straggler), 0)
+	want(t, "jobs of the next in line", d.jobs(other), 1)
 }

@@ -16,8 +16,6 @@ func (d *desk) overloaded(tag uint64) bool {
 	return d.answers[tag] != nil && reply.UnmarshalVT(d.answers[tag].Reply) == nil && reply.Error.GetCode() == api.Code_CODE_OVERLOADED
 }
 
-func only(effect *api.Effect) *api.Command { return &api.Command{Effects: []*api.Effect{effect}} }
-
 func finish() *api.Command {
 	return only(&api.Effect{Kind: &api.Effect_Finish{Finish: &api.Finish{Hold: &api.Hold{RunId: "run", Epoch: 1}, Outcome: &api.Finish_Result{}}}})
 }
@@ -130,8 +128,7 @@ func TestParkedReadsKeepOutNoOthers(t *testing.T) {
 	read := func(waitMs uint32) uint64 {
 		q := &api.Query{Namespace: "test", WaitMs: waitMs, Consistency: api.Consistency_CONSISTENCY_HINT}
 		q.Kind = &api.Query_Read{Read: &api.Read{Stream: "empty"}}
-		q.Address()
-		return d.submit(&api.Call{Query: api.Encode(q)})
+		return d.ask(q)
 	}
 	for parked := 0; !d.overloaded(read(30_000)); parked++ {
 		if parked > 1<<20 {

@@ -25,7 +25,10 @@ func (m *model) play(span time.Duration, behind bool) (handled int, longest time
 		}
 		late := &m.late[m.entries%len(m.late)]
 		took := m.fixed + time.Duration(due+*late)*perDeadline/2
-		*late, m.now, handled, longest = due, m.now+took, handled+due, max(longest, took)
+		*late = due
+		m.now += took
+		handled += due
+		longest = max(longest, took)
 		m.observe(m.now-took, m.now, behind)
 	}
 	return handled, longest

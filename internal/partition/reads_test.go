@@ -11,7 +11,7 @@ import (
 // slowReaders has so many readers ask at once for a whole stream, whose every record takes long to read.
 func slowReaders(t *testing.T, readers int) (d *desk, tags []uint64) {
 	d = newDesk(t)
-	d.send(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxPage)}}}}})
+	d.send(only(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxPage)}}}))
 	d.commit()
 	d.glance = 20 * time.Microsecond
 	q := &api.Query{Namespace: "test", Consistency: api.Consistency_CONSISTENCY_STALE}
@@ -30,11 +30,7 @@ func (d *desk) turn() {
 	if _, err := d.p.Advance(); err != nil {
 		d.t.Fatal(err)
 	}
-	work := d.work
-	d.work = nil
-	for _, fn := range work {
-		fn()
-	}
+	d.runWork()
 }
 
 func TestAWriteCommitsWhileAPageIsRead(t *testing.T) {
@@ -87,10 +83,5 @@ func TestAPauseEarnsReadersNoLongSlice(t *testing.T) {
 func TestAStaleReadForTheOtherHalfOfASplitIsSentBack(t *testing.T) {
 	d := newDesk(t)
 	q := &api.Query{Namespace: "test", Partition: 2, Consistency: api.Consistency_CONSISTENCY_STALE, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
-	q.Address()
-	tag, reply := d.submit(&api.Call{Query: api.Encode(q)}), new(api.Reply)
-	if err := reply.UnmarshalVT(d.answers[tag].GetReply()); err != nil {
-		t.Fatal(err)
-	}
-	want(t, "the code", reply.Error.GetCode(), api.Code_CODE_MOVED)
+	want(t, "the code", d.refusal(d.ask(q)).GetCode(), api.Code_CODE_MOVED)
 }

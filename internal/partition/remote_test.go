@@ -31,12 +31,6 @@ func newTrip(t *testing.T) *trip {
 	return p
 }
 
-func (d *desk) do(effect *api.Effect) *api.Result {
-	tag := d.send(&api.Command{Effects: []*api.Effect{effect}})
-	d.commit()
-	return d.reply(tag).Results[0]
-}
-
 // add is a step that adds to the key, unless that would take it over a bound.
 func (p *trip) add(branch string, number uint32, bound int64) *api.Command {
 	return &api.Command{
@@ -76,8 +70,7 @@ func TestAStepIsAnsweredWhenItsEventArrivesAndTheNextIsLoggedBehindThat(t *testi
 	p.home.submit(back)
 	p.home.commit()
 	q := &api.Query{Namespace: "test", Kind: &api.Query_History{History: &api.History{RunId: p.hold.RunId}}}
-	q.Address()
-	history := p.home.submit(&api.Call{Query: api.Encode(q)})
+	history := p.home.ask(q)
 	p.home.commit()
 	for i, tag := range []uint64{first, second} {
 		want(t, "recorded as it was told", proto.Equal(p.home.reply(history).GetHistory().Events[i], p.home.reply(tag).GetStep().Event), true)

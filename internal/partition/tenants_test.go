@@ -17,8 +17,7 @@ func TestAnotherNamespaceCannotEndATurn(t *testing.T) {
 	meddling.Namespace, meddling.EndsTurn = "other", d.reply(first).Turn
 	d.send(meddling)
 	q := &api.Query{Namespace: "other", EndsTurn: meddling.EndsTurn, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
-	q.Address()
-	d.submit(&api.Call{Query: api.Encode(q)})
+	d.ask(q)
 	want(t, "answered out of turn", d.reply(second) != nil, false)
 }
 

@@ -36,9 +36,7 @@ func TestTheBacklogSaysWhatWaitsAndForHowLong(t *testing.T) {
 	d.now += time.Minute
 	d.advance()
 	for ; len(d.work) > 0 && d.p.Backlog().Deadlines == 0; d.advance() {
-		next := d.work[0]
-		d.work = d.work[1:]
-		next()
+		d.runNextWork()
 	}
 	want(t, "the delays that one entry has left are overdue", d.p.Backlog().Deadlines > 50*time.Second, true)
 	d.pass(time.Second)

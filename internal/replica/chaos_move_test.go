@@ -40,7 +40,7 @@ func runMovingChaos(t *testing.T, seed uint64) int {
 	c.control()
 	for range 80 {
 		c.strike()
-		c.Run(c.Draw(virtual.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
+		c.runAWhile()
 	}
 	c.note("heal everything")
 	c.healed = true

@@ -69,7 +69,7 @@ func runChaos(t *testing.T, seed uint64) *group {
 	stop := c.load(20 * time.Millisecond)
 	for range 60 {
 		c.strike()
-		c.Run(c.Draw(virtual.Span{Max: []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]}))
+		c.runAWhile()
 	}
 	c.healAll()
 	c.write(20)
@@ -79,6 +79,12 @@ func runChaos(t *testing.T, seed uint64) *group {
 	c.settle()
 	c.kill(c.ids...)
 	return c.group
+}
+
+// runAWhile lets some faults follow each other closely, and leaves others time to be repaired.
+func (c *chaos) runAWhile() {
+	longest := []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second}[c.Rand.IntN(3)]
+	c.Run(c.Draw(virtual.Span{Max: longest}))
 }
 
 func (c *chaos) healAll() {

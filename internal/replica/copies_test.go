@@ -18,8 +18,7 @@ const copyID = 77
 func (g *group) proposeCopy() (leader uint32, index uint64) {
 	p := g.procs[g.awaitLeader(g.running()...)]
 	p.Do(func() {
-		number := uint64(len(g.proposed))
-		g.proposed = append(g.proposed, g.Now())
+		number := g.newProposal()
 		var err error
 		index, err = p.r.ProposeCopy(copyID, payload(number, g.padding))
 		p.require(err == nil, "propose the copy: %v", err)

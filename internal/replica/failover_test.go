@@ -195,7 +195,7 @@ func TestCommitIndexRidesOnTheNextAppend(t *testing.T) {
 	g.write(1)
 	messages := 0
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-		if kind := raftpb.MessageType(m.Raft.GetType()); kind == raftpb.MsgApp || kind == raftpb.MsgAppResp {
+		if kind := raftType(m); kind == raftpb.MsgApp || kind == raftpb.MsgAppResp {
 			messages++
 		}
 		return false
@@ -217,7 +217,7 @@ func TestBarriersShareOneRound(t *testing.T) {
 	g.write(1)
 	heartbeats := 0
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-		if raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgHeartbeat {
+		if raftType(m) == raftpb.MsgHeartbeat {
 			heartbeats++
 		}
 		return false

@@ -45,8 +45,7 @@ func newFamily(t *testing.T, size int) *family {
 func (f *family) proposeFork() uint32 {
 	p := f.procs[f.awaitLeader(f.ids...)]
 	p.Do(func() {
-		number := uint64(len(f.proposed))
-		f.proposed = append(f.proposed, f.Now())
+		number := f.newProposal()
 		index, err := p.r.ProposeFork(childGroup, payload(number, f.padding))
 		p.require(err == nil, "propose the fork: %v", err)
 		f.forkIndex, f.inherited = index, len(f.history)+1

@@ -10,6 +10,8 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -232,4 +234,40 @@ func (g *group) noProgress() {
 // watch shows f every message, and loses those for which it returns true.
 func (g *group) watch(f func(from, to uint32, m *replicapb.Message) bool) {
 	g.Net.Drop = func(from, to uint32, message any) bool { return f(from, to, message.(virtual.Envelope).Open()) }
+}
+
+func (g *group) requireWaiting(id uint32, words string) {
+	g.t.Helper()
+	if s := g.status(id); !strings.Contains(s.Waiting, words) {
+		g.t.Fatalf("node %d says %q, and not %q", id, s.Waiting, words)
+	}
+}
+
+func (g *group) isFounder(id uint32) bool { return g.status(id).Member>>32 == 1 }
+
+func (g *group) requireFounder(ids ...uint32) {
+	g.t.Helper()
+	for _, id := range ids {
+		if !g.isFounder(id) {
+			g.t.Fatalf("node %d was rebuilt without need", id)
+		}
+	}
+}
+
+func (g *group) files(id uint32, part string) []string {
+	return slices.DeleteFunc(g.Node(id).Files(dataDir), func(path string) bool { return !strings.Contains(path, part) })
+}
+
+// deliver hands a node a message, past the network.
+func (g *group) deliver(from, to uint32, m *replicapb.Message) {
+	g.procs[to].Do(func() { g.procs[to].r.Receive(from, m) })
+}
+
+// raftType is zero, a type that never travels, for a message that is not Raft's.
+func raftType(m *replicapb.Message) raftpb.MessageType { return raftpb.MessageType(m.Raft.GetType()) }
+
+// newProposal numbers a proposal, and notes the true time at which it is made.
+func (g *group) newProposal() (number uint64) {
+	g.proposed = append(g.proposed, g.Now())
+	return uint64(len(g.proposed) - 1)
 }

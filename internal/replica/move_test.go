@@ -276,7 +276,7 @@ func TestReadThatAwaitsAnOldVoterEndsWhenThatIsRemoved(t *testing.T) {
 	g.write(5)
 	g.place(2)
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-		return raftpb.MessageType(m.Raft.GetType()) == raftpb.MsgHeartbeatResp && len(m.Raft.Context) > 0
+		return raftType(m) == raftpb.MsgHeartbeatResp && len(m.Raft.Context) > 0
 	})
 	g.await("the new leader", func() bool { return g.leading(2) != 0 })
 	g.procs[2].Do(g.procs[2].read)

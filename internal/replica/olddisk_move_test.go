@@ -316,7 +316,7 @@ func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
 	g.watch(func(from, to uint32, m *replicapb.Message) bool {
 		if from == 3 && m.Report != nil && m.Report.Applied > applied {
 			m.Report.Applied = applied
-			g.After(0, func() { g.procs[1].Do(func() { g.procs[1].r.Receive(3, m) }) })
+			g.After(0, func() { g.deliver(3, 1, m) })
 			return true
 		}
 		return false
@@ -345,7 +345,7 @@ func TestRollCallShutsOutRemovedMembers(t *testing.T) {
 	g.start(1)
 	g.Run(time.Second)
 	beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: removed, To: g.status(2).Member, Term: 99}
-	g.procs[2].Do(func() { g.procs[2].r.Receive(3, &replicapb.Message{Raft: beat}) })
+	g.deliver(3, 2, &replicapb.Message{Raft: beat})
 	g.Run(time.Millisecond)
 	if g.status(2).Term == 99 || len(g.voters(2)) != 3 || g.voters(2)[2] != 3 {
 		t.Fatal("node 2 follows a removed member, or has applied the removal, which spoils the story")

@@ -138,8 +138,7 @@ func (p *proc) propose() {
 		return
 	}
 	g := p.g
-	number := uint64(len(g.proposed))
-	g.proposed = append(g.proposed, g.Now())
+	number := g.newProposal()
 	index, err := p.r.Propose(payload(number, g.padding))
 	if err != nil {
 		g.refused[number] = true

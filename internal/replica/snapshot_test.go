@@ -287,7 +287,7 @@ func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 		}
 		spoiled++
 		m.Chunk.Data[0]++
-		g.After(0, func() { g.procs[3].Do(func() { g.procs[3].r.Receive(from, m) }) })
+		g.After(0, func() { g.deliver(from, 3, m) })
 		return true
 	})
 	g.start(3)

@@ -62,11 +62,12 @@ func TestDigestFollowsWritesAndNothingElse(t *testing.T) {
 		busy = open(t, fs, dir)
 	}
 	defer busy.Close()
-	if plain.Digest() != busy.Digest() || contentHash(plain) != contentHash(busy) {
-		t.Error("the same writes gave different hashes")
+	busy.Delete([]byte{localTable, 1})
+	if plain.Digest() != busy.Digest() || !maps.Equal(contents(plain), contents(busy)) {
+		t.Error("the same writes gave different digests, or rows")
 	}
 
-	digests, hashes := map[uint64]bool{}, map[uint64]bool{}
+	digests := map[uint64]bool{}
 	writes := []func(s *Store){
 		func(s *Store) { s.Delete(numbered(1)) },
 		func(s *Store) { s.Put(numbered(1), nil) },
@@ -76,10 +77,10 @@ func TestDigestFollowsWritesAndNothingElse(t *testing.T) {
 	for _, write := range writes {
 		s := memory(t)
 		write(s)
-		digests[s.Digest()], hashes[contentHash(s)] = true, true
+		digests[s.Digest()] = true
 	}
-	if len(digests) != len(writes) || len(hashes) != len(writes) {
-		t.Error("different writes gave the same hash")
+	if len(digests) != len(writes) {
+		t.Error("different writes gave the same digest")
 	}
 }
 
@@ -273,7 +274,7 @@ func TestFilterSparesVainReadsAndHidesNoRow(t *testing.T) {
 				t.Fatalf("round %d: the filter lacks %q", round, key)
 			}
 		}
-		s.tables[1].gaps = (gaps{})
+		s.tables[1].gaps = gaps{}
 		if round == rounds/2 {
 			vainAtHalf = s.tables[1].vainReads
 		}
@@ -354,13 +355,4 @@ func TestValuesThatGoInOrderAreWrittenOnce(t *testing.T) {
 	if kept := m.BlobFiles.LiveCount; kept > life+2*compactionDepth {
 		t.Errorf("%d blob files are kept, and %d are alive", kept, life)
 	}
-}
-
-// contentHash is a hash of every row outside table 0, however it came to be. It reads the whole store.
-func contentHash(s *Store) uint64 {
-	var hash uint64
-	for key, value := range s.Scan(tableStart(localTable+1), tableStart(ownTable)) {
-		hash = fold(hash, len(key), newRow(inserted, key, value).body())
-	}
-	return hash
 }

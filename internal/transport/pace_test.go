@@ -1,18 +1,14 @@
 package transport
 
 import (
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
 // newSlowPair awaits an answer that has long been in coming, and its dialer takes all that does come.
-func newSlowPair(t *testing.T) (p *restingPair, broken <-chan error) {
-	near, far := net.Pipe()
-	p = &restingPair{near: &tapped{Conn: near}, far: &tapped{Conn: far}}
-	p.dialer, p.acceptor = closeLater(t, newConn(p.near, nil).watch(dialerPatience), newConn(p.far, nil).watch(acceptorPatience))
-	p.dialer.RestWhen(func() bool { return !p.awaiting.Load() })
+func newSlowPair(t *testing.T) (p *pair, broken <-chan error) {
+	p = newPair(t)
 	p.awaiting.Store(true)
 	drain := func(c *Conn) <-chan error {
 		ended := make(chan error, 1)
@@ -30,7 +26,7 @@ func newSlowPair(t *testing.T) (p *restingPair, broken <-chan error) {
 	return p, broken
 }
 
-func (p *restingPair) talk(t *testing.T, gap time.Duration, times int) {
+func (p *pair) talk(t *testing.T, gap time.Duration, times int) {
 	for range times {
 		time.Sleep(gap)
 		wantErr(t, p.acceptor.Send(blob("word")), nil)

@@ -23,31 +23,37 @@ func (s *tapped) Write(buf []byte) (int, error) {
 	return s.Conn.Write(buf)
 }
 
-// restingPair is a connection that has been left alone for a while, with both of its ends receiving.
-type restingPair struct {
+// pair is a connection whose dialer lets it rest unless awaiting is set.
+type pair struct {
 	dialer, acceptor     *Conn
 	near, far            *tapped
 	atDialer, atAcceptor <-chan error
 	awaiting             atomic.Bool
 }
 
-func newRestingPair(t *testing.T) *restingPair {
+func newPair(t *testing.T) *pair {
 	near, far := net.Pipe()
-	p := &restingPair{near: &tapped{Conn: near}, far: &tapped{Conn: far}}
+	p := &pair{near: &tapped{Conn: near}, far: &tapped{Conn: far}}
 	p.dialer, p.acceptor = closeLater(t, newConn(p.near, nil).watch(dialerPatience), newConn(p.far, nil).watch(acceptorPatience))
 	p.dialer.RestWhen(func() bool { return !p.awaiting.Load() })
+	return p
+}
+
+// newRestingPair has been left alone for a while, with both of its ends receiving.
+func newRestingPair(t *testing.T) *pair {
+	p := newPair(t)
 	p.atDialer, p.atAcceptor = receiving(p.dialer), receiving(p.acceptor)
 	time.Sleep(time.Second)
 	return p
 }
 
-func (p *restingPair) writesWithin(d time.Duration) int64 {
+func (p *pair) writesWithin(d time.Duration) int64 {
 	before := p.near.writes.Load() + p.far.writes.Load()
 	time.Sleep(d)
 	return p.near.writes.Load() + p.far.writes.Load() - before
 }
 
-func (p *restingPair) call(t *testing.T) {
+func (p *pair) call(t *testing.T) {
 	p.awaiting.Store(true)
 	wantErr(t, p.dialer.Send(blob("call")), nil)
 	wantErr(t, <-p.atAcceptor, nil)

@@ -1,0 +1,52 @@
+package partition_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+func (d *desk) read(turn api.Turn) (tag uint64) {
+	q := &api.Query{Namespace: "test", Consistency: api.Consistency_CONSISTENCY_HINT, Turn: turn, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
+	return d.ask(q)
+}
+
+// appendTo swaps the key as it was read for that with one more letter.
+func (d *desk) appendTo(read uint64, letter byte) (tag uint64) {
+	d.t.Helper()
+	reply := d.reply(read)
+	want(d.t, "the reader has its turn", reply != nil, true)
+	put := &api.Put{Key: "k", Value: append(bytes.Clone(reply.GetKey().Value), letter)}
+	return d.send(&api.Command{
+		EndsTurn: reply.Turn, Conditions: []*api.Condition{reply.GetKey().Unchanged()}, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}},
+	})
+}
+
+func TestSwapsInTurnNeedNotWaitForEachOthersCommits(t *testing.T) {
+	d := newDesk(t)
+	want(t, "turn on a key that is not busy", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
+	want(t, "busy", d.reply(d.read(api.Turn_TURN_NOT_YET)).Busy, false)
+	a, b, c := d.read(api.Turn_TURN_AFTER_CONFLICT), d.read(api.Turn_TURN_IF_BUSY), d.read(api.Turn_TURN_IF_BUSY)
+	asked := d.reply(d.read(api.Turn_TURN_NOT_YET))
+	want(t, "busy, for one who only asks", asked.GetBusy() && asked.Turn == 0, true)
+	want(t, "answered out of turn", d.reply(b) != nil, false)
+	swaps := []uint64{d.appendTo(a, 'a'), d.appendTo(b, 'b'), d.appendTo(c, 'c')}
+	want(t, "a plain read before the commit", string(d.reply(d.read(0)).GetKey().Value), "")
+	d.commit()
+	for _, swap := range swaps {
+		want(t, "swapped", d.reply(swap) != nil, true)
+	}
+	want(t, "the key", string(d.reply(d.read(0)).GetKey().Value), "abc")
+}
+
+func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
+	d := newDesk(t)
+	d.read(api.Turn_TURN_AFTER_CONFLICT)
+	next := d.read(api.Turn_TURN_IF_BUSY)
+	d.pass(time.Second)
+	want(t, "the next has its turn", d.reply(next).GetTurn() != 0, true)
+	d.pass(time.Minute)
+	want(t, "turn on a key that has calmed down", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
+}
