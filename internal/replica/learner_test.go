@@ -1,9 +1,11 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -88,16 +90,19 @@ func TestLearnerThatAppliesItsOwnRemovalJoinsAgain(t *testing.T) {
 		return g.status(3).Role == replica.RoleLearner && g.status(3).Leader == 1 && g.status(3).LastIndex == g.status(1).LastIndex
 	})
 	var removal *replicapb.Message
-	s, leader := g.status(1), g.procs[1]
+	s, learner := g.status(1), g.status(3).Member
 	g.watch(func(_, to uint32, m *replicapb.Message) bool {
 		if to == 2 && removal == nil && len(m.Raft.GetEntries()) > 0 {
 			removal = m
 		}
 		return false
 	})
-	leader.Do(func() { leader.r.Receive(3, &replicapb.Message{RollCall: &replicapb.RollCall{Ticket: 1}}) })
+	g.deliver(3, 1, &replicapb.Message{RollCall: &replicapb.RollCall{Ticket: 1, Knows: format.Newest}})
 	g.await("the removal", func() bool { return g.status(1).Applied > s.LastIndex })
-	removal.Raft.To, removal.Raft.Commit = g.status(3).Member, s.LastIndex+1
+	if slices.ContainsFunc(g.status(1).Members, func(m replica.Member) bool { return m.ID == learner }) {
+		t.Fatal("the story needs the learner to be removed")
+	}
+	removal.Raft.To, removal.Raft.Commit = learner, s.LastIndex+1
 	g.deliver(1, 3, removal)
 	g.await("node 3 to apply it", func() bool { return g.status(3).Applied > s.LastIndex })
 	g.settle()
