@@ -26,7 +26,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/rpc"
@@ -276,7 +276,7 @@ func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 		old.Await("a round of writes", func() bool { before[writer] = acked[writer].Load(); return before[writer] >= keys })
 	}
 	dirs := []string{newFolder(t), newFolder(t), newFolder(t)}
-	old.check(process.Each(dirs, func(dir string) error {
+	old.check(parallel.Each(dirs, func(dir string) error {
 		_, err := old.job(dir).Take(t.Context(), unpaced)
 		return err
 	}))

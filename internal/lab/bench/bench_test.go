@@ -18,6 +18,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/workloads"
 )
 
@@ -131,12 +132,12 @@ func TestARunningClusterAndPartsStartedByHand(t *testing.T) {
 	opts.Addr, opts.Listen = clustertest.Start(t, cluster.Options{Nodes: 1}).Nodes[0].Addr, port.Addr
 	ledger, ended := filepath.Join(t.TempDir(), "ledger"), make(chan error)
 	go func() {
-		ended <- process.Each([]func() error{
+		ended <- parallel.All(
 			func() error { return part.RunWorker(t.Context(), port.Addr, "a") },
 			func() error { return part.RunWorker(t.Context(), port.Addr, "b") },
 			func() error { return part.RunGenerator(t.Context(), port.Addr) },
 			func() error { return part.RunGateway(t.Context(), port.Addr, "127.0.0.1:0", ledger) },
-		}, func(run func() error) error { return run() })
+		)
 	}()
 	if result := pass(t, opts); result.CPU.Nodes != nil {
 		t.Errorf("the cost of somebody else's nodes is given as %v", *result.CPU.Nodes)

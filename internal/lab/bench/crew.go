@@ -19,6 +19,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // pollEvery is how often a wait for the parts looks again.
@@ -109,7 +110,7 @@ func (r *run) hire(ctx context.Context) (c *crew, err error) {
 		}
 		c.workers = append(c.workers, worker)
 	}
-	return c, process.Each(c.locals(), (*local).start)
+	return c, parallel.Each(c.locals(), (*local).start)
 }
 
 func (c *crew) locals() []*local {

@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
@@ -56,7 +56,7 @@ type injection struct {
 type undo = func(context.Context) error
 
 func (r *run) injectFaults(ctx context.Context) error {
-	return process.Count(len(r.Workload.Faults), len(r.Workload.Faults), func(i int) error {
+	return parallel.Count(len(r.Workload.Faults), len(r.Workload.Faults), func(i int) error {
 		f := &injection{run: r, Fault: r.Workload.Faults[i], number: i}
 		if err := f.play(ctx); err != nil {
 			err = fmt.Errorf("fault %d, %s %s at %v s: %w", i+1, f.Do, f.Who, f.At, err)
@@ -102,7 +102,7 @@ func (f *injection) play(ctx context.Context) error {
 // atOnce harms all targets together, and returns the second at which it began to undo that.
 func (f *injection) atOnce(ctx context.Context, targets []target) (undone float64, err error) {
 	undos := make([]undo, len(targets))
-	err = process.Count(len(targets), len(targets), func(i int) (err error) {
+	err = parallel.Count(len(targets), len(targets), func(i int) (err error) {
 		undos[i], err = targets[i].harm(ctx)
 		return err
 	})
@@ -146,7 +146,7 @@ func (f *injection) restartInTurn(ctx context.Context, targets []target) (undone
 func (f *injection) awaitCatchUp(ctx context.Context, targets []target) *float64 {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if !f.OnNodes() || process.Each(targets, func(t target) error { return t.node.AwaitCaughtUp(ctx) }) != nil {
+	if !f.OnNodes() || parallel.Each(targets, func(t target) error { return t.node.AwaitCaughtUp(ctx) }) != nil {
 		return nil
 	}
 	return new(f.now().Seconds())
@@ -157,7 +157,7 @@ func (f *injection) undoAll(ctx context.Context, undos []undo) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	missed := make([]bool, len(undos))
-	err := process.Count(len(undos), len(undos), func(i int) error {
+	err := parallel.Count(len(undos), len(undos), func(i int) error {
 		err := undos[i](ctx)
 		missed[i] = errors.Is(err, cluster.ErrMissed)
 		if missed[i] {

@@ -16,7 +16,8 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/internal/trust"
 )
 
@@ -58,7 +59,7 @@ func (r *run) play(ctx context.Context) error {
 			return r.drain(ctx, lastDue)
 		},
 	}
-	err := process.Each(tasks, func(task func() error) error {
+	err := parallel.Each(tasks, func(task func() error) error {
 		err := task()
 		if err != nil {
 			r.abort(err)
@@ -97,12 +98,8 @@ func (r *run) lastDue() time.Duration {
 func (r *run) now() time.Duration { return time.Since(r.source.Start) }
 
 func (r *run) sleepUntil(ctx context.Context, t time.Duration) error {
-	select {
-	case <-time.After(t - r.now()):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	wait.For(ctx, t-r.now())
+	return context.Cause(ctx)
 }
 
 // drain returns when the observations say that all is done, or have stopped coming. The cluster has
@@ -235,7 +232,7 @@ func (r *run) profile(ctx context.Context) error {
 	}
 	length := max(min(r.Workload.Phases[phase].Seconds.Duration()-time.Second, maxProfile), time.Second).Truncate(time.Second)
 	r.crew.order(part.Order{Profile: length})
-	err := process.Each(r.source.Driver.Layout().Nodes, func(n *api.Node) error {
+	err := parallel.Each(r.source.Driver.Layout().Nodes, func(n *api.Node) error {
 		url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", trust.URL(n.Addr), length/time.Second)
 		return r.download(ctx, url, "node"+fmt.Sprint(n.Id))
 	})

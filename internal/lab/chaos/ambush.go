@@ -10,7 +10,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // The stages of a split or a move last for milliseconds, so a random fault hardly ever meets one. An
@@ -138,7 +139,7 @@ func (s *strike) ambush(m moment, cause func() error, blow card) error {
 	}
 	s.node = tripped
 	if m.after > 0 || s.IntN(3) == 0 {
-		sleep(s.ctx, s.upTo(m.after+1))
+		wait.For(s.ctx, s.upTo(m.after+1))
 		s.node = pick(s.Rand, s.inside())
 	}
 	blows := map[*strike]card{s.another(s.node): blow}
@@ -155,7 +156,7 @@ func (s *strike) ambush(m moment, cause func() error, blow card) error {
 			return nil
 		})
 	}
-	return process.Each(all, call)
+	return parallel.All(all...)
 }
 
 func (s *strike) lieInWait(m moment, cause func() error) (*cluster.Node, error) {
@@ -179,8 +180,8 @@ func (s *strike) lieInWait(m moment, cause func() error) (*cluster.Node, error) 
 	}
 	over := make(chan error, 1)
 	go func() {
-		err := awaitAtRest(ctx, s.cluster)
-		sleep(ctx, 300*time.Millisecond) // folders go a little later
+		err := s.cluster.AwaitAtRest(ctx)
+		wait.For(ctx, 300*time.Millisecond) // folders go a little later
 		over <- err
 	}()
 	select {
@@ -196,7 +197,7 @@ func (s *strike) makeRoom() error {
 	if err := errors.Join(s.setDuty(api.Duty_DUTY_DRAIN, api.Duty_DUTY_HOST), s.join()); err != nil {
 		return err
 	}
-	return await(s.ctx, func() error { return checkMembers(s.ctx, s.cluster) })
+	return wait.Until(s.ctx, func() error { return s.cluster.CheckMembers(s.ctx) })
 }
 
 // anyMove has replicas leave a node, or changes their number.
@@ -218,7 +219,7 @@ func (s *strike) cleanse() error {
 }
 
 func (s *strike) blackoutWith(harm func() error) error {
-	if err := process.Each(s.inside(), s.powerOff); err != nil {
+	if err := parallel.Each(s.inside(), s.powerOff); err != nil {
 		return err
 	}
 	if err := errors.Join(harm(), s.start(s.inside()...)); err != nil {
@@ -255,7 +256,7 @@ func (s *strike) keepOrDrop(backups map[uint32]string) (err error) {
 // behind the fork. It then has to found the child without its state, often when another disk has just been lost.
 func (s *strike) sleepThroughSplit() error {
 	patience := func(d time.Duration) error { return s.configure(&api.Configure{ReplaceAfterMs: new(d.Milliseconds())}) }
-	if err := errors.Join(s.cleanse(), patience(0), awaitAtRest(s.ctx, s.cluster)); err != nil {
+	if err := errors.Join(s.cleanse(), patience(0), s.cluster.AwaitAtRest(s.ctx)); err != nil {
 		return err
 	}
 	defer s.allowTime()()
@@ -266,7 +267,7 @@ func (s *strike) sleepThroughSplit() error {
 	if i := slices.IndexFunc(partitions, (*api.Partition).GetSplitting); i >= 0 {
 		hosts := s.cluster.Hosts(partitions[i].Id)
 		s.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-		sleep(s.ctx, 1500*time.Millisecond)
+		wait.For(s.ctx, 1500*time.Millisecond)
 		if err := s.oversleep(hosts[0], hosts[1]); err != nil {
 			return err
 		}
@@ -278,7 +279,7 @@ func (s *strike) oversleep(sleeper, other *cluster.Node) error {
 	if err := sleeper.Pause(); err != nil {
 		return err
 	}
-	sleep(s.ctx, oversleep)
+	wait.For(s.ctx, oversleep)
 	wake := sleeper.Resume
 	if s.IntN(3) > 0 { // or the fork may be waiting in its sockets
 		wake = func() error { return errors.Join(sleeper.Kill(), s.start(sleeper)) }
@@ -294,14 +295,14 @@ func (s *strike) oversleep(sleeper, other *cluster.Node) error {
 // toOneAndBack loses no disk and has no wrong clock, which a group of one cannot survive. But it
 // leaves backups from that time, for later.
 func (s *strike) toOneAndBack() error {
-	if err := errors.Join(s.cleanse(), s.makeRoom(), awaitAtRest(s.ctx, s.cluster)); err != nil {
+	if err := errors.Join(s.cleanse(), s.makeRoom(), s.cluster.AwaitAtRest(s.ctx)); err != nil {
 		return err
 	}
 	s.alone = true
 	step := func(replicas uint32) error {
 		err := s.ambush(pick(s.Rand, moveMoments), func() error { return s.setReplicas(replicas) }, pick(s.Rand, sudden))
 		defer s.allowTime()()
-		return errors.Join(err, awaitTidy(s.ctx, s.cluster)) // at a run's end, every node may host every group
+		return errors.Join(err, s.cluster.AwaitTidy(s.ctx)) // at a run's end, every node may host every group
 	}
 	if err := step(1); err != nil {
 		return err
@@ -316,7 +317,7 @@ func (s *strike) toOneAndBack() error {
 	}
 	defer s.allowTime()()
 	// The wish is refused while nodes count as lost.
-	if err := await(s.ctx, func() error { return checkMembers(s.ctx, s.cluster) }); err != nil {
+	if err := wait.Until(s.ctx, func() error { return s.cluster.CheckMembers(s.ctx) }); err != nil {
 		return err
 	}
 	if err := step(3); err != nil || s.cluster.NewestLayout(s.run).Replicas == 3 {

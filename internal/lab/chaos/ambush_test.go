@@ -53,9 +53,9 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 		if tripped == nil {
 			t.Fatalf("no node came to the moment %q", stage.moment)
 		}
-		check(s.powerOff(tripped), s.start(tripped), awaitAtRest(ctx, c))
+		check(s.powerOff(tripped), s.start(tripped), c.AwaitAtRest(ctx))
 	}
-	check(Settle(ctx, c, load), CheckLogs(c.All()))
+	check(Settle(ctx, c, load), cluster.CheckLogs(c.All()))
 	for _, v := range history.Check(load.Ops()) {
 		tested := []history.Promise{history.Linearizable, history.Watches, history.OneHolder, history.Scans, history.Counts, history.Seamless}
 		if len(v.Broken) > 0 || v.Checked == 0 && slices.Contains(tested, v.Promise) {
@@ -65,7 +65,7 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 
 	node := c.Members()[0]
 	check(os.Mkdir(filepath.Join(node.Dir, "partition-99"), 0o700))
-	if checkFolder(node, c.NewestLayout(ctx)) == nil {
+	if node.CheckFolder(c.NewestLayout(ctx)) == nil {
 		t.Error("a stray folder went unnoticed")
 	}
 }

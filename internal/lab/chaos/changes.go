@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 const (
@@ -41,7 +42,7 @@ var changes = []card{
 
 // wish asks one node after another, until the directory has answered. It may have refused.
 func (s *strike) wish(send func(context.Context, apiconnect.ClusterClient) error) error {
-	err := await(s.ctx, func() error {
+	err := wait.Until(s.ctx, func() error {
 		node := pick(s.Rand, s.inside())
 		if !node.Up() {
 			return fmt.Errorf("%s is down", node.Name)
@@ -99,7 +100,7 @@ func (n *nemesis) splitInCalm(ctx context.Context, random *rand.Rand) (longest t
 	ctx, cancel := context.WithTimeout(ctx, healTimeout)
 	defer cancel()
 	s, calm := &strike{nemesis: n, Rand: random, ctx: ctx}, history.Op{Kind: history.Calm, Call: history.Now()}
-	if err := errors.Join(s.split(), awaitTidy(ctx, n.cluster), n.load.AwaitProgress(ctx, 500)); err != nil {
+	if err := errors.Join(s.split(), n.cluster.AwaitTidy(ctx), n.load.AwaitProgress(ctx, 500)); err != nil {
 		return 0, err
 	}
 	if len(s.layout().Partitions) == len(n.cluster.Layout.Partitions) {
@@ -123,7 +124,7 @@ func (s *strike) splitByLoad() error {
 	if err := s.configure(&api.Configure{SplitAfterMs: new(int64(1)), SplitCommandsPerS: new(int64(1))}); err != nil {
 		return err
 	}
-	sleep(s.ctx, time.Second)
+	wait.For(s.ctx, time.Second)
 	return s.configure(&api.Configure{SplitAfterMs: new(int64(0))})
 }
 
@@ -168,7 +169,7 @@ func (s *strike) dither() error {
 	if err := s.setDutyOf(node, api.Duty_DUTY_DRAIN); err != nil {
 		return err
 	}
-	sleep(s.ctx, s.upTo(1500*time.Millisecond))
+	wait.For(s.ctx, s.upTo(1500*time.Millisecond))
 	return s.setDutyOf(node, api.Duty_DUTY_HOST)
 }
 
@@ -192,7 +193,7 @@ func (s *strike) die() error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 4*replaceAfter)
 	defer cancel()
-	held := await(ctx, func() error {
+	held := wait.Until(ctx, func() error {
 		if slices.ContainsFunc(s.layout().Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), id) }) {
 			return cluster.ErrMissed
 		}
@@ -204,7 +205,7 @@ func (s *strike) die() error {
 			if err := s.setDutyOf(id, api.Duty_DUTY_REMOVE); err != nil {
 				return err
 			}
-			sleep(s.ctx, s.upTo(time.Second))
+			wait.For(s.ctx, s.upTo(time.Second))
 		}
 	}
 	return s.start(s.node)

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
@@ -21,7 +20,7 @@ import (
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
@@ -68,7 +67,7 @@ func Run(ctx context.Context, opts Options) error {
 	}
 	workers := &crew{dir: opts.Dir, credentials: c.Credentials}
 	var ops []history.Op
-	if workers.addrs, err = addSpares(c, shape.Zones); err == nil {
+	if workers.addrs, err = addSpares(c, shape); err == nil {
 		err = workers.start(opts.Seed)
 	}
 	if err == nil {
@@ -81,7 +80,7 @@ func Run(ctx context.Context, opts Options) error {
 	}
 	steps, crashed := workers.close()
 	ops = append(ops, steps...)
-	err = errors.Join(err, crashed, c.Close(), CheckLogs(c.All()), save(filepath.Join(opts.Dir, "record.jsonl"), ops))
+	err = errors.Join(err, crashed, c.Close(), cluster.CheckLogs(c.All()), save(filepath.Join(opts.Dir, "record.jsonl"), ops))
 	if !complete {
 		return err // without the final reads, every write would look lost
 	}
@@ -89,14 +88,10 @@ func Run(ctx context.Context, opts Options) error {
 }
 
 // addSpares gives the addresses of all nodes that there can be.
-func addSpares(c *cluster.Cluster, zones []string) (addrs []string, err error) {
+func addSpares(c *cluster.Cluster, shape cluster.Options) (addrs []string, err error) {
 	addrs = c.Addrs()
 	for range spares {
-		zone := ""
-		if len(zones) > 0 {
-			zone = zones[len(addrs)%len(zones)]
-		}
-		spare, err := c.AddSpare(zone)
+		spare, err := c.AddSpare(shape.Zone(len(addrs)))
 		if err != nil {
 			return nil, err
 		}
@@ -150,10 +145,10 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 	fmt.Fprintf(opts.Out, "  a split without faults kept no request for over %s\n", longest.Round(time.Millisecond))
 	load.gateways.Store(&workers.addrs)
 	until := time.Now().Add(opts.Duration)
-	err = process.Each([]func() error{
+	err = parallel.All(
 		func() error { return nemesis.deal(ctx, random(0), until, opts.Aimed) },
 		func() error { return workers.harass(ctx, random(1), until, report) },
-	}, call)
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -165,30 +160,13 @@ func storm(ctx context.Context, c *cluster.Cluster, workers *crew, opts Options)
 func Settle(ctx context.Context, c *cluster.Cluster, load *Load) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, healTimeout, fmt.Errorf("%s have passed since the last fault", healTimeout))
 	defer cancel()
-	if err := awaitAtRest(ctx, c); err != nil {
+	if err := c.AwaitAtRest(ctx); err != nil {
 		return fmt.Errorf("the cluster did not heal: %w", err)
 	}
 	if err := load.Finish(ctx); err != nil {
 		return err
 	}
-	return awaitTidy(ctx, c)
-}
-
-// alarms are what no fault excuses in a node's log.
-var alarms = regexp.MustCompile(`.*(replicas disagree|met a bug|DATA RACE).*`)
-
-// CheckLogs fails if replicas found that their digests differ, or a request met a bug.
-func CheckLogs(nodes []*cluster.Node) error {
-	return process.Each(nodes, func(n *cluster.Node) error {
-		log, err := os.ReadFile(n.Log)
-		if errors.Is(err, os.ErrNotExist) && n.Outside() {
-			return nil
-		}
-		if alarm := alarms.Find(log); alarm != nil {
-			return fmt.Errorf("%s logged: %s", n.Name, alarm)
-		}
-		return err
-	})
+	return c.AwaitTidy(ctx)
 }
 
 func save(path string, ops []history.Op) error {

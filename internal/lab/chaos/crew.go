@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // workerProgram calls Work when it is given --work.
@@ -66,7 +67,7 @@ func (c *crew) spawn(worker *process.Process) error {
 
 // harass kills and freezes workers, one at a time. A freeze may outlast the worker's leases.
 func (c *crew) harass(ctx context.Context, random *rand.Rand, until time.Time, report func(history.Op)) error {
-	upTo := func(d time.Duration) { sleep(ctx, time.Duration(random.Int64N(int64(d)))) }
+	upTo := func(d time.Duration) { wait.For(ctx, time.Duration(random.Int64N(int64(d)))) }
 	for upTo(4 * time.Second); ctx.Err() == nil && time.Now().Before(until); upTo(4 * time.Second) {
 		worker := c.workers[random.IntN(len(c.workers))]
 		op := history.Op{Kind: history.Fault, Name: "kill a worker", Values: []string{worker.Name}, Call: history.Now()}

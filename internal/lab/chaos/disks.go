@@ -15,7 +15,8 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 func (s *strike) wipe() error {
@@ -111,7 +112,7 @@ func (s *strike) loseDisk(harm func() error) error {
 		return err
 	}
 	for s.IntN(2) == 0 {
-		sleep(s.ctx, s.upTo(700*time.Millisecond))
+		wait.For(s.ctx, s.upTo(700*time.Millisecond))
 		if err := setbacks[s.IntN(len(setbacks))](s); err != nil && !errors.Is(err, cluster.ErrMissed) {
 			return err
 		}
@@ -126,7 +127,7 @@ func (s *strike) awaitRebuilt() error {
 	if err := s.configure(&api.Configure{}); err != nil {
 		return err
 	}
-	err := await(s.ctx, func() error {
+	err := wait.Until(s.ctx, func() error {
 		if s.cluster.Crash() != nil || s.node.Outside() {
 			return nil
 		}
@@ -168,7 +169,7 @@ func (s *strike) trap() error {
 		return err
 	}
 	canaries := s.load.PlantCanaries(s.ctx, s.layout(), 10*time.Second)
-	if err := errors.Join(process.Each(witnesses, (*cluster.Node).Kill), s.damage(harm), s.healQuietly(heal), s.start(s.node)); err != nil {
+	if err := errors.Join(parallel.Each(witnesses, (*cluster.Node).Kill), s.damage(harm), s.healQuietly(heal), s.start(s.node)); err != nil {
 		return err
 	}
 	s.load.ProbeComeback(s.ctx, s.node, canaries, 3*time.Second)
@@ -194,10 +195,10 @@ func (s *strike) disaster() error {
 	}
 	s.last()
 	canaries := s.load.PlantCanaries(s.ctx, s.layout(), time.Second)
-	if err := process.Each(s.inside(), s.powerOff); err != nil {
+	if err := parallel.Each(s.inside(), s.powerOff); err != nil {
 		return err
 	}
-	if err := errors.Join(process.Each(losses, call), s.start(s.inside()...)); err != nil {
+	if err := errors.Join(parallel.All(losses...), s.start(s.inside()...)); err != nil {
 		return err
 	}
 	s.load.ProbeComeback(s.ctx, s.node, canaries, 5*time.Second)
@@ -213,5 +214,3 @@ func (s *strike) spare() int {
 	}
 	return max(size/2, 1)
 }
-
-func call(f func() error) error { return f() }

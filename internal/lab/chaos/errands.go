@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // auditors is how many runs are looked into at once.
@@ -181,7 +182,7 @@ func (l *Load) awaitMail(ctx context.Context, mailboxes []string) (err error) {
 		}
 	}
 	for _, mailbox := range mailboxes {
-		err = errors.Join(err, await(ctx, func() error {
+		err = errors.Join(err, wait.Until(ctx, func() error {
 			arrived, err := streams.End(l.sessions[0].With(ctx), mailbox)
 			if err == nil && arrived < sent[mailbox] {
 				err = fmt.Errorf("of %d effects sent to %s, %d arrived", sent[mailbox], mailbox, arrived)

@@ -7,7 +7,8 @@ import (
 
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // faults are all that can happen to nodes. Each begins, lasts a while, and is undone.
@@ -47,7 +48,7 @@ func (s *strike) upTo(d time.Duration) time.Duration { return time.Duration(s.In
 
 // last lets the fault go on: too briefly for an election, or for long enough that leases run out.
 func (s *strike) last() {
-	sleep(s.ctx, 50*time.Millisecond+s.upTo([]time.Duration{time.Second, 3 * time.Second, 7 * time.Second}[s.IntN(3)]))
+	wait.For(s.ctx, 50*time.Millisecond+s.upTo([]time.Duration{time.Second, 3 * time.Second, 7 * time.Second}[s.IntN(3)]))
 }
 
 func (s *strike) only() []*cluster.Node { return []*cluster.Node{s.node} }
@@ -60,7 +61,7 @@ func (s *strike) others() []*cluster.Node {
 }
 
 func (s *strike) outage(nodes []*cluster.Node, down func(*cluster.Node) error) error {
-	if err := process.Each(nodes, down); err != nil {
+	if err := parallel.Each(nodes, down); err != nil {
 		return err
 	}
 	s.last()
@@ -68,7 +69,7 @@ func (s *strike) outage(nodes []*cluster.Node, down func(*cluster.Node) error) e
 }
 
 func (s *strike) start(nodes ...*cluster.Node) error {
-	return process.Each(nodes, func(n *cluster.Node) error { return n.Start(s.ctx) })
+	return parallel.Each(nodes, func(n *cluster.Node) error { return n.Start(s.ctx) })
 }
 
 func (s *strike) powerOff(n *cluster.Node) error {
@@ -86,11 +87,11 @@ func (s *strike) blackout(nodes []*cluster.Node) error {
 		}
 		heals = append(heals, heal)
 	}
-	sleep(s.ctx, time.Second)
-	if err := process.Each(nodes, s.powerOff); err != nil {
+	wait.For(s.ctx, time.Second)
+	if err := parallel.Each(nodes, s.powerOff); err != nil {
 		return err
 	}
-	return errors.Join(process.Each(heals, s.healQuietly), s.start(nodes...))
+	return errors.Join(parallel.Each(heals, s.healQuietly), s.start(nodes...))
 }
 
 // healQuietly ends a condition that only prepares for the fault proper, and so need not have hit.
@@ -104,7 +105,7 @@ func (s *strike) healQuietly(heal cluster.Heal) error {
 // outageWithWrongClock brings the nodes back one by one, so that a bare majority has to guess the time.
 func (s *strike) outageWithWrongClock() error {
 	heal, err := s.node.Impose(s.ctx, fault.Conditions{Skew: time.Hour - 2*time.Hour*time.Duration(s.IntN(2))})
-	if err = errors.Join(err, process.Each(s.inside(), (*cluster.Node).Kill)); err != nil {
+	if err = errors.Join(err, parallel.Each(s.inside(), (*cluster.Node).Kill)); err != nil {
 		return err
 	}
 	s.last()
@@ -112,7 +113,7 @@ func (s *strike) outageWithWrongClock() error {
 		if err := s.start(n); err != nil {
 			return err
 		}
-		sleep(s.ctx, s.upTo(2*time.Second))
+		wait.For(s.ctx, s.upTo(2*time.Second))
 	}
 	return heal(s.ctx)
 }
@@ -158,13 +159,13 @@ func (s *strike) flap() error {
 		if err != nil {
 			return err
 		}
-		sleep(s.ctx, s.upTo(time.Second))
+		wait.For(s.ctx, s.upTo(time.Second))
 		if err := heal(s.ctx); err == nil {
 			result = nil
 		} else if !errors.Is(err, cluster.ErrMissed) {
 			return err
 		}
-		sleep(s.ctx, s.upTo(300*time.Millisecond))
+		wait.For(s.ctx, s.upTo(300*time.Millisecond))
 	}
 	return result
 }

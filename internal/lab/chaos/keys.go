@@ -12,7 +12,8 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 const (
@@ -163,7 +164,7 @@ func Counters(_ context.Context, l *Load) (func(context.Context) error, error) {
 		})
 	})
 	return func(ctx context.Context) error {
-		return process.Each(names, func(name string) error {
+		return parallel.Each(names, func(name string) error {
 			a := l.newActor()
 			return a.must(ctx, history.Op{Kind: history.Sum, Name: name}, func(ctx context.Context, op *history.Op) error {
 				entry, err := counters.Lookup(a.client.With(ctx), name)
@@ -185,7 +186,7 @@ func Expiries(_ context.Context, l *Load) (func(context.Context) error, error) {
 		if lend.Outcome != history.Done {
 			return
 		}
-		err := await(a.ctx, func() error {
+		err := wait.Until(a.ctx, func() error {
 			if _, err := loans.Get(a.client.With(a.ctx), lend.Name); !errors.Is(err, keelson.ErrNotFound) {
 				return errors.Join(err, fmt.Errorf("a key outlived its TTL: %v", lend))
 			}

@@ -15,12 +15,10 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/internal/trust"
 )
-
-// pollEvery is how often a wait looks again.
-const pollEvery = 50 * time.Millisecond
 
 // A Workload sets clients going. What it returns is called once they have stopped and the faults have
 // ended, and makes the final reads by which the record is judged.
@@ -82,7 +80,7 @@ func StartLoad(ctx context.Context, c *cluster.Cluster, seed uint64, workloads .
 // AwaitProgress waits until so many more requests have succeeded.
 func (l *Load) AwaitProgress(ctx context.Context, requests int64) error {
 	goal := l.acknowledged.Load() + requests
-	return await(ctx, func() error {
+	return wait.Until(ctx, func() error {
 		if short := goal - l.acknowledged.Load(); short > 0 {
 			return fmt.Errorf("the clients are %d requests short of %d", short, requests)
 		}
@@ -101,7 +99,7 @@ func (l *Load) Finish(ctx context.Context) error {
 	l.stopping.Store(true)
 	defer context.AfterFunc(ctx, func() { l.end(context.Cause(ctx)) })()
 	l.writers.Wait()
-	err := process.Each(l.finishes, func(finish func(context.Context) error) error { return finish(l.ctx) })
+	err := parallel.Each(l.finishes, func(finish func(context.Context) error) error { return finish(l.ctx) })
 	return errors.Join(context.Cause(l.ctx), err)
 }
 
@@ -175,7 +173,7 @@ func (l *Load) write(actors int, rest time.Duration, turn func(*actor)) {
 }
 
 // read starts an actor that lasts until it returns. Reads ride out any fault, so an error ends the Load.
-func (l *Load) read(what string, reader func(*actor) error) (wait func(context.Context) error) {
+func (l *Load) read(what string, reader func(*actor) error) (awaitEnd func(context.Context) error) {
 	a, ended := l.newActor(), make(chan struct{})
 	l.readers.Go(func() {
 		if err := reader(a); err != nil {
@@ -196,7 +194,7 @@ func (l *Load) read(what string, reader func(*actor) error) (wait func(context.C
 
 func (a *actor) upTo(d time.Duration) time.Duration { return time.Duration(a.Int64N(int64(d))) }
 
-func (a *actor) rest(atMost time.Duration) { sleep(a.ctx, a.upTo(atMost)) }
+func (a *actor) rest(atMost time.Duration) { wait.For(a.ctx, a.upTo(atMost)) }
 
 func (a *actor) oneIn(n int) bool { return a.IntN(n) == 0 }
 
@@ -253,26 +251,6 @@ func outcomeOf(err error) (_ history.Outcome, code string) {
 		return history.NotApplied, refusal.Code
 	}
 	return history.Unknown, refusal.Code
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
-
-// await polls until check passes or ctx ends.
-func await(ctx context.Context, check func() error) error {
-	for before := error(nil); ; sleep(ctx, pollEvery) {
-		err := check()
-		if err == nil {
-			return nil
-		} else if ctx.Err() != nil {
-			return errors.Join(before, err) // the last may tell only that ctx has ended
-		}
-		before = err
-	}
 }
 
 // all waits for each in turn.

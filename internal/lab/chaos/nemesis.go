@@ -12,7 +12,8 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 const (
@@ -102,11 +103,11 @@ func (n *nemesis) deal(ctx context.Context, random *rand.Rand, until time.Time, 
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	_ = process.Each(lanes, func(d *deck) error {
+	_ = parallel.Each(lanes, func(d *deck) error {
 		for ctx.Err() == nil && time.Now().Before(until) {
 			next, random := d.draw()
 			s := &strike{nemesis: n, Rand: random, run: ctx, until: until}
-			sleep(ctx, min(s.upTo(d.rest), time.Until(until)))
+			wait.For(ctx, min(s.upTo(d.rest), time.Until(until)))
 			if time.Now().Before(until) {
 				if err := s.play(ctx, next); err != nil {
 					stop(fmt.Errorf("%s: %w", next.name, err))

@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // The probes ask one node over HTTP, since the SDK would move on to another.
@@ -40,7 +40,7 @@ func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience t
 	defer cancel()
 	partitions := layout.DataPartitions()
 	planted := make([]string, len(partitions))
-	_ = process.Each(partitions, func(p *api.Partition) error {
+	_ = parallel.Each(partitions, func(p *api.Partition) error {
 		key := KeyIn(layout, p.Id, "canary/"+l.token()+"/")
 		if plainKeys.Put(l.newActor().client.With(ctx), key, key) == nil {
 			planted[slices.Index(partitions, p)] = key
@@ -54,7 +54,7 @@ func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience t
 func (l *Load) ProbeComeback(ctx context.Context, node *cluster.Node, canaries []string, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = process.Each(canaries, func(key string) error {
+	_ = parallel.Each(canaries, func(key string) error {
 		op := history.Op{Kind: history.Comeback, Name: node.Name, Expect: key, Call: history.Now()}
 		read, err := l.keysOf(node).Get(ctx, &api.Get{Key: key})
 		op.Value = string(read.GetValue())
@@ -67,7 +67,7 @@ func (l *Load) ProbeComeback(ctx context.Context, node *cluster.Node, canaries [
 func (l *Load) ProbeIsolated(ctx context.Context, node *cluster.Node, patience time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = process.Each(slices.Repeat([]string{"put", "get"}, 8), func(verb string) (err error) {
+	_ = parallel.Each(slices.Repeat([]string{"put", "get"}, 8), func(verb string) (err error) {
 		op := history.Op{Kind: history.Isolated, Name: node.Name, Value: verb, Call: history.Now()}
 		if key := "probe/" + l.token(); verb == "put" {
 			_, err = l.keysOf(node).Put(ctx, &api.Put{Key: key})

@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // jobAttempts is so few that some jobs become dead letters.
@@ -34,7 +35,7 @@ func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
 		}))
 	}
 	return func(ctx context.Context) error {
-		err := await(ctx, func() error {
+		err := wait.Until(ctx, func() error {
 			left, err := tasks.Describe(ctx, l.sessions[0])
 			if err == nil && left.Ready+left.Waiting+left.Leased > 0 {
 				err = fmt.Errorf("the queue does not drain: %+v", left)

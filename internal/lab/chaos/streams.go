@@ -10,7 +10,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 var (
@@ -132,7 +132,7 @@ func (g *consumerGroup) join(a *actor) error {
 // seal ends some streams, and records all that they hold. An append that nobody waits for any more may
 // still land after the seal, and then counts as not applied.
 func (l *Load) seal(ctx context.Context, names []string) error {
-	return process.Each(names, func(name string) error {
+	return parallel.Each(names, func(name string) error {
 		a, seal := l.newActor(), sealPrefix+name
 		if err := a.must(ctx, history.Op{Kind: history.Append, Name: name, Values: []string{seal}}, a.append); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -20,7 +21,7 @@ import (
 // halves, hears of the split, and then asks that follower, whose state of the old half is from before the write.
 // Busy sessions never come to this: an answer from the new half gives them an index that no such follower has.
 func (s *strike) missSplit() error {
-	if err := awaitAtRest(s.ctx, s.cluster); err != nil {
+	if err := s.cluster.AwaitAtRest(s.ctx); err != nil {
 		return err
 	}
 	defer s.allowTime()()
@@ -49,7 +50,7 @@ func (s *strike) missSplit() error {
 		return err
 	}
 	defer w.driver.Close()
-	sleep(s.ctx, 2200*time.Millisecond) // the commit point comes about half a second later
+	wait.For(s.ctx, 2200*time.Millisecond) // the commit point comes about half a second later
 	heal, err := s.cluster.Partition(s.ctx, []*cluster.Node{follower}, s.cluster.All())
 	if err != nil {
 		return err
@@ -88,7 +89,7 @@ func (w *wanderer) readAcross(ctx context.Context, p *api.Partition, behind *clu
 	defer cancel()
 	key := keyBetween(p.SlotEnd-1, p.SlotEnd, "wanderer/"+w.token()+"/")
 	w.call(ctx, history.Op{Kind: history.Put, Name: key, Value: key}, w.send)
-	err := await(ctx, func() error {
+	err := wait.Until(ctx, func() error {
 		if w.driver.Layout().Owner(p.SlotEnd-1).Id == p.Id {
 			return errors.New("no split")
 		}

@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // plan is the input of an errand, a workflow that takes one step of every kind.
@@ -163,7 +164,7 @@ func (r workerRecord) callStep(run *keelson.Run, name string) error {
 	_, err := keelson.Call(run, name, func(ctx context.Context, key string) (string, error) {
 		answer := rand.Text()
 		r.note(history.Op{Kind: history.Outside, Name: stepName(id, name), Expect: key, Value: answer})
-		sleep(ctx, mathrand.N(50*time.Millisecond))
+		wait.For(ctx, mathrand.N(50*time.Millisecond))
 		if mathrand.N(4) == 0 {
 			return "", errors.New("the service is down")
 		}

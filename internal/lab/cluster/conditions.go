@@ -1,24 +1,17 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
-	"time"
 
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // The faults in this file need Options.Faulty.
-
-// orderTimeout bounds an order to a faulty node, which for a power loss has to wait for the disk.
-const orderTimeout = 30 * time.Second
 
 // ErrMissed means that a fault harmed nothing.
 var ErrMissed = errors.New("the fault missed its target")
@@ -47,6 +40,7 @@ func (c *Cluster) Cut(ctx context.Context, from, to []*Node) (Heal, error) {
 	return impose(ctx, plan)
 }
 
+// planCut tells both ends of each link, since either may have dialed the other.
 func planCut(plan map[*Node]fault.Conditions, from, to []*Node) {
 	for _, sender := range from {
 		for _, receiver := range to {
@@ -58,29 +52,29 @@ func planCut(plan map[*Node]fault.Conditions, from, to []*Node) {
 	}
 }
 
-// share is one node's part in a fault.
-type share struct {
+// nodeFault is one node's part in a fault.
+type nodeFault struct {
 	node       *Node
 	conditions fault.Conditions
-	hits       int64
+	hits       int64 // the node's count at the end, less that at the beginning
 }
 
 func impose(ctx context.Context, plan map[*Node]fault.Conditions) (Heal, error) {
-	var shares []*share
+	var parts []*nodeFault
 	for n, conditions := range plan {
-		shares = append(shares, &share{node: n, conditions: conditions})
+		parts = append(parts, &nodeFault{node: n, conditions: conditions})
 	}
 	heal := func(ctx context.Context) error {
-		err := process.Each(shares, func(s *share) error { return s.end(ctx) })
-		if err == nil && !slices.ContainsFunc(shares, func(s *share) bool { return s.hits > 0 }) {
+		err := parallel.Each(parts, func(s *nodeFault) error { return s.end(ctx) })
+		if err == nil && !slices.ContainsFunc(parts, func(s *nodeFault) bool { return s.hits > 0 }) {
 			return ErrMissed
 		}
 		return err
 	}
-	return heal, process.Each(shares, func(s *share) error { return s.begin(ctx) })
+	return heal, parallel.Each(parts, func(s *nodeFault) error { return s.begin(ctx) })
 }
 
-func (s *share) begin(ctx context.Context) error {
+func (s *nodeFault) begin(ctx context.Context) error {
 	n := s.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -90,7 +84,7 @@ func (s *share) begin(ctx context.Context) error {
 	return err
 }
 
-func (s *share) end(ctx context.Context) error {
+func (s *nodeFault) end(ctx context.Context) error {
 	n := s.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -98,23 +92,6 @@ func (s *share) end(ctx context.Context) error {
 	err := n.sendConditions(ctx)
 	s.hits += n.hits.Of(s.conditions)
 	return err
-}
-
-// Pause returns once the node is frozen. It lets an order finish first, which would keep Resume waiting.
-func (n *Node) Pause() error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.Process.Pause()
-}
-
-// Resume undoes Pause.
-func (n *Node) Resume() error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.Process.Resume(); err != nil || n.control == nil {
-		return err
-	}
-	return n.sendConditions(context.Background())
 }
 
 func (n *Node) conditions() (all fault.Conditions) {
@@ -159,52 +136,4 @@ func (n *Node) LayTripwire(ctx context.Context, patterns []string) (tripped func
 		var event string
 		return json.NewDecoder(answer).Decode(&event) == nil
 	}, nil
-}
-
-func (n *Node) order(ctx context.Context, path string, order, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	body, err := n.post(ctx, path, order)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if err := json.NewDecoder(body).Decode(answer); !n.excused(path) {
-		return err
-	}
-	return nil
-}
-
-// excused tells whether an order need not reach the node. One that another fault has just stopped
-// is given its conditions when it starts.
-func (n *Node) excused(path string) bool { return n.Outside() || path == fault.SetPath && !n.Up() }
-
-// post gives an empty answer for a node that is excused.
-func (n *Node) post(ctx context.Context, path string, order any) (io.ReadCloser, error) {
-	if n.control == nil {
-		return nil, fmt.Errorf("%s takes no orders: start the cluster with Options.Faulty", n.Name)
-	}
-	body, _ := json.Marshal(order) // it has nothing that JSON cannot hold
-	var response *http.Response
-	// The node may be just starting.
-	err := n.cluster.await(ctx, func() error {
-		if n.excused(path) {
-			response = &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
-			return nil
-		}
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+n.control.Addr+path, bytes.NewReader(body))
-		if err == nil {
-			response, err = n.cluster.orders.Do(request) //nolint:bodyclose // the caller does
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("order %s to %s: %w", path, n.Name, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		reason, _ := io.ReadAll(response.Body)
-		return nil, fmt.Errorf("order %s to %s: %s", path, n.Name, reason)
-	}
-	return response.Body, nil
 }

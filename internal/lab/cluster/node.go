@@ -5,8 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,10 +62,11 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	return n.cluster.await(ctx, func() error {
-		if _, err := n.Status(ctx); !n.Outside() {
-			return err
+		_, err := n.Status(ctx)
+		if n.Outside() {
+			return nil
 		}
-		return nil
+		return err
 	})
 }
 
@@ -78,7 +77,7 @@ func (n *Node) spawn() error {
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}
-	if n.cluster.seen() != nil {
+	if n.cluster.knownLayout() != nil {
 		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
 	}
 	if n.control == nil {
@@ -112,47 +111,10 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ask %s: %w", n.Name, err)
 	}
-	if status.LayoutVersion > n.cluster.seen().GetVersion() {
-		_ = n.tellLayout(ctx) // the next status tries again
+	if status.LayoutVersion > n.cluster.knownLayout().GetVersion() {
+		_ = n.fetchLayout(ctx) // the next status tries again
 	}
 	return status, nil
-}
-
-func (n *Node) tellLayout(ctx context.Context) error {
-	if !n.Up() {
-		return fmt.Errorf("%s is down or paused", n.Name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	layout, err := n.Admin.GetLayout(ctx, &api.Empty{})
-	n.cluster.learn(layout)
-	return err
-}
-
-// ID is the node's id in the newest layout that has been seen, or 0 if it is not in that.
-func (n *Node) ID() uint32 { return n.cluster.seen().NodeAt(n.Addr).GetId() }
-
-// AwaitCaughtUp waits until each of the node's replicas is a voter that has applied what its peers
-// had committed at the look before.
-func (n *Node) AwaitCaughtUp(ctx context.Context) error {
-	c := n.cluster
-	return process.Each(c.seen().Partitions, func(p *api.Partition) error {
-		committed := uint64(math.MaxUint64)
-		return c.await(ctx, func() error {
-			if !slices.Contains(c.Hosts(p.Id), n) {
-				return nil
-			}
-			replicas := c.Replicas(ctx, p.Id)
-			if own := replicas[n]; own != nil && own.Problem == "" && own.AppliedIndex >= committed {
-				return nil
-			}
-			committed = 0
-			for _, r := range replicas {
-				committed = max(committed, r.CommitIndex)
-			}
-			return fmt.Errorf("%s has not caught up with partition %d", n.Name, p.Id)
-		})
-	})
 }
 
 func (n *Node) close() error {
@@ -162,4 +124,21 @@ func (n *Node) close() error {
 		n.control.Release()
 	}
 	return n.Reboot()
+}
+
+// Pause returns once the node is frozen. It lets an order finish first, which would keep Resume waiting.
+func (n *Node) Pause() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.Process.Pause()
+}
+
+// Resume undoes Pause.
+func (n *Node) Resume() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.Process.Resume(); err != nil || n.control == nil {
+		return err
+	}
+	return n.sendConditions(context.Background())
 }

@@ -29,11 +29,12 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // Few trucks and some large events, so that steps cross partitions in every way that they can.
@@ -85,10 +86,7 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 	}
 	send := func(kind timeline.Kind, booking int, at time.Duration, request func() error) {
 		all.Go(func() {
-			select {
-			case <-time.After(time.Until(b.start.Add(at))):
-			case <-ctx.Done():
-			}
+			wait.For(ctx, time.Until(b.start.Add(at)))
 			if request() == nil {
 				b.note(timeline.Observation{Kind: kind, Number: uint32(booking), Micros: time.Now().UnixMicro()})
 			}
@@ -187,7 +185,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	dir, manifest := filepath.Join(t.TempDir(), "backup"), new(api.Manifest)
 	t.check(protojson.Unmarshal(t.keelson("backup", dir, "--json", "--addr", cutter.Addr), manifest), heal(t.ctx))
 	t.await("the old cluster has gone on", func() bool { return placed.Load() >= half*3/2 })
-	t.check(process.Each(t.All(), (*cluster.Node).Kill))
+	t.check(parallel.Each(t.All(), (*cluster.Node).Kill))
 	closeDown()
 	// All that was acknowledged before the backup's time must hold. Whatever came later may happen again.
 	b.timeline(time.UnixMilli(manifest.TimeMs))
@@ -208,7 +206,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 
 	books := audit.New(b.Schedule)
 	t.check(books.AwaitEnds(t.ctx, source, time.Now().Add(giveUp/2)))
-	t.check(books.Judge(t.ctx, source, audit.Observed{Timeline: b.timeline(time.Now())}), chaos.CheckLogs(restored.Nodes))
+	t.check(books.Judge(t.ctx, source, audit.Observed{Timeline: b.timeline(time.Now())}), cluster.CheckLogs(restored.Nodes))
 	if verdict := books.Verdict(); verdict != "ok" {
 		t.Error(verdict)
 	}

@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 func TestKeysStayLinearizableThroughLeaderKillsPausesAndPartitions(tt *testing.T) {
@@ -98,7 +98,7 @@ func TestTwoOfThreeAreKilledAndOneReturns(tt *testing.T) {
 	t := newTrial(tt)
 	load := t.startLoad(chaos.Counters, chaos.Streams)
 	leader, follower, _ := t.roles()
-	t.check(process.Each([]*cluster.Node{leader, follower}, (*cluster.Node).Kill), follower.Start(t.ctx))
+	t.check(parallel.Each([]*cluster.Node{leader, follower}, (*cluster.Node).Kill), follower.Start(t.ctx))
 	t.progress(load)
 	t.check(leader.Start(t.ctx))
 	t.judge(load, history.Durable, history.Ordered)

@@ -20,7 +20,7 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // work runs a worker and a payment gateway until the trial ends, and gives the bookings that use them.
@@ -78,7 +78,7 @@ func (t *trial) recoverWithout(lost ...*cluster.Node) {
 
 func (t *trial) addNodes(n int) {
 	t.Helper()
-	t.check(process.Count(n, n, func(int) error {
+	t.check(parallel.Count(n, n, func(int) error {
 		_, err := t.AddNode(t.ctx, "")
 		return err
 	}))
@@ -116,7 +116,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 			answers <- answer
 		}()
 	}
-	t.check(process.Each([]*cluster.Node{first, second}, func(n *cluster.Node) error { return n.Start(t.ctx) }))
+	t.check(parallel.Each([]*cluster.Node{first, second}, func(n *cluster.Node) error { return n.Start(t.ctx) }))
 	if answer := <-answers + <-answers; answer != "" {
 		t.Fatalf("a node that was given up has answered %q", answer)
 	}
@@ -226,7 +226,7 @@ func TestADirectoryWithNoCopyLeftIsMadeAnewFromTheLayout(tt *testing.T) {
 	for _, n := range t.Nodes {
 		t.check(n.Terminate(), os.RemoveAll(filepath.Join(n.Dir, fmt.Sprint("partition-", directory.ID))))
 	}
-	t.check(process.Each(t.Nodes, func(n *cluster.Node) error { return n.Start(t.ctx) }))
+	t.check(parallel.Each(t.Nodes, func(n *cluster.Node) error { return n.Start(t.ctx) }))
 	t.recoverWithout()
 	t.awaitNoOperation()
 	t.requireShape(3, 1)

@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -92,7 +92,7 @@ func (t *trial) claimRuns(d *driver.Driver) (holds []*api.Hold) {
 		effects = append(effects, push, push, &api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: fmt.Sprint("{yard}/", i), Workflow: "booking"}}})
 	}
 	effects = append(effects, &api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: capacity, Delta: 2 * heldSteps}}})
-	t.check(process.Each(slices.Collect(slices.Chunk(effects, api.MaxOperations)), func(chunk []*api.Effect) error {
+	t.check(parallel.Each(slices.Collect(slices.Chunk(effects, api.MaxOperations)), func(chunk []*api.Effect) error {
 		_, err := do(chunk...)
 		return err
 	}))

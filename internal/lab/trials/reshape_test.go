@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // command is `keelson cluster ARGS`, which begins at the first of the cluster's nodes.
@@ -90,13 +91,13 @@ func TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings(tt *testin
 	t := newTrialOf(tt, cluster.Options{Nodes: 1})
 	stop := t.book()
 	t.operate("configure --balance-after 500ms")
-	t.check(process.Count(8, 8, func(int) error {
+	t.check(parallel.Count(8, 8, func(int) error {
 		_, err := t.AddNode(t.ctx, "")
 		return err
 	}))
 	t.operate("replicas 3")
 	t.operate("split 1")
-	t.check(process.Each([]*exec.Cmd{t.command("split 1"), t.command("split 2")}, (*exec.Cmd).Run))
+	t.check(parallel.Each([]*exec.Cmd{t.command("split 1"), t.command("split 2")}, (*exec.Cmd).Run))
 	t.await("every node has a replica, and none leads two", func() bool {
 		status := t.status()
 		return len(status.Operations) == 0 && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool {
@@ -112,7 +113,7 @@ func TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings(tt *testin
 	for id := range 6 {
 		removals = append(removals, t.command("remove", id+1))
 	}
-	t.check(process.Each(removals, (*exec.Cmd).Run))
+	t.check(parallel.Each(removals, (*exec.Cmd).Run))
 	t.awaitNoOperation()
 	t.requireShape(3, 4)
 	t.operate("status")

@@ -51,7 +51,7 @@ func newTrialOf(t *testing.T, opts cluster.Options) *trial {
 	ctx, cancel := context.WithTimeout(t.Context(), giveUp)
 	t.Cleanup(cancel)
 	tr := &trial{T: t, Cluster: c, ctx: ctx}
-	t.Cleanup(func() { tr.check(chaos.CheckLogs(c.All())) })
+	t.Cleanup(func() { tr.check(cluster.CheckLogs(c.All())) })
 	return tr
 }
 

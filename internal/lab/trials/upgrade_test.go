@@ -1,10 +1,8 @@
 package trials
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -19,37 +17,28 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/overlay"
 )
 
 const nextFormat = format.Newest + 1
 
 // nextRelease is built from this source with one more format. In that, every entry takes a number from
 // the counter, so replicas that disagreed on the format would differ at once, and a put can have a TTL.
-var nextRelease = map[string][2]string{
-	"internal/format/format.go": {fmt.Sprint("Newest = ", format.Newest), fmt.Sprint("Newest = ", nextFormat)},
-	"internal/format/shape.go":  {"]uint32{", `]uint32{"keelson.v1.Put.ttl_ms": Newest,`},
-	"internal/view/machine.go":  {"tx.Begin(at, term)", fmt.Sprintf("if tx.Begin(at, term); tx.Format == %d { tx.Next() }", nextFormat)},
+var nextRelease = []overlay.Edit{
+	{File: "internal/format/format.go", Old: fmt.Sprint("Newest = ", format.Newest), New: fmt.Sprint("Newest = ", nextFormat)},
+	{File: "internal/format/shape.go", Old: "]uint32{", New: `]uint32{"keelson.v1.Put.ttl_ms": Newest,`},
+	{File: "internal/view/machine.go", Old: "tx.Begin(at, term)", New: fmt.Sprintf("if tx.Begin(at, term); tx.Format == %d { tx.Next() }", nextFormat)},
 }
 
 func (t *trial) buildNextRelease() (program string) {
 	t.Helper()
 	root, err := filepath.Abs("../../..")
 	t.check(err)
-	dir, replace := t.TempDir(), map[string]string{}
-	for name, edit := range nextRelease {
-		source, err := os.ReadFile(filepath.Join(root, name))
-		t.check(err)
-		if !strings.Contains(string(source), edit[0]) {
-			t.Fatalf("%s no longer has %q", name, edit[0])
-		}
-		edited := filepath.Join(dir, filepath.Base(name))
-		replace[filepath.Join(root, name)] = edited
-		t.check(os.WriteFile(edited, []byte(strings.Replace(string(source), edit[0], edit[1], 1)), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	t.check(err, os.WriteFile(filepath.Join(dir, "overlay"), overlay, 0o600))
+	dir := t.TempDir()
+	edited, err := overlay.Write(dir, root, nextRelease)
+	t.check(err)
 	program = filepath.Join(dir, "keelson")
-	if output, err := exec.Command("go", "build", "-C", root, "-overlay", filepath.Join(dir, "overlay"), "-o", program, "./"+process.Keelson).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-C", root, "-overlay", edited, "-o", program, "./"+process.Keelson).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	return program

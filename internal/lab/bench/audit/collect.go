@@ -16,7 +16,7 @@ import (
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
@@ -64,7 +64,7 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 		return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), api.Consistency_CONSISTENCY_STALE)
 	}
 	streams := func() error { return a.readStreamsGently(ctx, src, time.Now().Add(period)) }
-	err := process.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
+	err := parallel.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
 		func(loop func() error) error { return loop() })
 	return errors.Join(err, a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE), a.readStreams(ctx, src))
 }
@@ -76,7 +76,7 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	_ = process.Count(len(a.bookings), readWidth, func(booking int) error {
+	_ = parallel.Count(len(a.bookings), readWidth, func(booking int) error {
 		for ended := a.bookings[booking].status != 0; !ended && ctx.Err() == nil; {
 			describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: a.runID(booking)}}
 			reply, _ := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, WaitMs: 1000, Kind: describe})
@@ -99,7 +99,7 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 // Judge reads the rest of the evidence, after AwaitEnds, and checks it all. An error means that
 // there can be no Verdict.
 func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error {
-	err := process.Each([]func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger},
+	err := parallel.Each([]func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger},
 		func(read func(context.Context, Source) error) error { return read(ctx, src) })
 	if err == nil {
 		a.judge(observed)
@@ -112,7 +112,7 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consistency api.Consistency) error {
 	partitions := src.Driver.Layout().DataPartitions()
 	settled := make([]int64, len(partitions))
-	err := process.Count(len(partitions), readWidth, func(i int) error {
+	err := parallel.Count(len(partitions), readWidth, func(i int) error {
 		p, list := partitions[i], &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
 		for {
 			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
@@ -149,7 +149,7 @@ func (a *Audit) readStreamsGently(ctx context.Context, src Source, hurry time.Ti
 	calm, cancel := context.WithDeadline(ctx, hurry)
 	defer cancel()
 	few := semaphore.NewWeighted(gentleWidth)
-	return process.Count(len(a.streams), readWidth, func(shipper int) error {
+	return parallel.Count(len(a.streams), readWidth, func(shipper int) error {
 		if few.Acquire(calm, 1) == nil {
 			defer few.Release(1)
 		}

@@ -11,7 +11,7 @@ import (
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
@@ -58,7 +58,7 @@ func (g *generator) prepare(ctx context.Context) error {
 		}
 	}
 	slices.Sort(g.signals)
-	err := process.Count(g.Trucks, setUpWidth, func(truck int) error {
+	err := parallel.Count(g.Trucks, setUpWidth, func(truck int) error {
 		return tidewell.Capacity.Create(g.shippers.With(ctx), tidewell.Truck(workload.TruckName(truck)), g.TruckPallets)
 	})
 	if err != nil {
@@ -90,7 +90,7 @@ func (g *generator) run(ctx context.Context) error {
 	if err := await(ctx, g.finished); err != nil {
 		return err
 	}
-	return process.Count(len(readers), setUpWidth, func(i int) error { return g.reportReading(ctx, &readers[i]) })
+	return parallel.Count(len(readers), setUpWidth, func(i int) error { return g.reportReading(ctx, &readers[i]) })
 }
 
 // OrderOf is what a booking's shipper asks for.

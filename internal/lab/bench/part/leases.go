@@ -8,7 +8,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 // consumerWidth is how many of the leased jobs are handled at once, when they come back.
@@ -18,7 +18,7 @@ const consumerWidth = 8192
 var LeasedJobs = keelson.NewQueue[int]("leased")
 
 func (g *generator) pushLeasedJobs(ctx context.Context) error {
-	return process.Count(g.LeasedJobs.Count, setUpWidth, func(job int) error {
+	return parallel.Count(g.LeasedJobs.Count, setUpWidth, func(job int) error {
 		return LeasedJobs.Push(g.shippers.With(ctx), job, keelson.PushOptions{}).Err()
 	})
 }
@@ -30,7 +30,7 @@ func (g *generator) leaseJobs(ctx context.Context) {
 		return
 	}
 	expiry := g.start.Add(jobs.ExpireAt.Duration())
-	err := process.Count(jobs.Count, setUpWidth, func(int) error {
+	err := parallel.Count(jobs.Count, setUpWidth, func(int) error {
 		left := time.Until(expiry)
 		if left <= 0 {
 			return errors.New("it is expire_at_s, and not all are held yet")

@@ -11,7 +11,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 var (
@@ -70,7 +70,7 @@ func findRoutes(ctx context.Context, addrs string) ([]string, error) {
 }
 
 func (r *run) eachPartition(do func(route string) error) error {
-	return process.Count(len(r.routes), len(r.routes), func(i int) error {
+	return parallel.Count(len(r.routes), len(r.routes), func(i int) error {
 		if err := do(r.routes[i]); err != nil {
 			return fmt.Errorf("in the partition of route %s: %w", r.routes[i], err)
 		}

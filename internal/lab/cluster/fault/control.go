@@ -13,7 +13,7 @@ const (
 	SetPath = "/set"
 	// PowerOffPath answers with the number of changes that it dropped. The node must then be killed.
 	PowerOffPath = "/power-off"
-	// TripwirePath takes regular expressions, which events (see Pass) must match one after the other.
+	// TripwirePath takes regular expressions, which events (see Announce) must match one after the other.
 	// The answer begins at once, and ends with the last of those events. Hanging up takes the wire away.
 	TripwirePath = "/tripwire"
 )

@@ -38,6 +38,7 @@ type Disk struct {
 	writes  map[uint64][]change // by inode, oldest first
 }
 
+// change is a write, or a change of names, that is not durable yet.
 type change struct {
 	number uint64
 	undo   func() error
@@ -57,7 +58,8 @@ func (d *Disk) PowerOff() (dropped int, err error) {
 	d.power.Lock()
 	d.mu.Lock()
 	for _, writes := range d.writes {
-		dropped, err = dropped+len(writes), errors.Join(err, undo(writes))
+		dropped += len(writes)
+		err = errors.Join(err, undo(writes))
 	}
 	return dropped + len(d.names), errors.Join(err, undo(d.names))
 }
@@ -95,7 +97,7 @@ func (d *Disk) changeNames(do func(spare string) (undo func() error, err error))
 
 // add runs do, which makes a new name.
 func (d *Disk) add(name string, do func() error) error {
-	d.in.Pass("create " + name)
+	d.in.Announce("create " + name)
 	if err := d.checkRoom(name); err != nil {
 		return err
 	}
@@ -164,15 +166,16 @@ func (d *Disk) MkdirAll(dir string, perm os.FileMode) error {
 }
 
 func (d *Disk) Rename(oldname, newname string) error {
-	d.in.Pass("rename " + oldname + " to " + newname)
+	d.in.Announce("rename " + oldname + " to " + newname)
 	return d.changeNames(func(spare string) (func() error, error) {
 		replaces := os.Link(newname, spare) == nil
-		return func() error {
+		renameBack := func() error {
 			if err := os.Rename(newname, oldname); err != nil || !replaces {
 				return err
 			}
 			return os.Rename(spare, newname)
-		}, os.Rename(oldname, newname)
+		}
+		return renameBack, os.Rename(oldname, newname)
 	})
 }
 
@@ -191,7 +194,7 @@ func (d *Disk) RemoveAll(name string) error {
 }
 
 func (d *Disk) discard(name string) error {
-	d.in.Pass("remove " + name)
+	d.in.Announce("remove " + name)
 	return d.changeNames(func(spare string) (func() error, error) {
 		return func() error { return os.Rename(spare, name) }, os.Rename(name, spare)
 	})
@@ -207,7 +210,7 @@ func (d *Disk) sync(do func() error, settle func(covered uint64, failed bool)) e
 		}
 	}
 	if d.dying.Load() {
-		select {}
+		select {} // the power goes before this sync completes
 	}
 	d.power.RLock()
 	defer d.power.RUnlock()
@@ -220,27 +223,4 @@ func (d *Disk) sync(do func() error, settle func(covered uint64, failed bool)) e
 	}
 	settle(covered, err != nil)
 	return err
-}
-
-type folder struct {
-	vfs.File
-	disk *Disk
-}
-
-func (f folder) SyncData() error { return f.Sync() }
-
-func (f folder) Sync() error {
-	d := f.disk
-	return d.sync(f.File.Sync, func(covered uint64, failed bool) {
-		if failed {
-			return
-		}
-		d.mu.Lock()
-		durable, rest := upTo(d.names, covered)
-		d.names = rest
-		d.mu.Unlock()
-		for _, c := range durable {
-			_ = os.RemoveAll(c.kept) // the next start empties the trash anyway
-		}
-	})
 }

@@ -80,13 +80,15 @@ func (f *file) SyncTo(length int64) (fullSync bool, err error) {
 	return false, err
 }
 
+// settle forgets the writes that a sync has made durable. One that failed loses them all.
 func (f *file) settle(covered uint64, failed bool) {
 	d := f.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, rest := upTo(d.writes[f.inode], covered)
 	if failed {
-		_, rest = undo(d.writes[f.inode]), nil // the sync has an error to return already
+		_ = undo(d.writes[f.inode]) // the sync has an error to return already
+		rest = nil
 	}
 	d.writes[f.inode] = rest
 	if len(rest) == 0 {
@@ -102,4 +104,28 @@ func (f *file) Close() error {
 		_ = f.plain.Close()
 	}
 	return f.File.Close()
+}
+
+// folder is a folder of a Disk that is open to be synced.
+type folder struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f folder) SyncData() error { return f.Sync() }
+
+func (f folder) Sync() error {
+	d := f.disk
+	return d.sync(f.File.Sync, func(covered uint64, failed bool) {
+		if failed {
+			return
+		}
+		d.mu.Lock()
+		durable, rest := upTo(d.names, covered)
+		d.names = rest
+		d.mu.Unlock()
+		for _, c := range durable {
+			_ = os.RemoveAll(c.kept) // the next start empties the trash anyway
+		}
+	})
 }

@@ -80,7 +80,7 @@ func (c *peerConn) Read(b []byte) (int, error) {
 	}
 }
 
-// Listen wraps a node's listener, so that replies can be dropped. It needs Watch too.
+// Listen wraps a node's listener, so that replies can be dropped. It needs MarkCalls too.
 func (in *Injector) Listen(inner net.Listener) net.Listener { return listener{inner, in} }
 
 type listener struct {
@@ -99,8 +99,8 @@ func (l listener) Accept() (net.Conn, error) {
 // carriesCalls matches the paths of connections for clients' calls, be they from an SDK or forwarded by a peer.
 var carriesCalls = regexp.MustCompile(`^(` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower))$`)
 
-// Watch wraps a node's handler, to learn what each connection is for. TLS hides that from the listener.
-func Watch(next http.Handler) http.Handler {
+// MarkCalls wraps a node's handler, to learn what each connection is for. TLS hides that from the listener.
+func MarkCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if carriesCalls.MatchString(r.URL.Path) {
 			r.Context().Value(http.LocalAddrContextKey).(localAddr).conn.calls.Store(true)

@@ -30,8 +30,8 @@ func (in *Injector) lay(patterns []string) (*tripwire, error) {
 	return wire, nil
 }
 
-// Pass tells of a line of the node's log, or of a change of names that its disk is about to make.
-func (in *Injector) Pass(event string) {
+// Announce shows the tripwire a line of the node's log, or a change of names that its disk is about to make.
+func (in *Injector) Announce(event string) {
 	if wire := in.wire.Load(); wire != nil && wire.trips(event) {
 		wire.tripped <- event
 		time.Sleep(holdTime)

@@ -49,15 +49,16 @@ type Process struct {
 	mu     sync.Mutex
 	life   *life // nil while it is down
 	paused bool
-	ended  bool  // its last life did, as MayEnd allows
+	ended  bool  // its last life ended by itself, as MayEnd allows
 	past   Usage // of the lives that were killed
 	crash  error // the first exit that nobody ordered
 }
 
+// life is one run of the program.
 type life struct {
 	*os.Process
 	exited chan struct{}
-	state  *os.ProcessState // once it has
+	state  *os.ProcessState // set before exited is closed
 }
 
 // Start begins a new life.
@@ -92,7 +93,8 @@ func (p *Process) Start(program string, args ...string) error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	l.Process, p.life, p.paused, p.ended = cmd.Process, l, false, false
+	l.Process = cmd.Process
+	p.life, p.paused, p.ended = l, false, false
 	return nil
 }
 
@@ -102,7 +104,8 @@ func (p *Process) noteExit(l *life, state *os.ProcessState) {
 	if p.life != l {
 		return
 	}
-	p.past, p.life = p.past.Plus(Usage{CPU: state.UserTime() + state.SystemTime()}), nil
+	p.life = nil
+	p.past = p.past.Plus(Usage{CPU: state.UserTime() + state.SystemTime()})
 	p.ended = p.MayEnd && state.Success()
 	if p.crash == nil && !p.ended {
 		p.crash = fmt.Errorf("%s ended by itself (%s). The end of %s:\n%s", p.Name, state, p.Log, p.LogTail())
@@ -121,10 +124,12 @@ func (p *Process) end(signal syscall.Signal) error {
 	l := p.life
 	if p.ended {
 		return nil
-	} else if l == nil {
+	}
+	if l == nil {
 		return fmt.Errorf("signal %q to %s: it is not running", signal, p.Name)
 	}
-	p.past, p.life = p.past.Plus(ReadUsage(l.Pid)), nil
+	p.life = nil
+	p.past = p.past.Plus(ReadUsage(l.Pid))
 	p.past.RSSBytes = 0
 	err := p.signal(l, signal)
 	late := time.AfterFunc(endTime, func() { _ = l.Kill() }) // it may have just gone
@@ -158,7 +163,8 @@ func (p *Process) setPaused(paused bool, signal syscall.Signal) error {
 	defer p.mu.Unlock()
 	if p.ended {
 		return nil
-	} else if p.life == nil || p.paused == paused {
+	}
+	if p.life == nil || p.paused == paused {
 		return fmt.Errorf("signal %q to %s: running is %t, and paused is %t", signal, p.Name, p.life != nil, p.paused)
 	}
 	p.paused = paused

@@ -1,28 +1,31 @@
 package process
 
 import (
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
+
+// A process may end at any moment, so whatever cannot be read of it counts as zero.
 
 // clockTick is the unit of CPU time in /proc.
 const clockTick = 10 * time.Millisecond
+
+// awakeStates are running, sleeping, and inside the disk's code.
+var awakeStates = []string{"R", "S", "D"}
 
 func dieWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }
 
-// awaitFrozen waits until no thread is running or inside the disk's code. A signal alone does not.
+// awaitFrozen waits until every thread has stopped, which is some time after the signal.
 func awaitFrozen(pid int) {
-	threads, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/stat")
+	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
 		for {
-			text, _ := os.ReadFile(thread)
-			if _, state, _ := strings.Cut(string(text), ") "); state == "" || !strings.Contains("RSD", state[:1]) {
+			if stat, _ := thread.Stat(); !slices.Contains(awakeStates, stat.State) {
 				break
 			}
 			time.Sleep(time.Millisecond)
@@ -30,28 +33,29 @@ func awaitFrozen(pid int) {
 	}
 }
 
-// ReadUsage gives zeros for a process that has just ended.
+// ReadUsage is that of any process.
 func ReadUsage(pid int) Usage {
-	const userTime, systemTime = 11, 12
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}
+	}
+	stat, _ := p.Stat()
+	status, _ := p.NewStatus()
+	io, _ := p.IO()
 	return Usage{
-		CPU:          time.Duration(number(pid, "stat", ") ", userTime)+number(pid, "stat", ") ", systemTime)) * clockTick,
-		RSSBytes:     number(pid, "status", "VmRSS:", 0) << 10,
-		PeakRSSBytes: number(pid, "status", "VmHWM:", 0) << 10,
-		WrittenBytes: number(pid, "io", "\nwrite_bytes:", 0),
+		CPU:          time.Duration(stat.UTime+stat.STime) * clockTick,
+		RSSBytes:     int64(status.VmRSS),
+		PeakRSSBytes: int64(status.VmHWM),
+		WrittenBytes: int64(io.WriteBytes),
 	}
 }
 
 // ProportionalBytes is a process's memory, with each shared page divided among those that share it.
-func ProportionalBytes(pid int) int64 { return number(pid, "smaps_rollup", "\nPss:", 0) << 10 }
-
-// number is the nth word after a label in one of a process's files.
-func number(pid int, file, label string, nth int) int64 {
-	text, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/" + file)
-	_, rest, _ := strings.Cut(string(text), label)
-	words := strings.Fields(rest)
-	if nth >= len(words) {
+func ProportionalBytes(pid int) int64 {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
 		return 0
 	}
-	n, _ := strconv.ParseInt(words[nth], 10, 64)
-	return n
+	memory, _ := p.ProcSMapsRollup()
+	return int64(memory.Pss)
 }

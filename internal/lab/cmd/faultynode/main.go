@@ -1,4 +1,4 @@
-// Faultynode is `keelson node` with a disk, a network and a clock that fail on order. It is for the
+// Command faultynode is `keelson node` with a disk, a network and a clock that fail on order. It is for the
 // lab only: whoever reaches its control address can destroy its data.
 package main
 
@@ -60,7 +60,8 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 		return err
 	}
 	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
-	cfg.FS, cfg.Now, cfg.Dial, cfg.Listener, cfg.Wrap = disk, in.Now, in.Dial, in.Listen(cfg.Listener), fault.Watch
+	cfg.FS, cfg.Now, cfg.Dial = disk, in.Now, in.Dial
+	cfg.Listener, cfg.Wrap = in.Listen(cfg.Listener), fault.MarkCalls
 	cfg.Logger = slog.New(slog.NewTextHandler(tappedLog{in}, nil))
 	return nil
 }
@@ -69,6 +70,6 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 type tappedLog struct{ in *fault.Injector }
 
 func (l tappedLog) Write(line []byte) (int, error) {
-	defer l.in.Pass(string(line))
+	defer l.in.Announce(string(line))
 	return os.Stderr.Write(line)
 }

@@ -14,6 +14,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -91,7 +92,7 @@ func dripping(first, drop string) behavior {
 		return f.withSocket(ctx, func(socket net.Conn) error {
 			_, err := socket.Write(opening)
 			for ; err == nil; _, err = io.WriteString(socket, drop) {
-				sleep(ctx, time.Second/2)
+				wait.For(ctx, time.Second/2)
 			}
 			return err
 		})
@@ -135,7 +136,7 @@ func calling(calls int, reads bool, next func(*api.RequestId) *api.Call) behavio
 				err = conn.SendWait(ctx, call)
 			}
 			if !reads {
-				sleep(ctx, time.Second)
+				wait.For(ctx, time.Second)
 				due = 1
 			} else if err == nil {
 				due, err = f.hear(conn)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 func main() {
@@ -36,7 +38,7 @@ func main() {
 				_ = behave(ctx, f)
 				if ctx.Err() == nil {
 					f.count("connection ended")
-					sleep(ctx, time.Second)
+					wait.For(ctx, time.Second)
 				}
 			}
 		})
@@ -56,11 +58,4 @@ func (f *flood) count(what string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.seen[what]++
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

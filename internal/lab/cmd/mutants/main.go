@@ -6,8 +6,6 @@
 package main
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,10 +13,10 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
+	"keelson.dev/keelson/internal/lab/kit/overlay"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
@@ -57,21 +55,17 @@ func huntAll(dir string, names []string) error {
 	if err != nil {
 		return err
 	}
-	var hunts errgroup.Group
 	var missed atomic.Int32
-	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerBug, 1))
-	for _, b := range chosen {
-		hunts.Go(func() error {
-			verdict, err := hunt(dir, b, sound)
-			if err != nil {
-				verdict = "NOT CAUGHT: " + err.Error()
-				missed.Add(1)
-			}
-			fmt.Printf("%-28s %s\n", b.name, verdict)
-			return nil
-		})
-	}
-	_ = hunts.Wait()
+	_ = parallel.Count(len(chosen), max(runtime.GOMAXPROCS(0)/coresPerBug, 1), func(i int) error {
+		b := chosen[i]
+		verdict, err := hunt(dir, b, sound)
+		if err != nil {
+			verdict = "NOT CAUGHT: " + err.Error()
+			missed.Add(1)
+		}
+		fmt.Printf("%-28s %s\n", b.name, verdict)
+		return nil
+	})
 	if missed.Load() > 0 {
 		return fmt.Errorf("%d of %d bugs were not caught", missed.Load(), len(chosen))
 	}
@@ -80,9 +74,10 @@ func huntAll(dir string, names []string) error {
 
 var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
 
+// hunt looks for a seed that fails with the bug, and passes with the sound program.
 func hunt(dir string, b bug, sound string) (verdict string, err error) {
 	if story, told := stories[b.name]; told {
-		return tell(dir, b, story)
+		return huntWithTest(dir, b, story)
 	}
 	mutant, err := build(dir, simulator, b)
 	if err != nil {
@@ -104,7 +99,8 @@ func hunt(dir string, b bug, sound string) (verdict string, err error) {
 	return fmt.Sprintf("seed %3s  %s", found[1], found[2]), nil
 }
 
-func tell(dir string, b bug, s story) (verdict string, err error) {
+// huntWithTest is for a bug that only one chosen sequence of events shows.
+func huntWithTest(dir string, b bug, s story) (verdict string, err error) {
 	mutant, err := build(dir, s.pkg, b)
 	if err != nil {
 		return "", err
@@ -117,30 +113,21 @@ func tell(dir string, b bug, s story) (verdict string, err error) {
 
 // build makes a package's test program with a bug in it.
 func build(dir, pkg string, b bug) (program string, err error) {
-	base, replace := filepath.Join(dir, b.name), map[string]string{}
-	for i, e := range b.edits {
-		path, ok := replace[e.file]
-		if !ok {
-			path = e.file
-		}
-		source, err := os.ReadFile(path)
-		if err != nil {
-			return "", err
-		}
-		if n := strings.Count(string(source), e.old); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times, not once: bring the edit up to date", e.file, e.old, n)
-		}
-		replace[e.file] = fmt.Sprint(base, i, ".go")
-		if err := os.WriteFile(replace[e.file], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
-			return "", err
-		}
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
-	if err = errors.Join(err, os.WriteFile(base+".json", overlay, 0o600)); err != nil {
+	dir = filepath.Join(dir, b.name)
+	if err := os.Mkdir(dir, 0o700); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", base+".json", "-o", base, pkg).CombinedOutput(); err != nil {
+	var edits []overlay.Edit
+	for _, e := range b.edits {
+		edits = append(edits, overlay.Edit{File: e.file, Old: e.old, New: e.new})
+	}
+	edited, err := overlay.Write(dir, ".", edits)
+	if err != nil {
+		return "", err
+	}
+	program = filepath.Join(dir, "mutant")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", edited, "-o", program, pkg).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, out)
 	}
-	return base, nil
+	return program, nil
 }

@@ -1,4 +1,5 @@
-package process
+// Package parallel does several things at once, and waits for all of them.
+package parallel
 
 import (
 	"errors"
@@ -15,6 +16,11 @@ func Each[T any](items []T, do func(T) error) error {
 	}
 	all.Wait()
 	return errors.Join(errs...)
+}
+
+// All calls the functions at once.
+func All(funcs ...func() error) error {
+	return Each(funcs, func(f func() error) error { return f() })
 }
 
 // Count does something to each number below n, in order, but up to width at once. It stops at the first error.
