@@ -18,6 +18,9 @@ A booking's id begins with its truck, which the operator does not know. So an in
 every start. A search walks the list of runs by time of creation, which was there already, and whose rows have the id and the workflow.
 Idle, 2.5 million rows take a quarter of a second. It goes in [slices](heavy-reads.md), and answers every half second with how far back it has come.
 
+**It is not free for the bookings.** Every leader searches at once, and with searches back to back the p99 was 0.9 to 2.8 times that without, in seven rounds.
+We have not separated the loops' share of that from the CPU that the browser and the search took from a small machine.
+
 **The price grows with what is kept.** A day at peak is 1.4 billion runs, and by arithmetic minutes of searching. *Created* narrows it, and a whole id needs no search.
 
 ## Search by status
@@ -41,6 +44,8 @@ The first figure is from the commit that removed the mark, and the second from p
 [census](monitoring.md#the-census) took 0.3 to 1.1%.
 
 The count is the blunter of the two. One run that still waits keeps its whole second under suspicion, and all the runs of that second are loaded.
+With one booking in 5,000 left waiting among 2 million, a page of the old ones took 2.4 to 2.9 s under load, where other searches by status take
+under 0.4 s. Shorter cohorts would cut that, for more rows to write. That was not tried.
 
 ## What a review found
 
