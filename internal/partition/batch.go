@@ -90,7 +90,8 @@ func (l *leader) newConfig() *viewpb.Config {
 		return nil
 	}
 	config := &viewpb.Config{
-		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings, Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
+		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings,
+		Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
 	}
 	if known.LayoutVersion == 0 {
 		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))

@@ -17,7 +17,7 @@ import (
 var errMovedOn = api.Errorf(api.Code_CODE_CONFLICT, "the partition has gone on since it was paused")
 
 func (l *leader) submitCut(r *Request) {
-	switch order, term := r.cut, l.Now().Term; {
+	switch order, term := r.cutOrder, l.Now().Term; {
 	case l.lastIndex == 0: // It has no entry to name yet.
 		l.refuse(r, errNotLeader)
 	case order.Backup == 0: // The first round, which only pauses.

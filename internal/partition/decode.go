@@ -36,8 +36,8 @@ func Decode(caller Caller, call *api.Call) *Request {
 		r.isRelay, r.body, r.line = true, call.Relay, runsLine
 		r.arrivals = view.Arrivals(call.Relay)
 	case len(call.Cut) > 0:
-		r.cut = new(api.CutOrder)
-		if err := r.cut.UnmarshalVT(call.Cut); err != nil {
+		r.cutOrder = new(api.CutOrder)
+		if err := r.cutOrder.UnmarshalVT(call.Cut); err != nil {
 			r.refusal = api.Errorf(api.Code_CODE_INVALID, "the order cannot be decoded: %v", err)
 		}
 	}

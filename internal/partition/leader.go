@@ -123,7 +123,7 @@ func (l *leader) proposeBatch(b *batch) (index uint64, err error) {
 		return l.ProposeFork(b.child, api.Encode(b.entry))
 	}
 	if b.cut != nil {
-		return l.ProposeCopy(b.cut.cut.Backup, api.Encode(b.entry))
+		return l.ProposeCopy(b.cut.cutOrder.Backup, api.Encode(b.entry))
 	}
 	return l.Propose(api.Encode(b.entry))
 }

@@ -82,11 +82,11 @@ func (p *Partition) Submit(r *Request) {
 		p.refuse(r, r.refusal)
 	case r.query != nil:
 		p.reads.arrived = append(p.reads.arrived, r)
-	case r.command == nil && !r.isRelay && r.cut == nil: // an empty call withdraws the one with its tag
+	case r.command == nil && !r.isRelay && r.cutOrder == nil: // an empty call withdraws the one with its tag
 		p.eachParkingLot(func(l *parkingLot) { l.withdraw(r.caller, r.tag) })
 	case p.leader == nil:
 		p.refuse(r, errNotLeader)
-	case r.cut != nil:
+	case r.cutOrder != nil:
 		p.leader.submitCut(r)
 	case r.format > p.Format():
 		p.refuse(r, errTooNew(r.format, p.layout.Format))

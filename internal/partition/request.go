@@ -19,11 +19,11 @@ type Request struct {
 	format uint32
 
 	// At most one of these is set. With none, the request withdraws the parked one with its tag.
-	command *api.Command
-	query   *api.Query
-	isRelay bool
-	cut     *api.CutOrder
-	refusal *api.Error
+	command  *api.Command
+	query    *api.Query
+	isRelay  bool
+	cutOrder *api.CutOrder
+	refusal  *api.Error
 
 	// keyIsBusy is for a read that takes no turn yet, and only asks whether it would need one.
 	keyIsBusy bool

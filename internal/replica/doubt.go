@@ -101,7 +101,7 @@ func (r *Replica) settleDoubt() {
 		r.noteSynced(synced)
 		r.logger.Info("the disk is proven up to date", "term", synced.Term, "index", synced.Index)
 		if !d.vouched {
-			r.checkStrayed(r.newest.Version)
+			r.checkStrayed(r.newestTable.Version)
 		}
 	}
 }
@@ -161,7 +161,7 @@ func (r *Replica) beyondRepair() bool {
 	if !r.bestLog().before(d.promised) || !r.last().before(d.promised) {
 		return false
 	}
-	voters, lost := confState(r.newest).Voters, 0
+	voters, lost := confState(r.newestTable).Voters, 0
 	for _, id := range voters {
 		if id == r.home.member || d.reports[nodeOf(id)].GetLost() {
 			lost++

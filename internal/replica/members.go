@@ -136,10 +136,10 @@ func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) 
 
 // hearOf takes note of a committed table, which may be ahead of the log here.
 func (r *Replica) hearOf(members *replicapb.Members) {
-	if members.GetVersion() <= r.newest.GetVersion() {
+	if members.GetVersion() <= r.newestTable.GetVersion() {
 		return
 	}
-	r.newest = members
+	r.newestTable = members
 	if r.doubt != nil {
 		r.startRound()
 	} else if !r.isRemoved(r.home.member) {
@@ -149,13 +149,13 @@ func (r *Replica) hearOf(members *replicapb.Members) {
 
 // isRemoved tells a member that has gone for good from one that this replica has yet to hear of.
 func (r *Replica) isRemoved(member uint64) bool {
-	return addedBy(member) <= r.newest.GetVersion() && findMember(r.newest, member) == nil
+	return addedBy(member) <= r.newestTable.GetVersion() && findMember(r.newestTable, member) == nil
 }
 
-// commitNewest applies a table that another node has applied, if no leader is there to say so.
+// commitNewestTable applies a table that another node has applied, if no leader is there to say so.
 // The members that it removes have fallen silent, and an election by the old table might need them.
-func (r *Replica) commitNewest() {
-	at := positionOf(r.newest.At)
+func (r *Replica) commitNewestTable() {
+	at := positionOf(r.newestTable.At)
 	if at.index > r.commit && r.ticks-r.election.leaderSeen > electionTicks && r.holds(at) && r.syncLog() {
 		r.commitUpTo(at.index)
 	}

@@ -137,17 +137,24 @@ func (r *Replica) loadState() error {
 	return nil
 }
 
-// start fits the log to the loaded state, and starts the Machine and Raft. The
-// state is ahead of the log after a snapshot, or after a crash while installing
-// one, so both take this one path.
+// start starts the Machine and Raft from the loaded state. That is ahead of the log after a snapshot,
+// or after a crash while installing one, so both take this one path.
 func (r *Replica) start() {
-	held := r.mark() // what the state has applied counts as held
+	held := r.stagedMark() // what the state has applied counts as held
 	if held.Index < r.applied.index {
 		held.Index, held.LogTerm = r.applied.index, r.applied.term
 	}
 	r.noteSynced(held)
 	r.writer.kept = r.last().index
 	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
+	r.fitLogToState()
+	r.servesFrom = max(r.servesFrom, r.log.HardState().GetCommit())
+	r.machine.Load(r.store)
+	r.startRaft()
+}
+
+// fitLogToState stages what makes the log go on from the last applied entry, and count that as committed.
+func (r *Replica) fitLogToState() {
 	if term, err := r.log.Term(r.applied.index); err != nil || term != r.applied.term {
 		r.log.Reset(r.applied.index, r.applied.term)
 		r.writer.kept = r.applied.index
@@ -158,9 +165,6 @@ func (r *Replica) start() {
 	}
 	hard.Commit = new(max(hard.GetCommit(), r.applied.index))
 	r.log.Stage(hard, nil)
-	r.servesFrom = max(r.servesFrom, hard.GetCommit())
-	r.machine.Load(r.store)
-	r.startRaft()
 }
 
 func (r *Replica) hasPeers() bool {

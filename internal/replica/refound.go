@@ -36,10 +36,10 @@ func (r *Replica) Holding() *Holding {
 	if r.log == nil {
 		return nil
 	}
-	table := confState(r.newest)
+	table := confState(r.newestTable)
 	h := &Holding{
 		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
-		Table: r.newest.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
+		Table: r.newestTable.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
 	}
 	if last := r.last(); !last.before(r.forks.born) {
 		h.LastTerm, h.LastIndex = last.term, last.index
@@ -53,7 +53,7 @@ func (r *Replica) Holding() *Holding {
 
 // isSuperseded is true from when the replica is told of a recovery until it hears of the table that this has made.
 func (r *Replica) isSuperseded() bool {
-	return r.cfg.Placement.GetRecoveries() > r.newest.GetRecoveries()
+	return r.cfg.Placement.GetRecoveries() > r.newestTable.GetRecoveries()
 }
 
 // Refound makes this replica the heir in the Placement's recovery with that count. Nothing else may
@@ -63,7 +63,7 @@ func (r *Replica) Refound(recoveries uint32) (over bool) {
 	if placed == recoveries && r.isSuperseded() && r.Holding().hasCopy() {
 		r.heir = recoveries
 	}
-	return placed > recoveries || r.newest.GetRecoveries() >= recoveries
+	return placed > recoveries || r.newestTable.GetRecoveries() >= recoveries
 }
 
 func (r *Replica) isHeir() bool { return r.heir != 0 && r.heir == r.cfg.Placement.GetRecoveries() }

@@ -44,9 +44,9 @@ type Replica struct {
 	term   uint64
 	commit uint64
 
-	members *replicapb.Members // as of applied; replaced, never changed
-	newest  *replicapb.Members // the same, or a later one that another node has applied
-	peers   []*peer            // the other members, in the table's order
+	members     *replicapb.Members // as of applied; replaced, never changed
+	newestTable *replicapb.Members // the same, or a later one that another node has applied
+	peers       []*peer            // the other members, in the table's order
 
 	// format is as of applied, and wantedFormat is the one that it has been told to raise the group to.
 	format, wantedFormat uint32
@@ -117,7 +117,7 @@ func (r *Replica) Tick() {
 	if r.raft == nil {
 		return
 	}
-	r.commitNewest()
+	r.commitNewestTable()
 	r.ApplyNow()
 	r.tickOutgoing()
 	r.tickCatchUp()

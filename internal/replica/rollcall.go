@@ -32,7 +32,7 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Member: r.home.member, Members: r.newest, Knows: r.cfg.Knows}
+	call := &replicapb.RollCall{Member: r.home.member, Members: r.newestTable, Knows: r.cfg.Knows}
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
@@ -47,7 +47,7 @@ func (r *Replica) callRoll() {
 // knownNodes are all that may be able to tell where the group is.
 func (r *Replica) knownNodes() []NodeID {
 	placement := r.newestPlacement()
-	nodes := slices.Concat(nodesOf(r.newest), placement.GetNodes(), placement.GetLeaving())
+	nodes := slices.Concat(nodesOf(r.newestTable), placement.GetNodes(), placement.GetLeaving())
 	if r.doubt != nil {
 		nodes = append(nodes, r.doubt.callers...)
 	}
@@ -62,7 +62,7 @@ func (r *Replica) newestPlacement() *Placement {
 			newest = p
 		}
 	}
-	consider(r.newest.GetPlacement())
+	consider(r.newestTable.GetPlacement())
 	if r.doubt != nil {
 		for _, node := range slices.Sorted(maps.Keys(r.doubt.reports)) {
 			consider(r.doubt.reports[node].Placement)
@@ -75,11 +75,11 @@ func (r *Replica) newestPlacement() *Placement {
 // table, one of its other voters will say so. But there may be no other, or they may have deleted their
 // folders since, and then the nodes of the placement must report too.
 func (r *Replica) roll() []NodeID {
-	nodes, placement := nodesOf(r.newest), r.newestPlacement()
-	emptied := r.mayReplaceDeleted() || slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool {
+	nodes, placement := nodesOf(r.newestTable), r.newestPlacement()
+	emptied := r.mayReplaceDeleted() || slices.ContainsFunc(r.newestTable.GetList(), func(m *replicapb.Member) bool {
 		return !m.Learner && r.doubt.reports[nodeOf(m.Id)].GetAnew()
 	})
-	if placement.GetVersion() > r.newest.GetReached() && (emptied || r.isLoneVoter()) {
+	if placement.GetVersion() > r.newestTable.GetReached() && (emptied || r.isLoneVoter()) {
 		nodes = slices.Concat(nodes, placement.Nodes, placement.Leaving)
 		slices.Sort(nodes)
 	}
@@ -93,14 +93,14 @@ func (r *Replica) mayReplaceDeleted() bool {
 }
 
 func (r *Replica) isLoneVoter() bool {
-	return !slices.ContainsFunc(r.newest.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
+	return !slices.ContainsFunc(r.newestTable.GetList(), func(m *replicapb.Member) bool { return !m.Learner && m.Id != r.home.member })
 }
 
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
 	report := &replicapb.Report{
 		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.mayReplaceDeleted(),
-		Members: r.newest, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
+		Members: r.newestTable, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
 	}
 	if r.log != nil {
 		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
@@ -140,7 +140,7 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 
 // bestLog leaves out the logs of removed members, which can never be elected.
 func (r *Replica) bestLog() position {
-	best := positionOf(r.newest.GetAt())
+	best := positionOf(r.newestTable.GetAt())
 	for _, report := range r.doubt.reports {
 		if last := positionOf(report.Last); best.before(last) && !r.isRemoved(report.Member) {
 			best = last

@@ -86,7 +86,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Role: r.role(), Member: r.home.member, Term: r.term, Leader: r.Leader(), Serving: r.Serving(),
 		Applied: r.applied.index, Flushed: r.flusher.flushed, Waiting: r.waiting(), Mismatch: r.digests.mismatch,
-		Placed: r.newest.GetReached(), Counts: r.counts,
+		Placed: r.newestTable.GetReached(), Counts: r.counts,
 	}
 	if r.log != nil {
 		s.FirstIndex, s.LastIndex, s.Commit = r.firstIndex(), r.last().index, r.commit

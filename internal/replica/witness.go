@@ -19,8 +19,8 @@ type noWitness struct{}
 func (noWitness) Load() witness.Mark { return witness.Mark{} }
 func (noWitness) Store(witness.Mark) {}
 
-// mark describes the log as staged.
-func (r *Replica) mark() witness.Mark {
+// stagedMark describes the log as staged.
+func (r *Replica) stagedMark() witness.Mark {
 	hard, last := r.log.HardState(), r.last()
 	return witness.Mark{Disk: r.home.disk, Term: hard.GetTerm(), Vote: hard.GetVote(), Index: last.index, LogTerm: last.term}
 }
@@ -48,7 +48,7 @@ func (r *Replica) retractOverwritten() {
 
 // checkWitness decides, at a start, whether the disk is proven.
 func (r *Replica) checkWitness() {
-	seen, have := r.cfg.Witness.Load(), r.mark()
+	seen, have := r.cfg.Witness.Load(), r.stagedMark()
 	promised := position{seen.LogTerm, seen.Index}
 	keptVote := have.Term > seen.Term || have.Term == seen.Term && (seen.Vote == raft.None || seen.Vote == have.Vote)
 	switch {

@@ -48,7 +48,7 @@ func (r *Replica) startWrite() {
 	w.running, w.started = true, r.ticks
 	w.current, w.next = w.next, w.current
 	r.retractOverwritten()
-	mark := r.mark()
+	mark := r.stagedMark()
 	w.kept = mark.Index
 	var took time.Duration
 	r.background(func() error {

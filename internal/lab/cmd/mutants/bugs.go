@@ -99,7 +99,7 @@ var bugs = []bug{
 	}},
 
 	{"move-ends-early", []edit{
-		{"internal/replica/status.go", "r.newest.GetReached()", "r.newest.GetPlacement().GetVersion()"},
+		{"internal/replica/status.go", "r.newestTable.GetReached()", "r.newestTable.GetPlacement().GetVersion()"},
 	}},
 	{"old-voters-have-no-say", []edit{
 		{"internal/replica/members.go", "return []*raftpb.ConfChangeV2{{}}", "return nil"},
@@ -108,7 +108,7 @@ var bugs = []bug{
 		{"internal/replica/move.go", "if !isJoint(r.members) {\n\t\tchange.Changes", "{\n\t\tchange.Changes"},
 	}},
 	{"roll-of-the-old-table", []edit{
-		{"internal/replica/rollcall.go", "nodes, placement := nodesOf(r.newest),", "nodes, placement := nodesOf(r.members),"},
+		{"internal/replica/rollcall.go", "nodes, placement := nodesOf(r.newestTable),", "nodes, placement := nodesOf(r.members),"},
 	}},
 	{"parent-keeps-the-slots", []edit{
 		{"internal/view/state/tx.go", "slot < tx.config.SlotEnd", "slot < max(tx.config.SlotEnd, tx.config.Ceded.GetSlotEnd())"},
