@@ -18,7 +18,7 @@ import (
 	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
-// workerProgram calls Work when it is given --work.
+// workerProgram calls clients.RunWorker when it is given --work.
 const workerProgram = "internal/lab/cmd/chaos"
 
 // crew is the worker processes, and the payment gateway that they call.
@@ -67,8 +67,12 @@ func (c *crew) spawn(worker *process.Process) error {
 
 // harass kills and freezes workers, one at a time. A freeze may outlast the worker's leases.
 func (c *crew) harass(ctx context.Context, random *rand.Rand, until time.Time, report func(history.Op)) error {
-	upTo := func(d time.Duration) { wait.For(ctx, time.Duration(random.Int64N(int64(d)))) }
-	for upTo(4 * time.Second); ctx.Err() == nil && time.Now().Before(until); upTo(4 * time.Second) {
+	rest := func(atMost time.Duration) { wait.For(ctx, time.Duration(random.Int64N(int64(atMost)))) }
+	for {
+		rest(4 * time.Second)
+		if ctx.Err() != nil || !time.Now().Before(until) {
+			return nil
+		}
 		worker := c.workers[random.IntN(len(c.workers))]
 		op := history.Op{Kind: history.Fault, Name: "kill a worker", Values: []string{worker.Name}, Call: history.Now()}
 		down, up := worker.Kill, func() error { return c.spawn(worker) }
@@ -78,13 +82,12 @@ func (c *crew) harass(ctx context.Context, random *rand.Rand, until time.Time, r
 		if err := down(); err != nil {
 			return errors.Join(err, worker.Crash())
 		}
-		upTo(8 * time.Second)
+		rest(8 * time.Second)
 		if err := up(); err != nil {
 			return err
 		}
-		report(shown(op))
+		report(history.DoneNow(op))
 	}
-	return nil
 }
 
 // close returns all that the workers wrote down. Its error tells of workers that had ended by themselves.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
@@ -16,6 +17,9 @@ import (
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/lab/kit/wait"
 )
+
+// HealTimeout is how long a cluster may take to recover by itself, once its faults have ended.
+const HealTimeout = 90 * time.Second
 
 // AwaitHealthy waits until every partition has one leader, and all its other replicas follow as
 // voters, under one and the same layout. So it also waits for moves to end.

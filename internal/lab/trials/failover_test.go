@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson"
-	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
@@ -18,7 +18,7 @@ import (
 
 func TestKeysStayLinearizableThroughLeaderKillsPausesAndPartitions(tt *testing.T) {
 	t := newTrial(tt)
-	load := t.startLoad(chaos.Keys)
+	load := t.startLoad(clients.Keys)
 	for _, harm := range []func(*cluster.Node) cluster.Heal{
 		func(n *cluster.Node) cluster.Heal {
 			t.check(n.Kill())
@@ -42,7 +42,7 @@ func TestKeysStayLinearizableThroughLeaderKillsPausesAndPartitions(tt *testing.T
 
 func TestAMinorityRefusesWritesWhileTheMajorityGoesOn(tt *testing.T) {
 	t := newTrial(tt)
-	load := t.startLoad(chaos.Counters)
+	load := t.startLoad(clients.Counters)
 	leader, _, _ := t.roles()
 	heal := t.isolate(leader)
 	load.ProbeIsolated(t.ctx, leader, chance)
@@ -96,7 +96,7 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 
 func TestTwoOfThreeAreKilledAndOneReturns(tt *testing.T) {
 	t := newTrial(tt)
-	load := t.startLoad(chaos.Counters, chaos.Streams)
+	load := t.startLoad(clients.Counters, clients.Streams)
 	leader, follower, _ := t.roles()
 	t.check(parallel.Each([]*cluster.Node{leader, follower}, (*cluster.Node).Kill), follower.Start(t.ctx))
 	t.progress(load)
@@ -109,7 +109,7 @@ func TestALeaderWithABadDiskGivesWayAndRecoversWithTheDisk(t *testing.T) {
 	for name, bad := range map[string]fault.Conditions{"full": {DiskFull: true}, "stalled": {SyncDelay: time.Hour}} {
 		t.Run(name, func(tt *testing.T) {
 			t := newTrial(tt)
-			load := t.startLoad(chaos.Counters, chaos.Streams)
+			load := t.startLoad(clients.Counters, clients.Streams)
 			leader, follower, _ := t.roles()
 			heal, err := leader.Impose(t.ctx, bad)
 			t.check(err)

@@ -17,7 +17,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
@@ -25,7 +25,7 @@ import (
 
 // work runs a worker and a payment gateway until the trial ends, and gives the bookings that use them.
 // judge reads what the worker writes down.
-func (t *trial) work() chaos.Workload {
+func (t *trial) work() clients.Workload {
 	t.Helper()
 	behavior := gateway.Behavior{MaxLatency: 5 * time.Millisecond, FailBefore: 0.1, FailAfter: 0.1, Decline: 0.1}
 	payments, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return behavior })
@@ -38,14 +38,14 @@ func (t *trial) work() chaos.Workload {
 	ctx, stop := context.WithCancel(t.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { _ = payments.Serve(listener) })
-	running.Go(func() { _ = chaos.Work(ctx, strings.Join(t.Addrs(), ","), listener.Addr().String(), steps) })
+	running.Go(func() { _ = clients.RunWorker(ctx, strings.Join(t.Addrs(), ","), listener.Addr().String(), steps) })
 	t.Cleanup(func() {
 		stop()
 		_ = payments.Close()
 		running.Wait()
 		t.check(steps.Close())
 	})
-	return chaos.Bookings(gateway.NewClient(listener.Addr().String()))
+	return clients.Bookings(gateway.NewClient(listener.Addr().String()))
 }
 
 // says runs a command, and tells whether its output has the words.
@@ -87,7 +87,7 @@ func (t *trial) addNodes(n int) {
 // The first node dies well before the second, so the survivor has every write, and every promise must hold.
 func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2, Faulty: true})
-	load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues, chaos.Errands, chaos.Couriers, t.work())
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, clients.Outboxes, t.work())
 	second, first, survivor := t.roles()
 	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "old"), first.Kill())
 	t.progress(load)
@@ -133,8 +133,8 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 // The directory and partition 1 are on the other three nodes, and never stop.
 func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Nodes: 6, Partitions: 2})
-	load := t.startLoad(chaos.Errands, chaos.Couriers, t.work())
-	hosts, key := t.Hosts(2), keyIn(t.Layout.Partition(2))
+	load := t.startLoad(clients.Workflows, clients.Outboxes, t.work())
+	hosts, key := t.Hosts(2), clients.KeyIn(t.Layout.Partition(2), "k")
 	client := t.connect(t.Hosts(1)[0])
 	direct := client.With(t.ctx)
 	t.check(texts.Put(direct, key, "kept"), t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
@@ -157,14 +157,6 @@ func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	t.await("every run has ended", func() bool { return t.resumeAll(client) == 0 })
 	t.awaitNoOperation()
 	t.requireShape(4, 2)
-}
-
-func keyIn(p *api.Partition) string {
-	for i := 0; ; i++ {
-		if slot := api.NameSlot(api.DefaultNamespace, fmt.Sprint("k", i)); p.Slot <= slot && slot < p.SlotEnd {
-			return fmt.Sprint("k", i)
-		}
-	}
 }
 
 // resumeAll is an operator who would rather do a step twice than not at all, and who sends again the

@@ -11,7 +11,7 @@ import (
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/bench"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -151,7 +151,7 @@ func TestAnOperationOutlivesItsCommandAndItsControllerAtEachStage(tt *testing.T)
 	for name, at := range stages {
 		tt.Run(name, func(tt *testing.T) {
 			t := newTrialOf(tt, cluster.Options{Nodes: 4})
-			load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues)
+			load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues)
 			// A stage is short, so the kill may come too late. Then the next operation gets one.
 			for hit := false; !hit; {
 				before := t.NewestLayout(t.ctx)
@@ -201,7 +201,7 @@ func (t *trial) interrupt(cmd *exec.Cmd, at stage) (hit bool) {
 
 func TestADeadNodeIsReplacedAndABusyPartitionIsSplit(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Nodes: 6, Zones: []string{"a", "a", "b", "b", "c", "c"}})
-	load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues)
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues)
 	dead, err := t.Leader(t.ctx, 1)
 	t.check(err)
 	t.operate("configure --replace-after 2s")

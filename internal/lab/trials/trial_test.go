@@ -16,7 +16,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
@@ -108,24 +108,24 @@ func (t *trial) connect(first *cluster.Node) *keelson.Client {
 	return client
 }
 
-func (t *trial) startLoad(workloads ...chaos.Workload) *chaos.Load {
+func (t *trial) startLoad(workloads ...clients.Workload) *clients.Load {
 	t.Helper()
-	load, err := chaos.StartLoad(t.ctx, t.Cluster, 1, workloads...)
+	load, err := clients.Start(t.ctx, t.Cluster, 1, workloads...)
 	t.check(err)
 	t.Cleanup(load.Close)
 	t.progress(load)
 	return load
 }
 
-func (t *trial) progress(load *chaos.Load) {
+func (t *trial) progress(load *clients.Load) {
 	t.Helper()
 	t.check(load.AwaitProgress(t.ctx, 500))
 }
 
 // judge fails if any promise was broken, or if one of those named was not put to the test.
-func (t *trial) judge(load *chaos.Load, tested ...history.Promise) {
+func (t *trial) judge(load *clients.Load, tested ...history.Promise) {
 	t.Helper()
-	t.check(chaos.Settle(t.ctx, t.Cluster, load))
+	t.check(load.Settle(t.ctx, t.Cluster))
 	ops := load.Ops()
 	if t.steps != "" {
 		lines, unreadable := os.ReadFile(t.steps)

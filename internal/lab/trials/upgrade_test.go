@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -64,7 +64,7 @@ func (t *trial) awaitFormat(want uint32) {
 func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2})
 	next := t.buildNextRelease()
-	load := t.startLoad(chaos.Keys, chaos.Counters, chaos.Streams, chaos.Queues, chaos.Errands, t.work())
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.work())
 	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.connect(t.Nodes[0]).With(t.ctx), "k", "v") }
 
 	t.restartAs(next, t.Nodes[:2]...)

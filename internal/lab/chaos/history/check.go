@@ -7,61 +7,6 @@ import (
 	"time"
 )
 
-// Promise is something that Keelson says of itself.
-type Promise int
-
-// The first six are the design's, in its order. The others come from the SDK's documentation.
-const (
-	Durable Promise = iota
-	Linearizable
-	Ordered
-	StepsOnce
-	OneHolder
-	CatchesUp
-	Minority
-	Sessions
-	Watches
-	Groups
-	JobOrder
-	Atomic
-	Idempotent
-	NeverEarly
-	RunsEnd
-	Bookings
-	Honest
-	Scans
-	Counts
-	Relayed
-	Seamless
-	promises
-)
-
-func (p Promise) String() string {
-	return [promises]string{
-		Durable:      "1. an acknowledged write survives",
-		Linearizable: "2. keys are linearizable",
-		Ordered:      "3. a stream has one order, and no gaps",
-		StepsOnce:    "4. a recorded step runs and applies once",
-		OneHolder:    "5. a job has one holder, and an ack is final",
-		CatchesUp:    "6. a lost disk catches up before it answers",
-		Minority:     "a minority refuses requests",
-		Sessions:     "stale reads never go back",
-		Watches:      "a watch sees each change once, in order",
-		Groups:       "a consumer group skips no record",
-		JobOrder:     "jobs keep their order and their attempts",
-		Atomic:       "transactions are atomic",
-		Idempotent:   "a retry or an idempotency key applies once",
-		NeverEarly:   "no timer, delay, lease or TTL ends early",
-		RunsEnd:      "a run starts once, and ends as it should",
-		Bookings:     "bookings reserve and charge once",
-		Honest:       `"not applied" is true`,
-		Scans:        "a scan has each key once, in order",
-		Counts:       "a queue's counts are right",
-		Relayed:      "what steps send arrives once, in order",
-		Seamless:     "a split without faults causes no error",
-	}[p]
-}
-
 // Verdict is what a record says of one promise.
 type Verdict struct {
 	Promise Promise
@@ -167,21 +112,4 @@ func (h highWater) before(t Time) mark {
 		return mark{}
 	}
 	return h[i-1]
-}
-
-// expectedCodes are the errors that a well-formed request may meet.
-var expectedCodes = []string{"", "conflict", "lease_lost", "not_found", "wrong_status", "overloaded", "unavailable"}
-
-func (c *checker) checkProbes() {
-	for _, op := range c.ops {
-		switch op.Kind {
-		case Isolated:
-			c.hold(Minority, op.Outcome != Done, "a node that was cut off served a request", op)
-		case Comeback:
-			c.hold(CatchesUp, op.Outcome != Done || op.Value == op.Expect, "a node answered from its lost disk", op)
-		}
-		if !slices.Contains(expectedCodes, op.Code) {
-			c.fail(Honest, "a good request got an error that no fault excuses", op)
-		}
-	}
 }

@@ -68,7 +68,7 @@ func (s *story) keys() {
 	s.add("", Op{Kind: Add, Name: "n", Value: "once", Number: 1})
 	s.add("repeat", Op{Kind: Add, Name: "n", Value: "once", Number: 1})
 	s.add("sum", Op{Kind: Sum, Name: "n", Number: 1})
-	s.add("lend", Op{Kind: Lend, Name: "l", Span: time.Second})
+	s.add("lend", Op{Kind: PutWithTTL, Name: "l", Span: time.Second})
 	s.add("", Op{Kind: Expiry, Name: "l"})
 }
 
@@ -113,14 +113,14 @@ func (s *story) workflows() {
 
 func (s *story) census() {
 	s.add("calm", Op{Kind: Calm})
-	s.add("", Op{Kind: Enrol, Name: "p", Value: "a"})
-	s.add("", Op{Kind: Enrol, Name: "p", Value: "b", Client: 1})
-	s.add("", Op{Kind: Enrol, Name: "p", Value: "c"})
-	s.add("", Op{Kind: StrikeOff, Name: "p", Value: "c"})
+	s.add("", Op{Kind: PutOnce, Name: "p", Value: "a"})
+	s.add("", Op{Kind: PutOnce, Name: "p", Value: "b", Client: 1})
+	s.add("", Op{Kind: PutOnce, Name: "p", Value: "c"})
+	s.add("", Op{Kind: DeleteOnce, Name: "p", Value: "c"})
 	s.add("scan", Op{Kind: Scan, Name: "p", Values: []string{"a", "b"}})
 	s.add("stale scan", Op{Kind: StaleScan, Name: "p", Values: []string{"a"}})
-	s.add("", Op{Kind: Shelve, Name: "q"})
-	s.add("hurried", Op{Kind: Shelve, Name: "q", Outcome: Unknown, Code: "unavailable", Hurried: true})
+	s.add("", Op{Kind: PushIdle, Name: "q"})
+	s.add("hurried", Op{Kind: PushIdle, Name: "q", Outcome: Unknown, Code: "unavailable", Hurried: true})
 	s.add("count", Op{Kind: Count, Name: "q", Number: 2, Value: "1 1 0", Expect: "1 1 0"})
 	s.labels["calm"].Return = s.labels["count"].Return
 	for _, stream := range []string{"post", "inbox"} {

@@ -42,6 +42,12 @@ func (op Op) String() string {
 	return string(text)
 }
 
+// DoneNow completes an op whose answer has just come, or that a client has just been shown.
+func DoneNow(op Op) Op {
+	op.Return, op.Outcome = Now(), Done
+	return op
+}
+
 // Outcome is what the client was told.
 type Outcome string
 
@@ -65,22 +71,22 @@ const (
 	Add Kind = "add" // of 1 under the idempotency key Value, which left Number
 	Sum Kind = "sum" // the counter held Number in the end
 
-	Lend   Kind = "lend"   // the only put of a key, with the TTL Span
-	Expiry Kind = "expiry" // a read that found the lent key gone
+	PutWithTTL Kind = "put with ttl" // the only put of a key, with the TTL Span
+	Expiry     Kind = "expiry"       // a read that found that key gone
 )
 
 // Keys that are put once. Name is the prefix of the key Value.
 const (
-	Enrol     Kind = "enrol"
-	StrikeOff Kind = "strike off"
-	Scan      Kind = "scan" // found the keys in Values
-	StaleScan Kind = "stale scan"
+	PutOnce    Kind = "put once"
+	DeleteOnce Kind = "delete once"
+	Scan       Kind = "scan" // found the keys in Values
+	StaleScan  Kind = "stale scan"
 )
 
 // A queue that nobody consumes.
 const (
-	Shelve Kind = "shelve" // a push
-	Count  Kind = "count"  // found Number jobs ready. Its other counts were Value, and should be Expect.
+	PushIdle Kind = "push idle"
+	Count    Kind = "count" // found Number jobs ready. Its other counts were Value, and should be Expect.
 )
 
 // Streams. Number is an offset.

@@ -31,7 +31,10 @@ func (c *checker) checkQueues() {
 		for n, op := range ops {
 			// The stream tells what became of an ack in a transaction.
 			if op.Kind == Ack && op.Outcome == Unknown && op.Value != "" {
-				ops[n].Outcome = map[bool]Outcome{true: Done, false: NotApplied}[appended[op.Value]]
+				ops[n].Outcome = NotApplied
+				if appended[op.Value] {
+					ops[n].Outcome = Done
+				}
 			}
 		}
 		j := &job{push: ops[i], ops: ops, pops: done(ops, Pop), acks: done(ops, Ack), dead: len(done(ops, Dead)) > 0}
@@ -112,6 +115,29 @@ func (c *checker) checkOrder(line []*job) {
 			if j.push.Outcome == Done && op.Outcome == Done && op.Kind != Dead && op.Call > busy.Call {
 				busy = op
 			}
+		}
+	}
+}
+
+// checkCounts holds the ready jobs of a queue that nobody consumes between the pushes that were
+// acknowledged before the count began, and those that were sent before it ended.
+func (c *checker) checkCounts() {
+	for _, ops := range c.byName(PushIdle, Count) {
+		var sent, acknowledged []Time
+		for _, op := range ops {
+			if op.Kind == PushIdle && op.Outcome != NotApplied {
+				sent = append(sent, op.Call)
+				if op.Outcome == Done {
+					acknowledged = append(acknowledged, op.Return)
+				}
+			}
+		}
+		slices.Sort(sent)
+		for _, count := range done(ops, Count) {
+			least, _ := slices.BinarySearch(acknowledged, count.Call)
+			most, _ := slices.BinarySearch(sent, count.Return)
+			holds := uint64(least) <= count.Number && count.Number <= uint64(most) && count.Value == count.Expect
+			c.hold(Counts, holds, "a queue's counts are wrong; the bounds on its ready jobs follow", count, least, most)
 		}
 	}
 }

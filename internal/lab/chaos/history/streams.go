@@ -94,3 +94,19 @@ func (c *checker) checkGroup(ops []Op, kept []string) {
 		next = max(next, op.Number+1)
 	}
 }
+
+// checkMirrors compares each inbox with the stream whose records were sent to it.
+func (c *checker) checkMirrors() {
+	kept := c.byName(Kept)
+	for _, mirror := range done(c.ops, Mirror) {
+		copies, originals := done(kept[mirror.Name], Kept), done(kept[mirror.Expect], Kept)
+		if len(copies) != 1 || len(originals) != 1 {
+			c.fail(Relayed, "a stream has no single final read to be judged by", mirror)
+			continue
+		}
+		got, sent := copies[0].Values, originals[0].Values
+		for i := range max(len(got), len(sent)) - 1 { // each ends with a seal of its own
+			c.hold(Relayed, i < min(len(got), len(sent)) && got[i] == sent[i], "a message is lost, repeated or out of order at this offset", mirror, i)
+		}
+	}
+}

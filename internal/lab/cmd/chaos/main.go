@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/lab/chaos"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 )
 
@@ -75,5 +76,5 @@ func beWorker(ctx context.Context) error {
 		return err
 	}
 	defer record.Close()
-	return chaos.Work(ctx, *addr, *gateway, record)
+	return clients.RunWorker(ctx, *addr, *gateway, record)
 }

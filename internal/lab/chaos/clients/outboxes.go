@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson"
@@ -55,23 +54,20 @@ func runCourier(run *keelson.Run, d delivery) (letters []effect, err error) {
 	return letters, nil
 }
 
-// Couriers keeps messages in flight between many routes. Each inbox must end up as a copy of its
-// post, which shows their order. It needs workers: see Work.
-func Couriers(_ context.Context, l *Load) (func(context.Context) error, error) {
+// Outboxes keeps messages in flight between many routes. Each inbox must end up as a copy of its
+// post, which shows their order. It needs workers: see RunWorker.
+func Outboxes(_ context.Context, l *Load) (Finish, error) {
 	posts := routed("post", 16)
-	var mu sync.Mutex
-	var deliveries []delivery
+	var deliveries begun[delivery]
 	l.write(6, 200*time.Millisecond, func(a *actor) {
 		d := delivery{Token: a.token(), Post: a.pick(posts), Nap: a.upTo(8 * time.Second), Waits: a.oneIn(8)}
 		a.insist(func(ctx context.Context) error {
 			return courier.Start(a.client.With(ctx), d.id(), d, keelson.StartOptions{}).Err()
 		})
-		mu.Lock()
-		defer mu.Unlock()
-		deliveries = append(deliveries, d)
+		deliveries.add(d)
 	})
 	return func(ctx context.Context) error {
-		if err := audit(l, deliveries, func(a *actor, d delivery) error { return a.auditDelivery(ctx, d) }); err != nil {
+		if err := deliveries.audit(ctx, l, (*actor).auditDelivery); err != nil {
 			return err
 		}
 		var inboxes []string

@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"context"
@@ -18,14 +18,17 @@ const jobAttempts = 3
 // task is a job's payload. Its route has a stream of the same name, for receipts.
 type task struct{ Name, Route string }
 
-var tasks = keelson.NewQueue[task]("tasks")
+var (
+	tasks = keelson.NewQueue[task]("tasks")
+	stock = keelson.NewQueue[string]("stock")
+)
 
 // Queues pushes jobs, some delayed and some in order. Consumers ack, extend, release and abandon them.
-func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
+func Queues(_ context.Context, l *Load) (Finish, error) {
 	routes := routed("jobs", 6)
 	l.write(len(l.sessions), 60*time.Millisecond, func(a *actor) { a.push(a.pick(routes)) })
 	var drained atomic.Bool
-	var consumers []func(context.Context) error
+	var consumers []Finish
 	for range 48 {
 		consumers = append(consumers, l.read("a queue's consumer", func(a *actor) error {
 			for !drained.Load() && a.ctx.Err() == nil {
@@ -46,7 +49,7 @@ func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
 		if err != nil {
 			return err
 		}
-		if err := all(ctx, consumers); err != nil {
+		if err := finishAll(ctx, consumers); err != nil {
 			return err
 		}
 		for job, err := range tasks.DeadLetters(ctx, l.sessions[0]) {
@@ -61,7 +64,7 @@ func Queues(_ context.Context, l *Load) (func(context.Context) error, error) {
 
 func (a *actor) push(route string) {
 	op := history.Op{Kind: history.Push, Name: a.token(), Attempt: jobAttempts}
-	opts := keelson.PushOptions{MaxAttempts: jobAttempts, Priority: uint8(a.IntN(2)), Route: route[1 : len(route)-1]}
+	opts := keelson.PushOptions{MaxAttempts: jobAttempts, Priority: uint8(a.IntN(2)), Route: routeOf(route)}
 	if a.oneIn(8) {
 		opts.Delay = a.upTo(time.Second)
 	}
@@ -83,12 +86,17 @@ func (a *actor) consume() {
 	if errors.Is(err, context.DeadlineExceeded) || a.ctx.Err() != nil {
 		return
 	}
-	pop.Name, pop.Number, pop.Attempt, pop.Return = job.Payload.Name, job.FencingToken, job.Attempt, history.Now()
+	pop.Return = history.Now()
+	pop.Name, pop.Number, pop.Attempt = job.Payload.Name, job.FencingToken, job.Attempt
 	pop.Outcome, pop.Code = outcomeOf(err)
-	a.record(pop)
-	if err != nil {
-		return
+	a.Record(pop)
+	if err == nil {
+		a.hold(job, pop)
 	}
+}
+
+// hold may extend a job's lease or outstay it. Then it acks, releases or abandons the job.
+func (a *actor) hold(job keelson.Job[task], pop history.Op) {
 	held := func(kind history.Kind) history.Op { return history.Op{Kind: kind, Name: pop.Name, Number: pop.Number} }
 	if a.oneIn(8) {
 		extend := held(history.Extend)
@@ -124,5 +132,48 @@ func (a *actor) ackWithReceipt(ack history.Op, job keelson.Job[task]) {
 	receipt := ack
 	receipt.Kind, receipt.Name, receipt.Values = history.Append, job.Payload.Route, []string{ack.Value}
 	receipt.Number, _ = offset.Get() // it has one if the ack is done
-	a.record(receipt)
+	a.Record(receipt)
+}
+
+// QueueCounts fills a queue that nobody consumes, and counts it. Some of its jobs stay leased or delayed throughout.
+func QueueCounts(ctx context.Context, l *Load) (Finish, error) {
+	const kept = 32
+	var leased []keelson.Job[string]
+	for _, route := range routed("stock", kept) {
+		scope, route := l.sessions[0].With(ctx), routeOf(route)
+		err := errors.Join(
+			stock.Push(scope, route, keelson.PushOptions{Route: route, Delay: 24 * time.Hour}).Err(),
+			stock.Push(scope, route, keelson.PushOptions{Route: route}).Err())
+		if err != nil {
+			return nil, err
+		}
+		job, err := stock.Pop(ctx, l.sessions[0], keelson.PopOptions{Lease: 24 * time.Hour})
+		if err != nil {
+			return nil, err
+		}
+		leased = append(leased, job)
+	}
+	count := func(a *actor, leases uint64) (history.Op, request) {
+		return history.Op{Kind: history.Count, Name: "stock", Expect: fmt.Sprint(kept, leases, 0)}, func(ctx context.Context, op *history.Op) error {
+			info, err := stock.Describe(ctx, a.client)
+			op.Number, op.Value = info.Ready, fmt.Sprint(info.Waiting, info.Leased, info.Dead)
+			return err
+		}
+	}
+	l.write(2, 40*time.Millisecond, func(a *actor) {
+		a.try(history.Op{Kind: history.PushIdle, Name: "stock"}, func(ctx context.Context, _ *history.Op) error {
+			return stock.Push(a.client.With(ctx), "", keelson.PushOptions{Route: a.token()}).Err()
+		})
+	})
+	l.write(3, 40*time.Millisecond, func(a *actor) { a.try(count(a, kept)) })
+	return func(ctx context.Context) error {
+		for _, job := range leased {
+			if err := job.Ack(l.sessions[0].With(ctx)); err != nil {
+				return fmt.Errorf("a lease of a day did not last: %w", err)
+			}
+		}
+		a := l.newActor()
+		op, send := count(a, 0)
+		return a.must(ctx, op, send)
+	}, nil
 }

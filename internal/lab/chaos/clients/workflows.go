@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"context"
@@ -6,18 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/chaos/history"
-	"keelson.dev/keelson/internal/lab/kit/wait"
 )
-
-// auditors is how many runs are looked into at once.
-const auditors = 32
 
 // trip is one errand, as its starter knows it.
 type trip struct {
@@ -27,49 +20,25 @@ type trip struct {
 	paused  bool
 }
 
-// Errands starts workflows, signals them, and cancels, terminates or pauses some. It needs workers: see Work.
-func Errands(_ context.Context, l *Load) (func(context.Context) error, error) {
+// Workflows starts workflows, signals them, and cancels, terminates or pauses some. It needs workers: see RunWorker.
+func Workflows(_ context.Context, l *Load) (Finish, error) {
 	homes, fars, mailboxes := routed("home", 8), routed("far", 3), routed("mailbox", 4)
-	var mu sync.Mutex
-	var trips []*trip
+	var trips begun[*trip]
 	l.write(32, 50*time.Millisecond, func(a *actor) {
 		p := plan{Token: a.token(), Home: a.pick(homes), Far: a.pick(fars), Mailbox: a.pick(mailboxes), Early: a.oneIn(4)}
 		p.Nap, p.Race = a.upTo(300*time.Millisecond), time.Millisecond+a.upTo(200*time.Millisecond)
 		p.Child = a.pick(homes) + "/child-" + p.Token
 		t := &trip{plan: p, id: p.Home + "/" + p.Token, endings: []string{string(keelson.RunCompleted)}}
 		if a.runErrand(t) {
-			mu.Lock()
-			defer mu.Unlock()
-			trips = append(trips, t)
+			trips.add(t)
 		}
 	})
 	return func(ctx context.Context) error {
-		if err := audit(l, trips, func(a *actor, t *trip) error { return a.auditErrand(ctx, t) }); err != nil {
+		if err := trips.audit(ctx, l, (*actor).auditErrand); err != nil {
 			return err
 		}
 		return errors.Join(l.awaitMail(ctx, mailboxes), l.seal(ctx, slices.Concat(homes, fars, mailboxes)))
 	}, nil
-}
-
-func audit[T any](l *Load, items []T, look func(*actor, T) error) error {
-	var group errgroup.Group
-	group.SetLimit(auditors)
-	for _, item := range items {
-		group.Go(func() error { return look(l.newActor(), item) })
-	}
-	return group.Wait()
-}
-
-// insist repeats a harmless request until it is answered.
-func (a *actor) insist(send func(ctx context.Context) error) {
-	for a.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(a.ctx, a.upTo(2*time.Second))
-		err := send(ctx)
-		cancel()
-		if !errors.Is(err, keelson.ErrUnavailable) && !errors.Is(err, keelson.ErrOverloaded) {
-			return
-		}
-	}
 }
 
 // runErrand tells whether the run exists.
@@ -133,18 +102,6 @@ func (a *actor) auditErrand(ctx context.Context, t *trip) error {
 	return err
 }
 
-// awaitEnd returns the history of a run, once that has ended.
-func (a *actor) awaitEnd(ctx context.Context, id string) (*keelson.History, error) {
-	_, _ = keelson.NewWorkflow[struct{}, []byte]("").Await(ctx, a.client, id) // the history tells how it ended
-	if ctx.Err() == nil {
-		return a.client.RunHistory(ctx, id)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	info, err := a.client.DescribeRun(ctx, id)
-	return nil, errors.Join(err, fmt.Errorf("run %s did not end: %+v", id, info))
-}
-
 // auditRun records how a run ended, and all that its history says that it did.
 func (a *actor) auditRun(ctx context.Context, id string, endings []string) ([]keelson.StepRecord, error) {
 	h, err := a.awaitEnd(ctx, id)
@@ -171,24 +128,4 @@ func (a *actor) auditRun(ctx context.Context, id string, endings []string) ([]ke
 		}
 	}
 	return h.Steps, nil
-}
-
-// awaitMail waits for the effects that steps have sent, which arrive later than their runs end.
-func (l *Load) awaitMail(ctx context.Context, mailboxes []string) (err error) {
-	sent := map[string]uint64{}
-	for _, op := range l.Ops() {
-		if op.Kind == history.Effect {
-			sent[op.Name]++
-		}
-	}
-	for _, mailbox := range mailboxes {
-		err = errors.Join(err, wait.Until(ctx, func() error {
-			arrived, err := streams.End(l.sessions[0].With(ctx), mailbox)
-			if err == nil && arrived < sent[mailbox] {
-				err = fmt.Errorf("of %d effects sent to %s, %d arrived", sent[mailbox], mailbox, arrived)
-			}
-			return err
-		}))
-	}
-	return err
 }

@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ type webSession struct {
 	header string
 }
 
-func (l *Load) newWebSession() *webSession { return &webSession{l.newLoner(), "new"} }
+func (l *Load) newWebSession() *webSession { return &webSession{l.newActorAlone(), "new"} }
 
 func (w *webSession) useKey(key string) {
 	switch w.IntN(4) {
@@ -60,9 +60,6 @@ func (w *webSession) send(ctx context.Context, op *history.Op) (err error) {
 	if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
 		return nil
 	}
-	code := header.Get(rpc.CodeHeader)
-	if code == "" { // no answer came
-		code = "unavailable"
-	}
+	code := cmp.Or(header.Get(rpc.CodeHeader), "unavailable") // there is none if no answer came
 	return &keelson.Error{Code: code, OutcomeUnknown: header.Get(rpc.OutcomeHeader) != "not-applied"}
 }

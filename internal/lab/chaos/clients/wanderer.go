@@ -1,10 +1,9 @@
-package chaos
+package clients
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,50 +16,8 @@ import (
 	"keelson.dev/keelson/internal/transport"
 )
 
-// missSplit cuts a follower off too late for the controller to notice. A session writes a key that is about to change
-// halves, hears of the split, and then asks that follower, whose state of the old half is from before the write.
-// Busy sessions never come to this: an answer from the new half gives them an index that no such follower has.
-func (s *strike) missSplit() error {
-	if err := s.cluster.AwaitAtRest(s.ctx); err != nil {
-		return err
-	}
-	defer s.allowTime()()
-	controller, err := s.lieInWait(splitMoments[0], s.split)
-	if err != nil {
-		return err
-	}
-	partitions := s.layout().Partitions
-	i := slices.IndexFunc(partitions, (*api.Partition).GetSplitting)
-	if i < 0 {
-		return nil
-	}
-	var leader, follower *cluster.Node
-	for node, replica := range s.cluster.Replicas(s.ctx, partitions[i].Id) {
-		if replica.Role == "leader" {
-			leader = node
-		} else if node != controller {
-			follower = node
-		}
-	}
-	if leader == nil || follower == nil {
-		return nil
-	}
-	w := &wanderer{actor: s.load.newLoner(), addr: leader.Addr}
-	if err := w.connect(s.ctx); err != nil {
-		return err
-	}
-	defer w.driver.Close()
-	wait.For(s.ctx, 2200*time.Millisecond) // the commit point comes about half a second later
-	heal, err := s.cluster.Partition(s.ctx, []*cluster.Node{follower}, s.cluster.All())
-	if err != nil {
-		return err
-	}
-	s.detail += w.readAcross(s.ctx, partitions[i], follower)
-	return s.healQuietly(heal)
-}
-
-// wanderer is a session that is connected to whichever node it is sent to.
-type wanderer struct {
+// Wanderer is a session that is connected to whichever node it is sent to.
+type Wanderer struct {
 	*actor
 	driver *driver.Driver
 
@@ -69,7 +26,9 @@ type wanderer struct {
 	conn *transport.Conn
 }
 
-func (w *wanderer) connect(ctx context.Context) (err error) {
+// NewWanderer connects to one node. The caller must Close it.
+func (l *Load) NewWanderer(ctx context.Context, addr string) (_ *Wanderer, err error) {
+	w := &Wanderer{actor: l.newActorAlone(), addr: addr}
 	dial := func(ctx context.Context, _ string) (*transport.Conn, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -80,11 +39,15 @@ func (w *wanderer) connect(ctx context.Context) (err error) {
 		return conn, err
 	}
 	w.driver, err = driver.Connect(ctx, driver.Options{Addrs: []string{w.addr}, Dial: dial})
-	return err
+	return w, err
 }
 
-// readAcross tells how far it came.
-func (w *wanderer) readAcross(ctx context.Context, p *api.Partition, behind *cluster.Node) string {
+// Close ends the session.
+func (w *Wanderer) Close() { _ = w.driver.Close() }
+
+// ReadAcrossSplit writes a key of p's upper half, waits to hear that p has split, and then has a node that
+// is behind answer a stale read of it. It tells how far it came, for the report.
+func (w *Wanderer) ReadAcrossSplit(ctx context.Context, p *api.Partition, behind *cluster.Node) string {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	key := keyBetween(p.SlotEnd-1, p.SlotEnd, "wanderer/"+w.token()+"/")
@@ -107,7 +70,7 @@ func (w *wanderer) readAcross(ctx context.Context, p *api.Partition, behind *clu
 	return fmt.Sprint(", and the read's outcome is ", w.call(ctx, history.Op{Kind: history.StaleGet, Name: key}, w.send).Outcome)
 }
 
-func (w *wanderer) send(ctx context.Context, op *history.Op) (err error) {
+func (w *Wanderer) send(ctx context.Context, op *history.Op) (err error) {
 	var reply *api.Reply
 	if op.Kind == history.Put {
 		put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: op.Name, Value: []byte(op.Value)}}}

@@ -1,4 +1,4 @@
-package chaos
+package nemesis
 
 import (
 	"context"
@@ -34,7 +34,7 @@ var changes = []card{
 	{"join", noNode, (*strike).join},
 	{"drain", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_HOST, api.Duty_DUTY_DRAIN) }},
 	{"undrain", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_DRAIN, api.Duty_DUTY_HOST) }},
-	{"drain, and take it back", noNode, (*strike).dither},
+	{"drain, and take it back", noNode, (*strike).drainAndUndrain},
 	{"remove", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_HOST, api.Duty_DUTY_REMOVE) }},
 	{"change the number of replicas", noNode, (*strike).resize},
 	{"set the balancer's pace", noNode, (*strike).setPace},
@@ -95,24 +95,18 @@ func (s *strike) split() error {
 	})
 }
 
-// splitInCalm splits a partition before any fault, and tells how long the slowest request took meanwhile.
-func (n *nemesis) splitInCalm(ctx context.Context, random *rand.Rand) (longest time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, healTimeout)
+// SplitInCalm splits a partition before any fault, and tells how long the slowest request took meanwhile.
+func (n *Nemesis) SplitInCalm(ctx context.Context, random *rand.Rand) (longest time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, cluster.HealTimeout)
 	defer cancel()
-	s, calm := &strike{nemesis: n, Rand: random, ctx: ctx}, history.Op{Kind: history.Calm, Call: history.Now()}
+	s, began := &strike{Nemesis: n, Rand: random, ctx: ctx}, history.Now()
 	if err := errors.Join(s.split(), n.cluster.AwaitTidy(ctx), n.load.AwaitProgress(ctx, 500)); err != nil {
 		return 0, err
 	}
 	if len(s.layout().Partitions) == len(n.cluster.Layout.Partitions) {
 		return 0, errors.New("it was refused")
 	}
-	n.load.note(calm)
-	n.load.awaitAnswers()
-	for _, op := range n.load.Ops() {
-		if op.Call > calm.Call && op.Kind != history.Pop && op.Kind != history.Scan && op.Kind != history.StaleScan { // these wait on purpose
-			longest = max(longest, time.Duration(op.Return-op.Call))
-		}
-	}
+	longest = n.load.RecordCalm(began)
 	return longest, s.setPace()
 }
 
@@ -164,7 +158,7 @@ func (s *strike) setDutyOf(node uint32, duty api.Duty) error {
 	})
 }
 
-func (s *strike) dither() error {
+func (s *strike) drainAndUndrain() error {
 	node := pick(s.Rand, s.layout().Nodes).Id
 	if err := s.setDutyOf(node, api.Duty_DUTY_DRAIN); err != nil {
 		return err
@@ -174,7 +168,7 @@ func (s *strike) dither() error {
 }
 
 // resize goes from three replicas to five, or back.
-func (s *strike) resize() error { return s.setReplicas(8 - s.layout().Replicas) }
+func (s *strike) resize() error { return s.setReplicas(3 + 5 - s.layout().Replicas) }
 
 func (s *strike) setReplicas(replicas uint32) error {
 	s.detail += fmt.Sprint(" to ", replicas)
@@ -184,29 +178,19 @@ func (s *strike) setReplicas(replicas uint32) error {
 	})
 }
 
-// die keeps a node down until its replicas are elsewhere, and may have it removed before it comes back. The
-// wait has a bound, since there may be no spare node, and a peer that has rebooted waits for this one.
-func (s *strike) die() error {
-	id := s.node.ID()
-	if err := s.node.Kill(); err != nil {
+// makeRoom sees to it that a node can be spared, or that there can be fewer replicas.
+func (s *strike) makeRoom() error {
+	if err := errors.Join(s.setDuty(api.Duty_DUTY_DRAIN, api.Duty_DUTY_HOST), s.join()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 4*replaceAfter)
-	defer cancel()
-	held := wait.Until(ctx, func() error {
-		if slices.ContainsFunc(s.layout().Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), id) }) {
-			return cluster.ErrMissed
-		}
-		return nil
-	})
-	if held == nil {
-		s.detail = "replaced"
-		if s.IntN(2) == 0 {
-			if err := s.setDutyOf(id, api.Duty_DUTY_REMOVE); err != nil {
-				return err
-			}
-			wait.For(s.ctx, s.upTo(time.Second))
-		}
+	return wait.Until(s.ctx, func() error { return s.cluster.CheckMembers(s.ctx) })
+}
+
+// anyMove has replicas leave a node, or changes their number.
+func (s *strike) anyMove() error {
+	layout := s.layout()
+	if hosts := len(s.inside()); hosts <= int(layout.Replicas) || hosts >= 5 && s.IntN(3) == 0 {
+		return s.resize()
 	}
-	return s.start(s.node)
+	return s.setDutyOf(pick(s.Rand, pick(s.Rand, layout.Partitions).Nodes), pick(s.Rand, []api.Duty{api.Duty_DUTY_DRAIN, api.Duty_DUTY_REMOVE}))
 }

@@ -1,14 +1,12 @@
-package chaos
+package clients
 
 import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson"
-	"keelson.dev/keelson/internal/lab/chaos/history"
 )
 
 // tour is the input of a workflow that continues as new after each stop. It carries what the
@@ -34,22 +32,19 @@ func (r workerRecord) rounds(run *keelson.Run, t tour) ([]effect, error) {
 	return nil, rounds.ContinueAsNew(t)
 }
 
-// Rounds starts workflows that continue as new, and contend for the same streams. It needs workers: see Work.
-func Rounds(_ context.Context, l *Load) (func(context.Context) error, error) {
+// Continuations starts workflows that continue as new, and contend for the same streams. It needs workers: see RunWorker.
+func Continuations(_ context.Context, l *Load) (Finish, error) {
 	stops := routed("stop", 2)
-	var mu sync.Mutex
-	var tours []tour
+	var tours begun[tour]
 	l.write(4, 300*time.Millisecond, func(a *actor) {
 		t := tour{Token: a.token(), Stops: []string{a.pick(stops), a.pick(stops), a.pick(stops)}}
 		a.insist(func(ctx context.Context) error {
 			return rounds.Start(a.client.With(ctx), t.Token, t, keelson.StartOptions{}).Err()
 		})
-		mu.Lock()
-		defer mu.Unlock()
-		tours = append(tours, t)
+		tours.add(t)
 	})
 	return func(ctx context.Context) error {
-		if err := audit(l, tours, func(a *actor, t tour) error { return a.auditTour(ctx, t) }); err != nil {
+		if err := tours.audit(ctx, l, (*actor).auditTour); err != nil {
 			return err
 		}
 		return l.seal(ctx, stops)
@@ -71,8 +66,4 @@ func (a *actor) auditTour(ctx context.Context, t tour) error {
 		a.note(e.op())
 	}
 	return nil
-}
-
-func (e effect) op() history.Op {
-	return history.Op{Kind: history.Effect, Name: e.Stream, Values: []string{e.Value}, Expect: e.Offset}
 }

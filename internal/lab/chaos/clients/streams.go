@@ -1,10 +1,11 @@
-package chaos
+package clients
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,11 +14,7 @@ import (
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
-var (
-	streams = keelson.NewStreams[string]("")
-	// counts holds, under a stream's own name, how many records tally has appended to it.
-	counts = keelson.NewKeys[uint64]("count/")
-)
+var streams = keelson.NewStreams[string]("")
 
 // routed makes names that each have a route of their own.
 func routed(what string, n int) (names []string) {
@@ -27,12 +24,13 @@ func routed(what string, n int) (names []string) {
 	return names
 }
 
-func (a *actor) pick(names []string) string { return pick(a.Rand, names) }
+// routeOf undoes the braces of a routed name.
+func routeOf(name string) string { return strings.Trim(name, "{}") }
 
 // Streams appends to a few streams, which followers and a consumer group read.
-func Streams(_ context.Context, l *Load) (func(context.Context) error, error) {
+func Streams(_ context.Context, l *Load) (Finish, error) {
 	names := routed("stream", 4)
-	var readers []func(context.Context) error
+	var readers []Finish
 	for _, name := range names {
 		for _, stale := range []bool{false, true} {
 			readers = append(readers, l.read("a follower of "+name, func(a *actor) error { return a.follow(name, stale) }))
@@ -48,7 +46,7 @@ func Streams(_ context.Context, l *Load) (func(context.Context) error, error) {
 		if err := l.seal(ctx, names); err != nil {
 			return err
 		}
-		return all(ctx, readers)
+		return finishAll(ctx, readers)
 	}, nil
 }
 
@@ -146,49 +144,5 @@ func (l *Load) seal(ctx context.Context, names []string) error {
 			}
 			return nil
 		})
-	})
-}
-
-// tally reads a stream's count, raises it, and appends a record. Its result is the count that it read,
-// which is the record's offset only if every tally was atomic, applied once, and read the latest count.
-func tally(tx *keelson.Tx, stream, value string) (uint64, error) {
-	count, err := counts.Lookup(tx, stream)
-	if err == nil {
-		err = counts.Put(tx, stream, count.Value+1)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return count.Value, streams.Append(tx, stream, value).Err()
-}
-
-// Transactions contend to tally a few streams, and compare each with its count.
-func Transactions(_ context.Context, l *Load) (func(context.Context) error, error) {
-	names := routed("tally", 3)
-	l.write(len(l.sessions), 30*time.Millisecond, func(a *actor) {
-		name := a.pick(names)
-		if a.oneIn(3) {
-			a.try(history.Op{Kind: history.Tally, Name: name}, a.compareTally)
-			return
-		}
-		a.try(history.Op{Kind: history.Append, Name: name, Values: []string{a.token()}}, func(ctx context.Context, op *history.Op) error {
-			return a.client.Transact(ctx, func(tx *keelson.Tx) (err error) {
-				op.Number, err = tally(tx, name, op.Values[0])
-				op.Expect = strconv.FormatUint(op.Number, 10)
-				return err
-			})
-		})
-	})
-	return func(ctx context.Context) error { return l.seal(ctx, names) }, nil
-}
-
-func (a *actor) compareTally(ctx context.Context, op *history.Op) error {
-	return a.client.Transact(ctx, func(tx *keelson.Tx) error {
-		count, err := counts.Lookup(tx, op.Name)
-		op.Expect = strconv.FormatUint(count.Value, 10)
-		if err == nil {
-			op.Number, err = streams.End(tx, op.Name)
-		}
-		return err
 	})
 }

@@ -1,4 +1,4 @@
-package chaos
+package nemesis
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
@@ -34,12 +35,12 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 	defer cancel()
 	_, err := c.AddSpare("")
 	check(err)
-	load, err := StartLoad(ctx, c, 1, Keys, Counters, Queues, Scans, Stock)
+	load, err := clients.Start(ctx, c, 1, clients.Keys, clients.Counters, clients.Queues, clients.Scans, clients.QueueCounts)
 	check(err)
 	defer load.Close()
 
-	s := &strike{nemesis: newNemesis(c, load, func(op history.Op) { load.record(op) }), Rand: rand.New(rand.NewPCG(1, 0)), run: ctx, ctx: ctx}
-	_, err = s.splitInCalm(ctx, s.Rand)
+	s := &strike{Nemesis: New(c, load, func(op history.Op) { load.Record(op) }), Rand: rand.New(rand.NewPCG(1, 0)), run: ctx, ctx: ctx}
+	_, err = s.SplitInCalm(ctx, s.Rand)
 	check(err)
 	for _, stage := range []struct {
 		moment string
@@ -55,11 +56,11 @@ func TestPromisesHoldThroughAmbushedSplitsJoinsAndRemovals(t *testing.T) {
 		}
 		check(s.powerOff(tripped), s.start(tripped), c.AwaitAtRest(ctx))
 	}
-	check(Settle(ctx, c, load), cluster.CheckLogs(c.All()))
+	check(load.Settle(ctx, c), cluster.CheckLogs(c.All()))
 	for _, v := range history.Check(load.Ops()) {
 		tested := []history.Promise{history.Linearizable, history.Watches, history.OneHolder, history.Scans, history.Counts, history.Seamless}
 		if len(v.Broken) > 0 || v.Checked == 0 && slices.Contains(tested, v.Promise) {
-			t.Errorf("%s: checked %d times, and broken by %q", v.Promise, v.Checked, v.Broken[:min(len(v.Broken), shownBreaches)])
+			t.Errorf("%s: checked %d times, and broken by %q", v.Promise, v.Checked, v.Broken[:min(len(v.Broken), 3)])
 		}
 	}
 

@@ -1,10 +1,12 @@
-package chaos
+package nemesis
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
@@ -15,13 +17,13 @@ import (
 var faults = []card{
 	{"kill", oneNode, func(s *strike) error { return s.outage(s.only(), (*cluster.Node).Kill) }},
 	{"terminate", oneNode, func(s *strike) error { return s.outage(s.only(), (*cluster.Node).Terminate) }},
-	{"die until replaced", oneNode, (*strike).die},
+	{"die until replaced", oneNode, (*strike).killUntilReplaced},
 	{"pause", oneNode, (*strike).pause},
 	{"power loss", oneNode, func(s *strike) error { return s.outage(s.only(), s.powerOff) }},
 	{"kill all", allNodes, func(s *strike) error { return s.outage(s.inside(), (*cluster.Node).Kill) }},
 	{"power loss everywhere", allNodes, func(s *strike) error { return s.outage(s.inside(), s.powerOff) }},
-	{"power loss on a slow disk", oneNode, func(s *strike) error { return s.blackout(s.only()) }},
-	{"power loss on slow disks everywhere", allNodes, func(s *strike) error { return s.blackout(s.inside()) }},
+	{"power loss on a slow disk", oneNode, func(s *strike) error { return s.powerOffWhileSlow(s.only()) }},
+	{"power loss on slow disks everywhere", allNodes, func(s *strike) error { return s.powerOffWhileSlow(s.inside()) }},
 	{"kill all, with a wrong clock", allNodes, (*strike).outageWithWrongClock},
 	{"isolate", oneNode, (*strike).isolate},
 	{"cut in two", oneNode, (*strike).cutInTwo},
@@ -39,32 +41,16 @@ var faults = []card{
 	{"wipe", oneDisk, func(s *strike) error { return s.loseDisk(s.wipe) }},
 	{"rewind", oneDisk, (*strike).rewind},
 	{"corrupt", oneDisk, func(s *strike) error { return s.loseDisk(s.corrupt) }},
-	{"spoil one file", oneDisk, func(s *strike) error { return s.loseDisk(s.spoil) }},
-	{"lose a disk while its witness is down", allNodes, (*strike).trap},
-	{"power loss everywhere, and a minority of disks lost", allNodes, (*strike).disaster},
-}
-
-func (s *strike) upTo(d time.Duration) time.Duration { return time.Duration(s.Int64N(int64(d))) }
-
-// last lets the fault go on: too briefly for an election, or for long enough that leases run out.
-func (s *strike) last() {
-	wait.For(s.ctx, 50*time.Millisecond+s.upTo([]time.Duration{time.Second, 3 * time.Second, 7 * time.Second}[s.IntN(3)]))
-}
-
-func (s *strike) only() []*cluster.Node { return []*cluster.Node{s.node} }
-
-// others are in random order.
-func (s *strike) others() []*cluster.Node {
-	others := slices.DeleteFunc(s.inside(), func(n *cluster.Node) bool { return n == s.node })
-	s.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return others
+	{"spoil one file", oneDisk, func(s *strike) error { return s.loseDisk(s.spoilOneFile) }},
+	{"lose a disk while its witness is down", allNodes, (*strike).loseDiskWithoutWitness},
+	{"power loss everywhere, and a minority of disks lost", allNodes, (*strike).powerOffAndLoseMinority},
 }
 
 func (s *strike) outage(nodes []*cluster.Node, down func(*cluster.Node) error) error {
 	if err := parallel.Each(nodes, down); err != nil {
 		return err
 	}
-	s.last()
+	s.linger()
 	return s.start(nodes...)
 }
 
@@ -77,8 +63,8 @@ func (s *strike) powerOff(n *cluster.Node) error {
 	return err
 }
 
-// blackout cuts the power while syncs are slow, so that much is lost that was written.
-func (s *strike) blackout(nodes []*cluster.Node) error {
+// powerOffWhileSlow cuts the power while syncs are slow, so that much is lost that was written.
+func (s *strike) powerOffWhileSlow(nodes []*cluster.Node) error {
 	var heals []cluster.Heal
 	for _, n := range nodes {
 		heal, err := n.Impose(s.ctx, fault.Conditions{SyncDelay: 20*time.Millisecond + s.upTo(300*time.Millisecond)})
@@ -104,11 +90,11 @@ func (s *strike) healQuietly(heal cluster.Heal) error {
 
 // outageWithWrongClock brings the nodes back one by one, so that a bare majority has to guess the time.
 func (s *strike) outageWithWrongClock() error {
-	heal, err := s.node.Impose(s.ctx, fault.Conditions{Skew: time.Hour - 2*time.Hour*time.Duration(s.IntN(2))})
+	heal, err := s.node.Impose(s.ctx, fault.Conditions{Skew: pick(s.Rand, []time.Duration{time.Hour, -time.Hour})})
 	if err = errors.Join(err, parallel.Each(s.inside(), (*cluster.Node).Kill)); err != nil {
 		return err
 	}
-	s.last()
+	s.linger()
 	for _, n := range append(s.only(), s.others()...) {
 		if err := s.start(n); err != nil {
 			return err
@@ -122,7 +108,7 @@ func (s *strike) pause() error {
 	if err := s.node.Pause(); err != nil {
 		return err
 	}
-	s.last()
+	s.linger()
 	return s.node.Resume()
 }
 
@@ -130,11 +116,12 @@ func imposing(conditions fault.Conditions) func(*strike) error {
 	return func(s *strike) error { return s.during(s.node.Impose(s.ctx, conditions)) }
 }
 
+// during lets a fault that has just been imposed last, and heals it.
 func (s *strike) during(heal cluster.Heal, err error) error {
 	if err != nil {
 		return err
 	}
-	s.last()
+	s.linger()
 	return heal(s.ctx)
 }
 
@@ -168,4 +155,31 @@ func (s *strike) flap() error {
 		wait.For(s.ctx, s.upTo(300*time.Millisecond))
 	}
 	return result
+}
+
+// killUntilReplaced keeps a node down until its replicas are elsewhere, and may have it removed before it comes back. The
+// wait has a bound, since there may be no spare node, and a peer that has rebooted waits for this one.
+func (s *strike) killUntilReplaced() error {
+	id := s.node.ID()
+	if err := s.node.Kill(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 4*replaceAfter)
+	defer cancel()
+	stillHosts := wait.Until(ctx, func() error {
+		if slices.ContainsFunc(s.layout().Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), id) }) {
+			return cluster.ErrMissed
+		}
+		return nil
+	})
+	if stillHosts == nil {
+		s.detail = "replaced"
+		if s.IntN(2) == 0 {
+			if err := s.setDutyOf(id, api.Duty_DUTY_REMOVE); err != nil {
+				return err
+			}
+			wait.For(s.ctx, s.upTo(time.Second))
+		}
+	}
+	return s.start(s.node)
 }

@@ -1,4 +1,4 @@
-package chaos
+package nemesis
 
 import (
 	"bytes"
@@ -32,8 +32,8 @@ func (s *strike) corrupt() error {
 	return err
 }
 
-// spoil removes any one file, cuts its tail off, or flips one of its bits.
-func (s *strike) spoil() error {
+// spoilOneFile removes any one file, cuts its tail off, or flips one of its bits.
+func (s *strike) spoilOneFile() error {
 	s.corrupted = s.node
 	byKind := map[string][]string{} // or it would nearly always be a table
 	err := filepath.WalkDir(s.node.Dir, func(path string, entry fs.DirEntry, err error) error {
@@ -46,8 +46,8 @@ func (s *strike) spoil() error {
 	if err != nil || len(byKind) == 0 {
 		return errors.Join(err, cluster.ErrMissed)
 	}
-	paths := byKind[slices.Sorted(maps.Keys(byKind))[s.IntN(len(byKind))]]
-	path := paths[s.IntN(len(paths))]
+	kind := pick(s.Rand, slices.Sorted(maps.Keys(byKind)))
+	path := pick(s.Rand, byKind[kind])
 	data, err := os.ReadFile(path)
 	used := len(bytes.TrimRight(data, "\x00"))
 	switch way := s.IntN(3); {
@@ -90,7 +90,7 @@ func (s *strike) rewind() error {
 	case s.corrupted == nil && id != 0: // or the copy would bring the damage back after a wipe
 		s.backups[id] = fresh
 	}
-	s.last()
+	s.linger()
 	return s.loseDisk(func() error { return s.node.Rewind(backup) })
 }
 
@@ -113,7 +113,7 @@ func (s *strike) loseDisk(harm func() error) error {
 	}
 	for s.IntN(2) == 0 {
 		wait.For(s.ctx, s.upTo(700*time.Millisecond))
-		if err := setbacks[s.IntN(len(setbacks))](s); err != nil && !errors.Is(err, cluster.ErrMissed) {
+		if err := pick(s.Rand, setbacks)(s); err != nil && !errors.Is(err, cluster.ErrMissed) {
 			return err
 		}
 	}
@@ -148,13 +148,13 @@ func (s *strike) awaitRebuilt() error {
 	return errors.Join(err, s.cluster.Crash())
 }
 
-// trap makes the newest writes while as many nodes as can be spared are cut off, and then brings
+// loseDiskWithoutWitness makes the newest writes while as many nodes as can be spared are cut off, and then brings
 // together those nodes and one that has lost the writes. They are a majority, and must not act as one.
-func (s *strike) trap() error {
+func (s *strike) loseDiskWithoutWitness() error {
 	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
 		return err
 	}
-	others, spare := s.others(), s.spare()
+	others, spare := s.others(), s.largestMinority()
 	behind, witnesses := others[:spare], others[spare:]
 	harm := s.wipe
 	if s.IntN(3) > 0 {
@@ -180,20 +180,21 @@ func (s *strike) trap() error {
 	return s.cluster.AwaitHealthy(s.ctx)
 }
 
-// disaster cuts the power everywhere, and as many nodes as a group can spare come back with an old or empty disk.
-func (s *strike) disaster() error {
+// powerOffAndLoseMinority cuts the power everywhere, and as many nodes as a group can spare come back with an old or empty disk.
+func (s *strike) powerOffAndLoseMinority() error {
 	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
 		return err
 	}
 	var losses []func() error
-	for _, n := range append(s.only(), s.others()...)[:s.spare()] {
+	for _, n := range append(s.only(), s.others()...)[:s.largestMinority()] {
 		backup, err := n.Backup()
 		if err != nil {
 			return err
 		}
-		losses = append(losses, []func() error{n.Wipe, func() error { return n.Rewind(backup) }}[s.IntN(2)])
+		rewind := func() error { return n.Rewind(backup) }
+		losses = append(losses, pick(s.Rand, []func() error{n.Wipe, rewind}))
 	}
-	s.last()
+	s.linger()
 	canaries := s.load.PlantCanaries(s.ctx, s.layout(), time.Second)
 	if err := parallel.Each(s.inside(), s.powerOff); err != nil {
 		return err
@@ -205,12 +206,55 @@ func (s *strike) disaster() error {
 	return s.cluster.AwaitHealthy(s.ctx)
 }
 
-// spare is the largest minority of every group, as it is and as it is to be.
-func (s *strike) spare() int {
+// largestMinority is that of the smallest group, as it is and as it is to be.
+func (s *strike) largestMinority() int {
 	layout := s.layout()
 	size := int(layout.Replicas)
 	for _, p := range layout.Partitions {
 		size = min(size, len(p.Nodes)-len(p.Arriving))
 	}
 	return max(size/2, 1)
+}
+
+// wipeCorrupted leaves no damage on any disk.
+func (s *strike) wipeCorrupted() error {
+	if s.corrupted == nil {
+		return nil
+	}
+	s.node = s.corrupted
+	return s.loseDisk(s.wipe)
+}
+
+func (s *strike) powerOffAllAnd(harm func() error) error {
+	if err := parallel.Each(s.inside(), s.powerOff); err != nil {
+		return err
+	}
+	if err := errors.Join(harm(), s.start(s.inside()...)); err != nil {
+		return err
+	}
+	s.load.ProbeComeback(s.ctx, s.node, s.canaries, time.Second)
+	return s.awaitRebuilt()
+}
+
+// backUpAll gives the copies by their nodes' ids.
+func (s *strike) backUpAll() (backups map[uint32]string, err error) {
+	backups = map[uint32]string{}
+	for _, node := range s.cluster.Members() {
+		if backups[node.ID()], err = node.Backup(); err != nil {
+			return nil, err
+		}
+	}
+	return backups, nil
+}
+
+// keepOrDrop keeps a backup for a later rewind, unless its node has an older one, or it has been used.
+func (s *strike) keepOrDrop(backups map[uint32]string) (err error) {
+	for id, backup := range backups {
+		if _, gone := os.Stat(backup); gone == nil && id != 0 && s.backups[id] == "" {
+			s.backups[id] = backup
+		} else {
+			err = errors.Join(err, os.RemoveAll(backup))
+		}
+	}
+	return err
 }

@@ -1,18 +1,15 @@
-package chaos
+package clients
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	mathrand "math/rand/v2"
 	"strconv"
 	"time"
 
 	"keelson.dev/keelson"
-	"keelson.dev/keelson/examples/tidewell"
-	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/kit/wait"
 )
@@ -36,61 +33,6 @@ var (
 	chore  = keelson.NewWorkflow[plan, string]("chore")
 	nudge  = keelson.NewSignal[string]("nudge")
 )
-
-// workerRecord writes each op at once, so that killing the worker loses none.
-type workerRecord struct {
-	file io.Writer
-	fail context.CancelCauseFunc
-}
-
-func (r workerRecord) note(op history.Op) {
-	if err := history.Write(r.file, shown(op)); err != nil {
-		r.fail(err)
-	}
-}
-
-// Work is a worker process's whole life. It writes down each step that it begins or hears of.
-func Work(ctx context.Context, addr, gatewayAddr string, file io.Writer) error {
-	connecting, cancel := context.WithTimeout(ctx, healTimeout) // every node may be down
-	defer cancel()
-	client, err := keelson.Connect(connecting, keelson.Options{Addr: addr})
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	r := workerRecord{file, fail}
-	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe})
-	errand.Handle(w, r.errand)
-	rounds.Handle(w, r.rounds)
-	courier.Handle(w, runCourier)
-	chore.Handle(w, func(run *keelson.Run, p plan) (string, error) { return p.Token, tallyStep(run, "chore", p.Far, p) })
-	bookings := &tidewell.Service{
-		Gateway: gateway.NewClient(gatewayAddr),
-		Notices: func(o tidewell.Order) [][]byte { return [][]byte{[]byte(o.ID)} },
-	}
-	bookings.Register(w)
-	return errors.Join(w.Run(ctx), context.Cause(ctx))
-}
-
-func stepName(run, step string) string { return run + " " + step }
-
-func (r workerRecord) observe(e keelson.StepEvent) {
-	if e.Kind != keelson.StepCommit && e.Kind != keelson.StepCall {
-		return
-	}
-	switch op := (history.Op{Kind: history.Recorded, Name: stepName(e.RunID, e.Name)}); e.Phase {
-	case keelson.StepStarting:
-		op.Kind, op.Call = history.Began, history.At(e.LeaseChecked)
-		r.note(op)
-	case keelson.StepAcknowledged:
-		op.Number = 1
-		r.note(op)
-	case keelson.StepFound, keelson.StepReplayed:
-		r.note(op)
-	}
-}
 
 func (r workerRecord) errand(run *keelson.Run, p plan) (string, error) {
 	run.Compensate(func(run *keelson.Run) error { return tallyStep(run, "undo", p.Far, p) })
@@ -171,4 +113,8 @@ func (r workerRecord) callStep(run *keelson.Run, name string) error {
 		return answer, nil
 	}, keelson.StepOptions{FirstDelay: 20 * time.Millisecond, MaxDelay: time.Second})
 	return err
+}
+
+func (e effect) op() history.Op {
+	return history.Op{Kind: history.Effect, Name: e.Stream, Values: []string{e.Value}, Expect: e.Offset}
 }

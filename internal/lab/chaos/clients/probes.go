@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"context"
@@ -19,10 +19,7 @@ import (
 // The probes ask one node over HTTP, since the SDK would move on to another.
 
 // KeyIn finds a name with the given prefix that lives in a partition.
-func KeyIn(layout *api.Layout, partition uint32, prefix string) string {
-	p := layout.Partitions[slices.IndexFunc(layout.Partitions, func(p *api.Partition) bool { return p.Id == partition })]
-	return keyBetween(p.Slot, p.SlotEnd, prefix)
-}
+func KeyIn(p *api.Partition, prefix string) string { return keyBetween(p.Slot, p.SlotEnd, prefix) }
 
 func keyBetween(first, end uint32, prefix string) string {
 	for i := 0; ; i++ {
@@ -41,7 +38,7 @@ func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience t
 	partitions := layout.DataPartitions()
 	planted := make([]string, len(partitions))
 	_ = parallel.Each(partitions, func(p *api.Partition) error {
-		key := KeyIn(layout, p.Id, "canary/"+l.token()+"/")
+		key := KeyIn(p, "canary/"+l.token()+"/")
 		if plainKeys.Put(l.newActor().client.With(ctx), key, key) == nil {
 			planted[slices.Index(partitions, p)] = key
 		}
@@ -58,7 +55,7 @@ func (l *Load) ProbeComeback(ctx context.Context, node *cluster.Node, canaries [
 		op := history.Op{Kind: history.Comeback, Name: node.Name, Expect: key, Call: history.Now()}
 		read, err := l.keysOf(node).Get(ctx, &api.Get{Key: key})
 		op.Value = string(read.GetValue())
-		l.record(probed(op, err))
+		l.Record(probed(op, err))
 		return nil
 	})
 }
@@ -69,12 +66,13 @@ func (l *Load) ProbeIsolated(ctx context.Context, node *cluster.Node, patience t
 	defer cancel()
 	_ = parallel.Each(slices.Repeat([]string{"put", "get"}, 8), func(verb string) (err error) {
 		op := history.Op{Kind: history.Isolated, Name: node.Name, Value: verb, Call: history.Now()}
-		if key := "probe/" + l.token(); verb == "put" {
+		key := "probe/" + l.token()
+		if verb == "put" {
 			_, err = l.keysOf(node).Put(ctx, &api.Put{Key: key})
 		} else {
 			_, err = l.keysOf(node).Get(ctx, &api.Get{Key: key})
 		}
-		l.record(probed(op, err))
+		l.Record(probed(op, err))
 		return nil
 	})
 }
@@ -88,7 +86,7 @@ func (l *Load) keysOf(node *cluster.Node) apiconnect.KeysClient {
 
 // probed takes "not found" for an answer like any other.
 func probed(op history.Op, err error) history.Op {
-	op = shown(op)
+	op = history.DoneNow(op)
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		op.Outcome = history.Unknown
 	}

@@ -1,10 +1,9 @@
-package chaos
+package clients
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell"
@@ -17,25 +16,21 @@ var fleet = []int64{40, 200, 1000, 1 << 30, 1 << 30, 1 << 30}
 
 func truckName(i int) string { return fmt.Sprint("truck-", i) }
 
-// Bookings places Tidewell's orders. It needs workers that pay through the given gateway: see Work.
+// Bookings places Tidewell's orders. It needs workers that pay through the given gateway: see RunWorker.
 func Bookings(payments *gateway.Client) Workload {
-	return func(ctx context.Context, l *Load) (func(context.Context) error, error) {
+	return func(ctx context.Context, l *Load) (Finish, error) {
 		for i, pallets := range fleet {
 			if err := tidewell.Capacity.Put(l.sessions[0].With(ctx), tidewell.Truck(truckName(i)), pallets); err != nil {
 				return nil, err
 			}
 		}
 		shippers := []string{"ash", "birch", "cedar"}
-		var mu sync.Mutex
-		var orders []tidewell.Order
+		var orders begun[tidewell.Order]
 		l.write(8, 200*time.Millisecond, func(a *actor) {
-			o := a.book(a.pick(shippers))
-			mu.Lock()
-			defer mu.Unlock()
-			orders = append(orders, o)
+			orders.add(a.book(a.pick(shippers)))
 		})
 		return func(ctx context.Context) error {
-			if err := audit(l, orders, func(a *actor, o tidewell.Order) error { return a.auditBooking(ctx, o) }); err != nil {
+			if err := orders.audit(ctx, l, (*actor).auditBooking); err != nil {
 				return err
 			}
 			var events []string

@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"time"
 
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -31,8 +32,8 @@ var happenings = map[string]*regexp.Regexp{
 	"a snapshot was installed":            regexp.MustCompile(`installed a snapshot`),
 }
 
-// tellHits counts what has really happened, and the faults that met each moment of it.
-func tellHits(out io.Writer, c *cluster.Cluster, ops []history.Op) {
+// printHappenings counts what has really happened, and the faults that met each moment of it.
+func printHappenings(out io.Writer, c *cluster.Cluster, ops []history.Op) {
 	founders := len(c.Nodes)
 	hits := map[string]int{"a node joined": int(c.NewestLayout(context.Background()).LastNode) - founders}
 	for _, n := range c.All() {
@@ -49,4 +50,13 @@ func tellHits(out io.Writer, c *cluster.Cluster, ops []history.Op) {
 	for _, name := range slices.Sorted(maps.Keys(hits)) {
 		fmt.Fprintf(out, "hit %5d  %s\n", hits[name], name)
 	}
+}
+
+func printFault(out io.Writer, op history.Op, began history.Time) {
+	missed := ""
+	if op.Outcome == history.NotApplied {
+		missed = " (it harmed nothing)"
+	}
+	fmt.Fprintf(out, "  %s +%5.1fs for %4.1fs  %s: %s %s %s%s\n", time.Unix(0, int64(op.Call)).Format("15:04:05.000"),
+		time.Duration(op.Call-began).Seconds(), time.Duration(op.Return-op.Call).Seconds(), op.Name, op.Values[0], op.Expect, op.Value, missed)
 }

@@ -1,4 +1,4 @@
-package chaos
+package clients
 
 import (
 	"context"
@@ -34,9 +34,9 @@ var (
 )
 
 // Keys reads, writes, swaps and deletes a few keys, also over plain HTTP, and watches them.
-func Keys(ctx context.Context, l *Load) (func(context.Context) error, error) {
+func Keys(ctx context.Context, l *Load) (Finish, error) {
 	var turns, unsealed atomic.Int64 // unsealed is how many keys there are, once that is known
-	var watchers []func(context.Context) error
+	var watchers []Finish
 	for range 2 {
 		watch, err := registers.Watch(ctx, l.sessions[0], keelson.WatchOptions{})
 		if err != nil {
@@ -62,7 +62,7 @@ func Keys(ctx context.Context, l *Load) (func(context.Context) error, error) {
 				return err
 			}
 		}
-		return all(ctx, watchers)
+		return finishAll(ctx, watchers)
 	}, nil
 }
 
@@ -148,7 +148,7 @@ func (a *actor) watch(cursor string, keys *atomic.Int64) error {
 }
 
 // Counters adds to a few keys under idempotency keys, which other sessions repeat at once and later.
-func Counters(_ context.Context, l *Load) (func(context.Context) error, error) {
+func Counters(_ context.Context, l *Load) (Finish, error) {
 	names := []string{"a", "b", "c", "d", "e", "f", "g"}
 	var rounds atomic.Int64
 	l.write(len(l.sessions), 20*time.Millisecond, func(a *actor) {
@@ -176,10 +176,10 @@ func Counters(_ context.Context, l *Load) (func(context.Context) error, error) {
 }
 
 // Expiries puts keys with a TTL, and reads each until it is gone.
-func Expiries(_ context.Context, l *Load) (func(context.Context) error, error) {
+func Expiries(_ context.Context, l *Load) (Finish, error) {
 	var lingering sync.Map
 	l.write(8, 20*time.Millisecond, func(a *actor) {
-		lend := history.Op{Kind: history.Lend, Name: a.token(), Span: time.Millisecond + a.upTo(3*time.Second)}
+		lend := history.Op{Kind: history.PutWithTTL, Name: a.token(), Span: time.Millisecond + a.upTo(3*time.Second)}
 		lend = a.try(lend, func(ctx context.Context, op *history.Op) error {
 			return loans.WithTTL(op.Span).Put(a.client.With(ctx), op.Name, op.Name)
 		})
@@ -207,11 +207,11 @@ func Expiries(_ context.Context, l *Load) (func(context.Context) error, error) {
 
 // Ballast rewrites some megabytes again and again, so that logs are cut and snapshots take a while.
 // It is judged only by the replicas' digests.
-func Ballast(_ context.Context, l *Load) (func(context.Context) error, error) {
+func Ballast(_ context.Context, l *Load) (Finish, error) {
 	l.write(2, 50*time.Millisecond, func(a *actor) {
 		value := make([]byte, a.IntN(64<<10))
 		rand.Read(value)
 		_ = plainKeys.Put(a.client.With(a.ctx), fmt.Sprint("ballast/", a.IntN(512)), string(value))
 	})
-	return func(context.Context) error { return nil }, nil
+	return nothingToFinish, nil
 }
