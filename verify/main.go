@@ -1,3 +1,5 @@
+//go:build linux
+
 // Verify checks Keelson's promises from outside. It records what clients and workers send and get
 // back while nodes fail, and then holds that record to each promise. docs/verification.md has more.
 package main

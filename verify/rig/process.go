@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package rig starts nodes and workers as processes, and does them harm. It knows of Keelson only
 // its command line, and what an operator is told. It needs Linux.
 package rig
