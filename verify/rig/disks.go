@@ -127,6 +127,8 @@ const (
 // the other two take a write. Then one of those stays down, and one returns without the write.
 // The two that are up are a majority, and neither knows what it lacks.
 func trap(h *hand, op *record.Op) error {
+	h.net.turn.Lock()
+	defer h.net.turn.Unlock()
 	if !h.Settle() {
 		return errUnwell
 	}

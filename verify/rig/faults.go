@@ -48,8 +48,12 @@ func rebootAll(h *hand, _ *record.Op) error {
 	return h.bounce(syscall.SIGKILL, func() error { return os.RemoveAll(h.witness) }, h.all()...)
 }
 
-// cut keeps a cut in force for a while, and makes that the time of op.
+// cut keeps a cut in force for a while, and makes that the time of op. First it leaves the network
+// whole for a while, since other hands need that to finish their faults.
 func (h *hand) cut(op *record.Op, most time.Duration, cut func(from, to int) bool) error {
+	h.linger(2*time.Second, 5*time.Second)
+	h.net.turn.Lock()
+	defer h.net.turn.Unlock()
 	h.net.sever(cut)
 	op.Start = record.Now()
 	h.linger(time.Second, most)

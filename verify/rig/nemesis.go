@@ -32,10 +32,10 @@ var (
 	nodeFaults = map[string]fault{
 		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
 		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire, record.Corrupt: corrupt, record.Resize: resize,
-		Betray: betray,
+		record.Trap: trap, Betray: betray,
 	}
 	networkFaults = map[string]fault{
-		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients, record.Trap: trap,
+		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients,
 	}
 	workerFaults   = map[string]fault{"kill-worker": killWorker, "restart-worker": restartWorker, "pause-worker": pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
@@ -55,7 +55,7 @@ func Faults(local bool) (names []string) {
 
 // NeedProxies tells whether any of the faults is in the network.
 func NeedProxies(faults []string) bool {
-	return slices.ContainsFunc(faults, func(name string) bool { return networkFaults[name] != nil })
+	return slices.ContainsFunc(faults, func(name string) bool { return networkFaults[name] != nil || name == record.Trap })
 }
 
 // Workers are some processes of this program.
@@ -84,13 +84,11 @@ func (workers Workers) Stop() {
 	}
 }
 
-// Harm deals the named faults until ctx ends, and returns once the last is undone. Three hands work
-// side by side: on the nodes and their network, on the workers, and as an operator.
+// Harm deals the named faults until ctx ends, and returns once the last is undone. Four hands work
+// side by side: on the nodes, on their network, on the workers, and as an operator.
 func (c *Cluster) Harm(ctx context.Context, workers Workers, names []string, seed uint64) {
-	machines := maps.Clone(nodeFaults)
-	maps.Copy(machines, networkFaults)
 	var hands sync.WaitGroup
-	for i, faults := range []map[string]fault{machines, workerFaults, operatorFaults} {
+	for i, faults := range []map[string]fault{nodeFaults, networkFaults, workerFaults, operatorFaults} {
 		h := &hand{Cluster: c, Rand: rand.New(rand.NewPCG(seed, uint64(i))), workers: workers}
 		deck := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return faults[name] == nil })
 		hands.Go(func() { h.deal(ctx, deck, faults) })

@@ -20,6 +20,8 @@ const (
 // bytes back, as TCP would, so they arrive late unless their connection is reset first.
 type network struct {
 	sources sources
+	// turn is held by whoever cuts and heals.
+	turn sync.Mutex
 
 	mu        sync.Mutex
 	cut       func(from, to int) bool
