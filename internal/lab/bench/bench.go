@@ -86,7 +86,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		err = errors.Join(err, r.close(err == nil && result.Audit == "ok"))
+		err = errors.Join(err, r.close(err == nil && result.Passed()))
 	}()
 	if err := r.setUp(ctx); err != nil {
 		return nil, err
@@ -110,10 +110,11 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	r.say("Setting up %d trucks, a gateway and %d workers for %d bookings.", r.Workload.Trucks, r.Workload.Workers, r.schedule.Len())
 	layout := r.source.Driver.Layout()
 	for truck := range r.Workload.Trucks {
-		r.homes = append(r.homes, layout.Owner(api.NameSlot(r.source.Namespace, tidewell.Truck(workload.TruckName(truck)))).Id)
+		slot := api.NameSlot(r.source.Namespace, tidewell.Truck(workload.TruckName(truck)))
+		r.homes = append(r.homes, layout.Owner(slot).Id)
 	}
 	r.audit = audit.New(r.schedule)
-	if r.crew, err = r.hire(ctx); err != nil {
+	if r.crew, err = r.startCrew(ctx); err != nil {
 		return err
 	}
 	addr, err := r.crew.awaitReady(ctx)
@@ -144,13 +145,20 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	if src.Driver, err = driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(addr), Client: r.reach}); err != nil {
 		return err
 	}
-	if src.Client, err = keelson.Connect(ctx, r.credentials.Options(addr, src.Namespace)); err != nil || r.Workload.Retention == 0 {
+	if src.Client, err = keelson.Connect(ctx, r.credentials.Options(addr, src.Namespace)); err != nil {
 		return err
 	}
+	return r.setRetention(ctx)
+}
+
+func (r *run) setRetention(ctx context.Context) error {
 	keep := r.Workload.Retention.Duration()
+	if keep == 0 {
+		return nil
+	}
 	r.say("Setting the whole cluster's retention to %s.", keep)
 	ms := new(keep.Milliseconds())
-	_, err = r.admin().Configure(ctx, &api.Configure{RunRetentionMs: ms, StreamRetentionMs: ms, IdempotencyRetentionMs: ms})
+	_, err := r.admin().Configure(ctx, &api.Configure{RunRetentionMs: ms, StreamRetentionMs: ms, IdempotencyRetentionMs: ms})
 	return err
 }
 
@@ -158,6 +166,7 @@ func (r *run) admin() apiconnect.ClusterClient {
 	return apiconnect.NewClusterClient(r.source.Driver.At())
 }
 
+// conclude audits the run, and works out its figures if it has passed.
 func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
@@ -171,7 +180,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	took := time.Since(r.drained).Round(100 * time.Millisecond)
 	r.say("\nThe audit of %d bookings took %s:\n%s\n", r.schedule.Len(), took, strings.Join(r.audit.Checklist(), "\n"))
 	result := &figures.Result{Audit: r.audit.Verdict(), Faults: r.faults}
-	if result.Audit == "ok" {
+	if result.Passed() {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{
 			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults,
@@ -186,7 +195,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 func (r *run) close(passed bool) (err error) {
 	r.abort(errors.New("the benchmark is over"))
 	if r.crew != nil {
-		r.crew.dismiss()
+		r.crew.stop()
 	}
 	if r.source.Client != nil {
 		_ = r.source.Client.Close()

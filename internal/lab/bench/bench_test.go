@@ -43,7 +43,7 @@ func pass(t *testing.T, opts Options) *figures.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Audit != "ok" {
+	if !result.Passed() {
 		t.Fatal(result.Audit)
 	}
 	if len(result.Faults) != len(opts.Workload.Faults) {

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,7 +30,6 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
-	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/lab/kit/wait"
 )
@@ -77,7 +74,7 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 	var all sync.WaitGroup
 	for range 2 {
 		worker := keelson.NewWorker(client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
-			if o, counts, _ := part.ObserveStep(e); counts {
+			if o, matters, _ := part.ObserveStep(e); matters {
 				b.note(o)
 			}
 		}})
@@ -117,16 +114,6 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 	return closeDown
 }
 
-func (t *trial) startGateway() (addr string) {
-	server, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return gateway.Behavior{Decline: 0.2} })
-	t.check(err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	t.check(err)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener.Addr().String()
-}
-
 // screen stands before a gateway, and is unavailable for the bookings that it does not admit.
 func (t *trial) screen(gatewayAddr string, admits func(booking int) bool) (addr string) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gatewayAddr})
@@ -143,17 +130,6 @@ func (t *trial) screen(gatewayAddr string, admits func(booking int) bool) (addr 
 	return server.Listener.Addr().String()
 }
 
-func (t *trial) keelson(args ...string) []byte {
-	t.Helper()
-	program, err := process.Program(process.Keelson)
-	t.check(err)
-	cmd := exec.CommandContext(t.ctx, program, args...)
-	cmd.Stderr = t.Output()
-	out, err := cmd.Output()
-	t.check(err)
-	return out
-}
-
 func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 4, Faulty: true})
 	// On one machine, orders arrive so close together that any cut would be consistent by luck. So the
@@ -165,7 +141,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	t.check(err)
 	w, err := workload.Parse([]byte(backedUpBookings))
 	t.check(err)
-	client, payments := t.connect(t.Nodes[0]), t.startGateway()
+	client, payments := t.connect(t.Nodes[0]), t.startGateway(gateway.Behavior{Decline: 0.2})
 	for truck := range w.Trucks {
 		t.check(tidewell.Capacity.Create(client.With(t.ctx), tidewell.Truck(workload.TruckName(truck)), w.TruckPallets))
 	}

@@ -40,7 +40,8 @@ func TestDevStartsProcessesStopsThemOnSIGTERMAndKeepsItsData(t *testing.T) {
 			t.Fatalf("it started the processes %v", pids)
 		}
 		for i := range 8 {
-			if key := fmt.Sprint("key-", i); life == 0 {
+			key := fmt.Sprint("key-", i)
+			if life == 0 {
 				kv("put", key, "value of "+key)
 			} else if got := kv("get", key); got != "value of "+key {
 				t.Errorf("after a restart %s is %q", key, got)

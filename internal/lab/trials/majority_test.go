@@ -1,67 +1,21 @@
 package trials
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
-
-// work runs a worker and a payment gateway until the trial ends, and gives the bookings that use them.
-// judge reads what the worker writes down.
-func (t *trial) work() clients.Workload {
-	t.Helper()
-	behavior := gateway.Behavior{MaxLatency: 5 * time.Millisecond, FailBefore: 0.1, FailAfter: 0.1, Decline: 0.1}
-	payments, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return behavior })
-	t.check(err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	t.check(err)
-	t.steps = filepath.Join(t.TempDir(), "steps")
-	steps, err := os.Create(t.steps)
-	t.check(err)
-	ctx, stop := context.WithCancel(t.ctx)
-	var running sync.WaitGroup
-	running.Go(func() { _ = payments.Serve(listener) })
-	running.Go(func() { _ = clients.RunWorker(ctx, strings.Join(t.Addrs(), ","), listener.Addr().String(), steps) })
-	t.Cleanup(func() {
-		stop()
-		_ = payments.Close()
-		running.Wait()
-		t.check(steps.Close())
-	})
-	return clients.Bookings(gateway.NewClient(listener.Addr().String()))
-}
-
-// says runs a command, and tells whether its output has the words.
-func (t *trial) says(cmd *exec.Cmd, words string) bool {
-	cmd.Stdout, cmd.Stderr = nil, nil
-	output, _ := cmd.CombinedOutput()
-	t.Logf("%s", output)
-	return strings.Contains(string(output), words)
-}
-
-func (t *trial) requireSays(cmd *exec.Cmd, words string) {
-	t.Helper()
-	if !t.says(cmd, words) {
-		t.Fatalf("%v did not say %q", cmd.Args[1:], words)
-	}
-}
 
 // recoverWithout does as the report says, once the survivors miss their leaders.
 func (t *trial) recoverWithout(lost ...*cluster.Node) {
@@ -76,18 +30,10 @@ func (t *trial) recoverWithout(lost ...*cluster.Node) {
 	t.operate("recover", confirm)
 }
 
-func (t *trial) addNodes(n int) {
-	t.Helper()
-	t.check(parallel.Count(n, n, func(int) error {
-		_, err := t.AddNode(t.ctx, "")
-		return err
-	}))
-}
-
 // The first node dies well before the second, so the survivor has every write, and every promise must hold.
 func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2, Faulty: true})
-	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, clients.Outboxes, t.work())
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, clients.Outboxes, t.startWorker())
 	second, first, survivor := t.roles()
 	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "old"), first.Kill())
 	t.progress(load)
@@ -111,7 +57,8 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	for _, n := range []*cluster.Node{first, second} {
 		go func() {
 			var answer string
-			for ; answer == "" && !n.Ended() && t.ctx.Err() == nil; answer = t.ask(n, "k", true) {
+			for answer == "" && !n.Ended() && t.ctx.Err() == nil {
+				answer = t.ask(n, "k", true)
 			}
 			answers <- answer
 		}()
@@ -133,7 +80,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 // The directory and partition 1 are on the other three nodes, and never stop.
 func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Nodes: 6, Partitions: 2})
-	load := t.startLoad(clients.Workflows, clients.Outboxes, t.work())
+	load := t.startLoad(clients.Workflows, clients.Outboxes, t.startWorker())
 	hosts, key := t.Hosts(2), clients.KeyIn(t.Layout.Partition(2), "k")
 	client := t.connect(t.Hosts(1)[0])
 	direct := client.With(t.ctx)

@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func TestALeaderDiesWithFortyThousandStepsUnanswered(tt *testing.T) {
 	tap.holdAt("")
 	t.check(heal(t.ctx), leader.Start(t.ctx))
 	steps.Wait()
-	t.check(failures[:slices.IndexFunc(failures, func(err error) bool { return err != nil })+1]...)
+	t.check(cmp.Or(failures...))
 	t.check(t.AwaitHealthy(t.ctx))
 	t.checkReservations(observer, holds, replies)
 }

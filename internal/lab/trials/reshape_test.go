@@ -1,7 +1,6 @@
 package trials
 
 import (
-	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -14,46 +13,8 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
-
-// command is `keelson cluster ARGS`, which begins at the first of the cluster's nodes.
-func (t *trial) command(args ...any) *exec.Cmd {
-	t.Helper()
-	program, err := process.Program(process.Keelson)
-	t.check(err)
-	words := strings.Fields(fmt.Sprintln(args...))
-	cmd := exec.CommandContext(t.ctx, program, slices.Concat([]string{"cluster", "--addr", strings.Join(t.Addrs(), ",")}, words)...)
-	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
-	t.Log("keelson cluster", strings.Join(words, " "))
-	return cmd
-}
-
-func (t *trial) operate(args ...any) {
-	t.Helper()
-	t.check(t.command(args...).Run())
-}
-
-func (t *trial) status() *api.ClusterStatus {
-	t.Helper()
-	var status *api.ClusterStatus
-	t.await("a node gives the status", func() bool {
-		for _, n := range t.Members() {
-			var err error
-			if status, err = n.Admin.Status(t.ctx, &api.Empty{}); err == nil && status.Layout.Version >= t.NewestLayout(t.ctx).Version {
-				return true
-			}
-		}
-		return false
-	})
-	return status
-}
-
-func (t *trial) awaitNoOperation() {
-	t.Helper()
-	t.await("no operation is under way", func() bool { return len(t.status().Operations) == 0 })
-}
 
 // book keeps the benchmark's bookings coming, one audited run after the other, until stop is called.
 func (t *trial) book() (stop func()) {
@@ -68,7 +29,7 @@ func (t *trial) book() (stop func()) {
 		defer close(ended)
 		for {
 			result, err := bench.Run(t.ctx, bench.Options{Workload: w, Addr: strings.Join(t.Addrs(), ","), Dir: dir, Progress: t.Output()})
-			if err != nil || result.Audit != "ok" {
+			if err != nil || !result.Passed() {
 				t.Errorf("the bookings failed: %v: %+v", err, result)
 				return
 			}
@@ -91,10 +52,7 @@ func TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings(tt *testin
 	t := newTrialOf(tt, cluster.Options{Nodes: 1})
 	stop := t.book()
 	t.operate("configure --balance-after 500ms")
-	t.check(parallel.Count(8, 8, func(int) error {
-		_, err := t.AddNode(t.ctx, "")
-		return err
-	}))
+	t.addNodes(8)
 	t.operate("replicas 3")
 	t.operate("split 1")
 	t.check(parallel.Each([]*exec.Cmd{t.command("split 1"), t.command("split 2")}, (*exec.Cmd).Run))
@@ -118,16 +76,6 @@ func TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings(tt *testin
 	t.requireShape(3, 4)
 	t.operate("status")
 	stop()
-}
-
-func (t *trial) requireShape(nodes, partitions int) {
-	t.Helper()
-	layout := t.NewestLayout(t.ctx)
-	if len(layout.Nodes) != nodes || len(layout.DataPartitions()) != partitions ||
-		slices.ContainsFunc(layout.Partitions, func(p *api.Partition) bool { return len(p.Nodes) != 3 }) {
-		t.Fatalf("want %d nodes and %d partitions of three replicas: %v", nodes, partitions, layout)
-	}
-	t.check(t.AwaitHealthy(t.ctx))
 }
 
 // A stage is told by the layout, and by what the replicas of its first partition report.
@@ -155,7 +103,8 @@ func TestAnOperationOutlivesItsCommandAndItsControllerAtEachStage(tt *testing.T)
 			// A stage is short, so the kill may come too late. Then the next operation gets one.
 			for hit := false; !hit; {
 				before := t.NewestLayout(t.ctx)
-				if node := before.Partition(1).Nodes[0]; strings.HasPrefix(name, "drain") {
+				if strings.HasPrefix(name, "drain") {
+					node := before.Partition(1).Nodes[0]
 					hit = t.interrupt(t.command("drain", node), at)
 					if p := t.NewestLayout(t.ctx).Partition(1); slices.Contains(p.Nodes, node) {
 						t.Fatalf("node %d was not drained: %v", node, p)

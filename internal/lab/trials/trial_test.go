@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -154,4 +158,39 @@ func (t *trial) ask(n *cluster.Node, key string, stale bool) string {
 		return "absent"
 	}
 	return string(entry.GetValue())
+}
+
+// startGateway runs a payment gateway until the trial ends.
+func (t *trial) startGateway(behavior gateway.Behavior) (addr string) {
+	t.Helper()
+	server, err := gateway.Open(filepath.Join(t.TempDir(), "ledger"), 1, func() gateway.Behavior { return behavior })
+	t.check(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	t.check(err)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) })
+	t.Cleanup(func() {
+		_ = server.Close()
+		serving.Wait()
+	})
+	return listener.Addr().String()
+}
+
+// startWorker runs a worker and a payment gateway until the trial ends, and gives the bookings that use them.
+// judge reads what the worker writes down.
+func (t *trial) startWorker() clients.Workload {
+	t.Helper()
+	payments := t.startGateway(gateway.Behavior{MaxLatency: 5 * time.Millisecond, FailBefore: 0.1, FailAfter: 0.1, Decline: 0.1})
+	t.steps = filepath.Join(t.TempDir(), "steps")
+	steps, err := os.Create(t.steps)
+	t.check(err)
+	ctx, stop := context.WithCancel(t.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _ = clients.RunWorker(ctx, strings.Join(t.Addrs(), ","), payments, steps) })
+	t.Cleanup(func() {
+		stop()
+		running.Wait()
+		t.check(steps.Close())
+	})
+	return clients.Bookings(gateway.NewClient(payments))
 }

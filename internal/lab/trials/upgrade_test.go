@@ -64,7 +64,7 @@ func (t *trial) awaitFormat(want uint32) {
 func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2})
 	next := t.buildNextRelease()
-	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.work())
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
 	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.connect(t.Nodes[0]).With(t.ctx), "k", "v") }
 
 	t.restartAs(next, t.Nodes[:2]...)

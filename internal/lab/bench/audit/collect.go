@@ -47,7 +47,7 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 		return nil
 	}
 	every := func(period time.Duration, read func() error) error {
-		for tick := time.Tick(period + 1); ; {
+		for tick := time.Tick(period + 1); ; { // a period of 0 would never tick
 			select {
 			case <-drained:
 				return nil
@@ -64,8 +64,9 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 		return a.readRuns(ctx, src, time.Now().Add(-age).UnixMilli(), api.Consistency_CONSISTENCY_STALE)
 	}
 	streams := func() error { return a.readStreamsGently(ctx, src, time.Now().Add(period)) }
-	err := parallel.Each([]func() error{func() error { return every(period, runs) }, func() error { return every(keep/3, streams) }},
-		func(loop func() error) error { return loop() })
+	err := parallel.All(
+		func() error { return every(period, runs) },
+		func() error { return every(keep/3, streams) })
 	return errors.Join(err, a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE), a.readStreams(ctx, src))
 }
 
@@ -99,8 +100,8 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 // Judge reads the rest of the evidence, after AwaitEnds, and checks it all. An error means that
 // there can be no Verdict.
 func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error {
-	err := parallel.Each([]func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger},
-		func(read func(context.Context, Source) error) error { return read(ctx, src) })
+	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger}
+	err := parallel.Each(reads, func(read func(context.Context, Source) error) error { return read(ctx, src) })
 	if err == nil {
 		a.judge(observed)
 	}

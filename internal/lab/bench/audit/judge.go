@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -43,7 +42,8 @@ func (a *Audit) judge(o Observed) {
 		}
 		receipt, _ := a.Outcome(i)
 		path := timeline.Path(&b, receipt, room[:])
-		steps, unobserved = steps+len(path), unobserved+a.judgeSteps(i, path, seen)
+		steps += len(path)
+		unobserved += a.judgeSteps(i, path, seen)
 		a.judgeEffects(i, &b, e)
 		if e.status != tidewell.Full {
 			a.judgeWait(i, &b, e.carried, seen)
@@ -52,13 +52,19 @@ func (a *Audit) judge(o Observed) {
 	if unobserved > steps/10 {
 		a.breach(enoughWasSeen, "%d of %d steps went unobserved", unobserved, steps)
 	}
+	a.judgeTrucks(held, unsettled)
+	a.judgeFull(o.Timeline)
+	a.judgeClients(o)
+}
+
+// judgeTrucks is given what paid bookings hold of each truck. One with a booking that has not ended
+// properly is unsettled, and can only be held to not being overbooked.
+func (a *Audit) judgeTrucks(held []int64, unsettled map[int]bool) {
 	for truck, free := range a.free {
 		if want := a.schedule.TruckPallets - held[truck]; free != want && !unsettled[truck] || free < 0 {
 			a.breach(capacityAdds, "truck %d has %d pallets free, and its bookings leave %d", truck, free, want)
 		}
 	}
-	a.judgeFull(o.Timeline)
-	a.judgeClients(o)
 }
 
 // judgeSteps returns how many steps of the path no worker has reported.
@@ -108,70 +114,6 @@ func (a *Audit) judgeWait(booking int, b *workload.Booking, carried bool, seen *
 		a.breach(timersKeep, "the timer of booking %d was due at %s, and fired by %s", booking, b.Deadline, woke)
 	case !carried && seen.Signaled != 0 && seen.Signaled.Duration()+clockSlack < b.Deadline:
 		a.breach(timersKeep, "the signal of booking %d was acknowledged at %s, and yet its timer won at %s", booking, seen.Signaled.Duration(), b.Deadline)
-	}
-}
-
-// move is some pallets taken or given back at a time.
-type move struct {
-	at      time.Duration
-	pallets int64 // once sorted, the sum so far
-}
-
-type moves []move
-
-func (m moves) accumulate() {
-	slices.SortFunc(m, func(a, b move) int { return cmp.Compare(a.at, b.at) })
-	for i := 1; i < len(m); i++ {
-		m[i].pallets += m[i-1].pallets
-	}
-}
-
-func (m moves) before(t time.Duration) int64 {
-	n, _ := slices.BinarySearchFunc(m, t, func(m move, t time.Duration) int { return cmp.Compare(m.at, t) })
-	if n == 0 {
-		return 0
-	}
-	return m[n-1].pallets
-}
-
-// judgeFull does not take a worker's word that a truck was full. It adds up the most that can have
-// been on the truck while the step was under way: every reservation that may have been made by its
-// end, less those surely given back before its start. If the load fits on top of that, there was room.
-func (a *Audit) judgeFull(t *timeline.Timeline) {
-	type history struct{ taken, returned moves }
-	trucks := map[int]*history{}
-	var full []int
-	for i, e := range a.bookings {
-		if e.status == tidewell.Full {
-			b := a.schedule.Booking(i)
-			full, trucks[b.Trucks()[e.reserved]] = append(full, i), new(history)
-		}
-	}
-	for i := 0; i < len(a.bookings) && len(full) > 0; i++ {
-		b, e := a.schedule.Booking(i), a.bookings[i]
-		for leg, truck := range b.Trucks() {
-			if h := trucks[truck]; h != nil && (leg < int(e.reserved) || e.status == 0) {
-				h.taken = append(h.taken, move{b.Arrival, b.Pallets})
-				if back := t.Bookings[i].Acked[timeline.GiveBack+timeline.Step(leg)]; back != 0 {
-					h.returned = append(h.returned, move{back.Duration(), b.Pallets})
-				}
-			}
-		}
-	}
-	for _, h := range trucks {
-		h.taken.accumulate()
-		h.returned.accumulate()
-	}
-	for _, i := range full {
-		b, leg := a.schedule.Booking(i), a.bookings[i].reserved
-		truck, end := b.Trucks()[leg], t.Bookings[i].Acked[timeline.Reserve+timeline.Step(leg)].Duration()
-		if end == 0 {
-			end = 3 * workload.MaxLength // unobserved, so it may have been at any time
-		}
-		h := trucks[truck]
-		if least := a.schedule.TruckPallets - h.taken.before(end) + h.returned.before(b.Arrival); least >= b.Pallets {
-			a.breach(fullWasFull, "booking %d wanted %d pallets, and truck %d had at least %d free", i, b.Pallets, truck, least)
-		}
 	}
 }
 

@@ -43,7 +43,8 @@ func (c *Chart) Write(w io.Writer, format string) error {
 			p.X.Scale, p.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(logTicks)
 			p.X.Min, p.X.Max = p.X.Min/1.1, p.X.Max*1.1
 		}
-		from, to, plots = min(from, p.X.Min), max(to, p.X.Max), append(plots, []*plot.Plot{p})
+		from, to = min(from, p.X.Min), max(to, p.X.Max)
+		plots = append(plots, []*plot.Plot{p})
 	}
 	plots[len(plots)-1][0].X.Label.Text = c.x
 

@@ -82,6 +82,7 @@ func Compute(run Run) *Result {
 	return t.result()
 }
 
+// at calls add for each window that holds a time.
 func (t *tally) at(when time.Duration, add func(*window)) {
 	second := int(when / time.Second)
 	for len(t.seconds) <= second {
@@ -123,11 +124,16 @@ func (t *tally) addBooking(i int) {
 	t.sample(generatorLag, b.Arrival, seen.Sent)
 	t.sample(timeToReserve, b.Arrival, seen.Acked[timeline.Reserve])
 	home.add(b.Arrival, seen.Pushed)
+	end := t.addSteps(&b, seen, receipt, inGateway, home)
+	t.addInFlight(b.Arrival, seen.Acked[timeline.Take], end)
+}
 
+// addSteps returns when the last of a booking's steps was acknowledged.
+func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt tidewell.Receipt, inGateway time.Duration, home *activity) time.Duration {
 	// A step is ready when the one before it is acknowledged.
 	ready, readyKnown := b.Arrival, true
 	var room [timeline.Steps]timeline.Step
-	for _, step := range timeline.Path(&b, receipt, room[:]) {
+	for _, step := range timeline.Path(b, receipt, room[:]) {
 		acked := seen.Acked[step]
 		if acked == 0 {
 			t.at(ready, func(w *window) { w.unobserved++ })
@@ -161,18 +167,18 @@ func (t *tally) addBooking(i int) {
 		}
 		ready, readyKnown = max(ready, acked.Duration()), true
 	}
-	t.fly(b.Arrival, seen.Acked[timeline.Take], ready)
+	return ready
 }
 
-// fly counts a booking as in flight from its take to its last step.
-func (t *tally) fly(arrival time.Duration, taken timeline.Time, end time.Duration) {
-	t.flow = reach(t.flow, end)
+// addInFlight counts a booking as in flight from its take to its last step.
+func (t *tally) addInFlight(arrival time.Duration, taken timeline.Time, end time.Duration) {
+	t.flow = growTo(t.flow, end)
 	t.flow[max(arrival, taken.Duration())/grain]++
 	t.flow[end/grain]--
 }
 
-// reach grows a slice of grains until it holds a time.
-func reach[T any](grains []T, when time.Duration) []T {
+// growTo grows a slice of grains until it holds a time.
+func growTo[T any](grains []T, when time.Duration) []T {
 	if missing := int(when/grain) + 1 - len(grains); missing > 0 {
 		return append(grains, make([]T, missing)...)
 	}
@@ -198,7 +204,10 @@ func (t *tally) result() *Result {
 			w.addCost(t.Costs[i], t.Costs[i+1])
 		}
 		start, seconds := t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds)
-		r.Phases = append(r.Phases, Phase{r.Audit, start, seconds, p.Measure, t.aftermath(start, start+seconds), t.phases[i].figures()})
+		r.Phases = append(r.Phases, Phase{
+			Audit: r.Audit, Start: start, Seconds: seconds, Measure: p.Measure,
+			Health: t.aftermath(start, start+seconds), Figures: t.phases[i].figures(),
+		})
 	}
 	r.Figures = t.measured.figures()
 	for i, w := range t.seconds {

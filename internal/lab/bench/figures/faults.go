@@ -2,12 +2,8 @@ package figures
 
 import (
 	"cmp"
-	"fmt"
-	"io"
 	"math"
 	"slices"
-	"strings"
-	"text/tabwriter"
 	"time"
 )
 
@@ -79,7 +75,8 @@ func (t *tally) aftermath(from, to float64) *Aftermath {
 		if w.load().Healthy {
 			streak++
 		} else {
-			a.UnhealthySeconds, a.SettledAfter = a.UnhealthySeconds+1, round(float64(second+1)-from, 1)
+			a.UnhealthySeconds++
+			a.SettledAfter = round(float64(second+1) - from)
 			if streak < 2 {
 				streak, a.HealthyAfter = 0, a.SettledAfter
 			}
@@ -94,25 +91,4 @@ func (t *tally) aftermath(from, to float64) *Aftermath {
 		a.SlowestStep = max(a.SlowestStep, step.P99)
 	}
 	return a
-}
-
-func printFaults(w io.Writer, faults []Fault) {
-	if len(faults) == 0 {
-		return
-	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "second\tevent\tgap ms\thealthy after s\tsettled after s\tunhealthy seconds\ttime to reserve p99 ms\tworst\tslowest step p99 ms")
-	row := func(at float64, event string, a *Aftermath) {
-		fmt.Fprintf(table, "%.1f\t%s\t%.0f\t%.1f\t%.1f\t%d of %d\t%.0f\t%.0f\t%.0f\n",
-			at, event, a.Gap, a.HealthyAfter, a.SettledAfter, a.UnhealthySeconds, a.Seconds, a.TimeToReserve.P99, a.TimeToReserve.Max, a.SlowestStep)
-	}
-	for _, f := range faults {
-		row(f.At, f.Do+" "+strings.Join(f.On, ","), f.Outage)
-		row(f.Undone, "  return", f.Return)
-		if f.CatchUp != nil {
-			row(f.Undone, fmt.Sprintf("  catch-up, of %.1f s", *f.CaughtUp-f.Undone), f.CatchUp)
-		}
-	}
-	_ = table.Flush() // as with every line that is printed
-	fmt.Fprintln(w)
 }

@@ -9,10 +9,10 @@ import (
 // activity is what one partition acknowledged, grain by grain.
 type activity struct{ grains []acknowledged }
 
+// acknowledged sums up the acknowledgments within one grain.
 type acknowledged struct {
 	any          bool
-	last         time.Duration // the grain's last acknowledgment
-	first        time.Duration
+	first, last  time.Duration
 	waitingSince time.Duration // of the oldest work among them
 }
 
@@ -21,10 +21,10 @@ func (a *activity) add(waitingSince time.Duration, acked timeline.Time) {
 		return
 	}
 	at := acked.Duration()
-	a.grains = reach(a.grains, at)
+	a.grains = growTo(a.grains, at)
 	g := &a.grains[at/grain]
 	if !g.any {
-		*g = acknowledged{true, at, at, waitingSince}
+		*g = acknowledged{any: true, first: at, last: at, waitingSince: waitingSince}
 	}
 	g.first, g.last, g.waitingSince = min(g.first, at), max(g.last, at), min(g.waitingSince, waitingSince)
 }

@@ -2,11 +2,8 @@ package figures
 
 import (
 	"cmp"
-	"fmt"
-	"io"
 	"math"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"keelson.dev/keelson/internal/lab/bench/timeline"
@@ -48,7 +45,10 @@ func (t *tally) largeWaves() (waves []Wave) {
 			continue
 		}
 		from, end := t.nodesUpAt(name.due).Seconds(), w.end.Duration().Seconds()
-		waves = append(waves, Wave{name.of, w.count, name.due.Seconds(), from, round(end-from, 1), t.aftermath(from, math.Ceil(end))})
+		waves = append(waves, Wave{
+			Of: name.of, Count: w.count, Due: name.due.Seconds(), From: from,
+			Drained: round(end - from), Meanwhile: t.aftermath(from, math.Ceil(end)),
+		})
 	}
 	slices.SortFunc(waves, func(a, b Wave) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Of, b.Of)) })
 	return waves
@@ -62,19 +62,4 @@ func (t *tally) nodesUpAt(when time.Duration) time.Duration {
 		}
 	}
 	return when
-}
-
-func printWaves(w io.Writer, waves []Wave) {
-	if len(waves) == 0 {
-		return
-	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "second\twave\tcounted from\tdrained after s\ttime to reserve meanwhile, p50 ms\tp99\tworst")
-	for _, wave := range waves {
-		reserve := wave.Meanwhile.TimeToReserve
-		fmt.Fprintf(table, "%.1f\t%d %s\t%.1f\t%.1f\t%.0f\t%.0f\t%.0f\n",
-			wave.Due, wave.Count, wave.Of, wave.From, wave.Drained, reserve.P50, reserve.P99, reserve.Max)
-	}
-	_ = table.Flush() // as with every line that is printed
-	fmt.Fprintln(w)
 }

@@ -39,7 +39,7 @@ type window struct {
 
 func (w *window) load() Load {
 	l := Load{
-		StepsPerS:     round(float64(w.steps), w.length.Seconds()),
+		StepsPerS:     ratio(float64(w.steps), w.length.Seconds()),
 		InFlightMax:   w.inFlight,
 		TimeToReserve: w.latencies[timeToReserve].Latency(),
 		WakeLag:       w.latencies[wakeLag].Latency(),
@@ -70,12 +70,12 @@ func (w *window) figures() *Figures {
 		f.Bookings[status.String()] = w.ended[status]
 	}
 	thousands := float64(w.steps) / 1000
-	f.CPU.Workers, f.CPU.Harness = round(w.workerCPU.Seconds(), thousands), round(w.harnessCPU.Seconds(), thousands)
+	f.CPU.Workers, f.CPU.Harness = ratio(w.workerCPU.Seconds(), thousands), ratio(w.harnessCPU.Seconds(), thousands)
 	if w.nodeRSS > 0 {
-		f.CPU.Nodes = new(round(w.nodeCPU.Seconds(), thousands))
+		f.CPU.Nodes = new(ratio(w.nodeCPU.Seconds(), thousands))
 		f.NodeRSSMax = new(math.Ceil(float64(w.nodeRSS) / (1 << 20)))
-		f.DiskBytesPerStep = new(math.Round(round(float64(w.written), float64(w.steps))))
-		f.DiskBytesPerPayloadByte = new(round(float64(w.written), w.payloadBytes))
+		f.DiskBytesPerStep = new(math.Round(ratio(float64(w.written), float64(w.steps))))
+		f.DiskBytesPerPayloadByte = new(ratio(float64(w.written), w.payloadBytes))
 	}
 	if w.folderMB > 0 {
 		f.NodeFolderMax = new(float64(w.folderMB))
@@ -83,10 +83,13 @@ func (w *window) figures() *Figures {
 	return f
 }
 
-// round divides to four decimals, and gives 0 for an empty divisor.
-func round(amount, divisor float64) float64 {
+// ratio is rounded, and 0 for an empty divisor.
+func ratio(amount, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
 	}
-	return math.Round(amount/divisor*1e4) / 1e4
+	return round(amount / divisor)
 }
+
+// round keeps four decimals.
+func round(x float64) float64 { return math.Round(x*1e4) / 1e4 }

@@ -29,7 +29,7 @@ type generator struct {
 	*link
 	*workload.Schedule
 	shippers, carriers, readers, bystanders *keelson.Client
-	signals                                 []uint64 // in order: the due time in the high 32 bits, and the booking in the low
+	signals                                 []signal // in order
 }
 
 // RunGenerator sends the load of the benchmark at an address.
@@ -39,7 +39,10 @@ func RunGenerator(ctx context.Context, bench string) error {
 		if err != nil {
 			return err
 		}
-		g := &generator{l, l.Workload.Schedule(), clients[0], clients[1], clients[2], clients[3], nil}
+		g := &generator{
+			link: l, Schedule: l.Workload.Schedule(),
+			shippers: clients[0], carriers: clients[1], readers: clients[2], bystanders: clients[3],
+		}
 		if err := g.prepare(ctx); err != nil {
 			return err
 		}
@@ -54,7 +57,7 @@ func RunGenerator(ctx context.Context, bench string) error {
 func (g *generator) prepare(ctx context.Context) error {
 	for i := range g.Len() {
 		if b := g.Booking(i); b.Signaled {
-			g.signals = append(g.signals, uint64(b.SignalAt/signalGrain)<<32|uint64(i))
+			g.signals = append(g.signals, newSignal(b.SignalAt, i))
 		}
 	}
 	slices.Sort(g.signals)
@@ -117,18 +120,31 @@ func (g *generator) push(ctx context.Context, booking int) {
 	if g.Booking(booking).RepeatPush {
 		again, err := tidewell.Place(ctx, g.shippers, order)
 		if g.answered(ctx, err, "the repeated push", booking) && again != job {
-			g.find("booking %d became the job %s, and when repeated also %s", booking, job, again)
+			g.reportWrong("booking %d became the job %s, and when repeated also %s", booking, job, again)
 		}
 	}
 }
 
-// signalGrain is the unit of the times in signals. Sorting by it is exact enough.
+// signal is one that is to be sent: its time in the high 32 bits, and its booking in the low. So millions
+// of them take little memory, and sort by time.
+type signal uint64
+
+// signalGrain is the unit of a signal's time.
 const signalGrain = 10 * time.Microsecond
 
+func newSignal(at time.Duration, booking int) signal {
+	return signal(at/signalGrain)<<32 | signal(booking)
+}
+
+// due is rounded up, so that no signal is early.
+func (s signal) due() time.Duration { return time.Duration(s>>32+1) * signalGrain }
+
+func (s signal) booking() int { return int(uint32(s)) }
+
 func (g *generator) signalAll(ctx context.Context) {
-	due := func(i int) time.Duration { return time.Duration(g.signals[i]>>32+1) * signalGrain }
+	due := func(i int) time.Duration { return g.signals[i].due() }
 	pace(ctx, g.start, len(g.signals), due, func(ctx context.Context, i int) {
-		booking := int(uint32(g.signals[i]))
+		booking := g.signals[i].booking()
 		b := g.Booking(booking)
 		run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
 		if !g.answered(ctx, tidewell.Accept(ctx, g.carriers, run, Carrier), "the signal", booking) {
@@ -138,7 +154,7 @@ func (g *generator) signalAll(ctx context.Context) {
 		if b.RepeatSignal {
 			accepted, err := tidewell.Accepted.Send(g.carriers.With(ctx), run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true}).Get()
 			if g.answered(ctx, err, "the repeated signal", booking) && accepted {
-				g.find("booking %d accepted the same signal twice", booking)
+				g.reportWrong("booking %d accepted the same signal twice", booking)
 			}
 		}
 	})
@@ -147,7 +163,7 @@ func (g *generator) signalAll(ctx context.Context) {
 // answered tells whether a request succeeded. While ctx lives, none of the generator's may fail.
 func (g *generator) answered(ctx context.Context, err error, request string, number int) bool {
 	if err != nil && ctx.Err() == nil {
-		g.find("%s of %d failed: %v", request, number, err)
+		g.reportWrong("%s of %d failed: %v", request, number, err)
 	}
 	return err == nil
 }

@@ -26,19 +26,19 @@ func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Dura
 	defer senders.Wait()
 	next, places := make(chan int), make(chan struct{}, maxUnanswered)
 	defer close(next)
-	kept := 0
+	started := 0
 	for i := range n {
 		if !sleepUntil(ctx, start.Add(due(i))) {
 			return
 		}
 		select {
-		case next <- i:
+		case next <- i: // to a sender that is idle
 			continue
 		default:
 		}
 		places <- struct{}{}
-		stays := kept < keepSenders
-		kept++
+		stays := started < keepSenders
+		started++
 		senders.Go(func() {
 			defer func() { <-places }()
 			// Requests that wait on one context all take its lock.

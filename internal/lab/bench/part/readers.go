@@ -45,7 +45,7 @@ func (g *generator) reportReading(ctx context.Context, r *reader) error {
 	for began := time.Now(); r.soFar().Next < end && time.Since(began) < catchUpTime; {
 		time.Sleep(reportEvery)
 	}
-	g.tell(func(report *Report) { report.Readings = append(report.Readings, r.soFar()) })
+	g.amendReport(func(report *Report) { report.Readings = append(report.Readings, r.soFar()) })
 	return err
 }
 
@@ -65,10 +65,10 @@ func (g *generator) readStale(ctx context.Context) {
 			return
 		}
 		if entry.Version < least {
-			g.find("a follower read of truck %d went back from version %d to %d", truck, least, entry.Version)
+			g.reportWrong("a follower read of truck %d went back from version %d to %d", truck, least, entry.Version)
 		}
 		if entry.Value < 0 || entry.Value > g.TruckPallets {
-			g.find("a follower read found %d free pallets on truck %d", entry.Value, truck)
+			g.reportWrong("a follower read found %d free pallets on truck %d", entry.Value, truck)
 		}
 		mu.Lock()
 		newest[truck] = max(newest[truck], entry.Version)

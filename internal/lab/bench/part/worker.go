@@ -46,15 +46,15 @@ func NewService(w *workload.Workload, gatewayAddr string) *tidewell.Service {
 }
 
 func (l *link) observeStep(e keelson.StepEvent) {
-	if o, counts, err := ObserveStep(e); err != nil {
-		l.find("%v", err)
-	} else if counts {
+	if o, matters, err := ObserveStep(e); err != nil {
+		l.reportWrong("%v", err)
+	} else if matters {
 		l.add(o)
 	}
 }
 
 // ObserveStep says what a worker's event means for the timeline, if anything.
-func ObserveStep(e keelson.StepEvent) (_ timeline.Observation, counts bool, err error) {
+func ObserveStep(e keelson.StepEvent) (_ timeline.Observation, matters bool, err error) {
 	o, at := timeline.Observation{Failed: e.Err != nil}, e.LeaseChecked
 	switch e.Phase {
 	case keelson.StepStarting:

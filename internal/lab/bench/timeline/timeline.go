@@ -107,41 +107,50 @@ func New(s *workload.Schedule) *Timeline {
 // Add takes in an Observation, and tells whether it is the first of its kind.
 func (t *Timeline) Add(o Observation) (first bool, err error) {
 	at := Time(max(1, (time.UnixMicro(o.Micros).Sub(t.Start)+unit-1)/unit))
-	earliest := func(known *Time) {
-		first = *known == 0
-		if first || at < *known {
-			*known = at
-		}
+	switch ofJob := o.Kind >= JobPopped; {
+	case ofJob && int(o.Number) < len(t.Jobs):
+		return t.Jobs[o.Number].add(o.Kind, at), nil
+	case !ofJob && int(o.Number) < len(t.Bookings) && o.Step < Steps:
+		return t.Bookings[o.Number].add(o.Kind, o.Step, at), nil
 	}
-	if o.Kind >= JobPopped && int(o.Number) < len(t.Jobs) {
-		if job := &t.Jobs[o.Number]; o.Kind == JobPopped {
-			earliest(&job.FirstPopped)
-			job.LastPopped = max(job.LastPopped, at)
-		} else {
-			earliest(&job.Acked)
-			job.Acks++
-		}
-		return first, nil
+	return false, fmt.Errorf("the observation %+v is about nothing in the schedule", o)
+}
+
+func (j *Job) add(kind Kind, at Time) (first bool) {
+	if kind == JobPopped {
+		j.LastPopped = max(j.LastPopped, at)
+		return j.FirstPopped.keepEarliest(at)
 	}
-	if o.Kind >= JobPopped || int(o.Number) >= len(t.Bookings) || o.Step >= Steps {
-		return false, fmt.Errorf("the observation %+v is about nothing in the schedule", o)
-	}
-	switch b := &t.Bookings[o.Number]; o.Kind {
+	j.Acks++
+	return j.Acked.keepEarliest(at)
+}
+
+func (b *Booking) add(kind Kind, step Step, at Time) (first bool) {
+	switch kind {
 	case Started:
-		b.Started[o.Step] = max(b.Started[o.Step], at)
+		b.Started[step] = max(b.Started[step], at)
 	case Acked:
-		b.Commits[o.Step] = min(b.Commits[o.Step]+1, 100)
-		earliest(&b.Acked[o.Step])
+		b.Commits[step] = min(b.Commits[step]+1, 100)
+		return b.Acked[step].keepEarliest(at)
 	case Found:
-		earliest(&b.Acked[o.Step])
+		return b.Acked[step].keepEarliest(at)
 	case Waiting:
-		earliest(&b.Waiting)
+		return b.Waiting.keepEarliest(at)
 	case Sent:
-		earliest(&b.Sent)
+		return b.Sent.keepEarliest(at)
 	case Pushed:
-		earliest(&b.Pushed)
+		return b.Pushed.keepEarliest(at)
 	case Signaled:
-		earliest(&b.Signaled)
+		return b.Signaled.keepEarliest(at)
 	}
-	return first, nil
+	return false
+}
+
+// keepEarliest tells whether t had no time yet.
+func (t *Time) keepEarliest(at Time) (first bool) {
+	first = *t == 0
+	if first || at < *t {
+		*t = at
+	}
+	return first
 }

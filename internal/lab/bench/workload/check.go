@@ -45,7 +45,7 @@ func (w *Workload) Check() error {
 		within("job_bytes", w.JobBytes[1], 0, maxJobBytes),
 		within("events", w.Events[0], 1, maxEvents),
 		within("events", w.Events[1], 1, maxEvents),
-		within("event_bytes", w.EventBytes[0], EventHeaderBytes, api.MaxValueBytes),
+		within("event_bytes", w.EventBytes[0], eventHeaderBytes, api.MaxValueBytes),
 		within("the bytes of a booking's events", w.Events[1]*w.EventBytes[1], 0, api.MaxValueBytes),
 		within("duplicate_share", w.DuplicateShare, 0, 1),
 		within("signal_share", w.SignalShare, 0, 1),

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// EventHeaderBytes is the start of an event that is not random: its booking, and its place among
+// eventHeaderBytes is the start of an event that is not random: its booking, and its place among
 // that booking's events.
-const EventHeaderBytes = 5
+const eventHeaderBytes = 5
 
 // Schedule is all that a workload asks for. It is a pure function of the workload, so the
 // generator and the audit each work it out, and share nothing. Times count from the first phase.
@@ -149,7 +149,7 @@ func (w *Workload) PayloadBytes() (cargo, events float64) {
 
 // ParseEvent tells whose event a record claims to be, and which of them.
 func ParseEvent(record []byte) (booking, place int, ok bool) {
-	if len(record) < EventHeaderBytes {
+	if len(record) < eventHeaderBytes {
 		return 0, 0, false
 	}
 	return int(binary.BigEndian.Uint32(record)), int(record[4]), true

@@ -30,13 +30,16 @@ func main() {
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	do := run
-	if *judge != "" {
-		do = judgeRecord
-	} else if *work != "" {
-		do = beWorker
+	var err error
+	switch {
+	case *judge != "":
+		err = judgeRecord()
+	case *work != "":
+		err = beWorker(ctx)
+	default:
+		err = run(ctx)
 	}
-	if err := do(ctx); err != nil {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "FAIL:", err)
 		os.Exit(1)
 	}
@@ -58,7 +61,7 @@ func run(ctx context.Context) error {
 	return os.RemoveAll(dir)
 }
 
-func judgeRecord(context.Context) error {
+func judgeRecord() error {
 	lines, err := os.ReadFile(*judge)
 	if err != nil {
 		return err

@@ -35,13 +35,14 @@ type behavior func(context.Context, *flood) error
 
 var (
 	getLarge = fmt.Sprintf(postHead, "Get", len(getBody)) + getBody
-	mostOf   = strings.Repeat(" ", api.MaxCommandBytes*3/4)
+	// mostOfACommand is the body of a request that never ends.
+	mostOfACommand = strings.Repeat(" ", api.MaxCommandBytes*3/4)
 
 	kinds = map[string]behavior{
 		"idle":         dripping(upgrade, "\x00"),
 		"idle-http":    dripping(fmt.Sprintf(postHead, "Get", 2)+"{}", ""),
-		"trickle":      dripping(upgrade+string(binary.AppendUvarint(nil, api.MaxCommandBytes))+mostOf, " "),
-		"trickle-http": dripping(fmt.Sprintf(postHead, "Put", api.MaxCommandBytes)+mostOf, " "),
+		"trickle":      dripping(upgrade+string(binary.AppendUvarint(nil, api.MaxCommandBytes))+mostOfACommand, " "),
+		"trickle-http": dripping(fmt.Sprintf(postHead, "Put", api.MaxCommandBytes)+mostOfACommand, " "),
 		"deaf-http":    dripping(strings.Repeat(getLarge, 32), "\r\n"),
 		"reads-http":   readOverHTTP,
 		"deaf":         calling(32, false, get),
@@ -52,6 +53,7 @@ var (
 	}
 )
 
+// prepare stores the large key and jobs, unless an earlier flood has.
 func prepare(addr string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -151,11 +153,12 @@ func (f *flood) hear(conn *transport.Conn) (answers int, err error) {
 	for _, message := range messages {
 		var answer api.Answer
 		var reply api.Reply
-		if answer.UnmarshalVTUnsafe(message) != nil || reply.UnmarshalVTUnsafe(answer.Reply) != nil {
+		switch {
+		case answer.UnmarshalVTUnsafe(message) != nil || reply.UnmarshalVTUnsafe(answer.Reply) != nil:
 			f.count("garbage")
-		} else if reply.Error != nil {
+		case reply.Error != nil:
 			f.count(reply.Error.Code.Name())
-		} else if answer.Tag != 0 {
+		case answer.Tag != 0:
 			f.count("ok")
 		}
 	}

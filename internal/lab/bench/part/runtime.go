@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"syscall"
 	"time"
 )
 
@@ -26,7 +27,9 @@ func threadsFor(role Role, cores float64) int {
 // fitThreads keeps the process to as few threads as its load needs, and at most so many. With more,
 // Go wakes one on another core for nearly every answer, which costs more than the answer.
 func fitThreads(ctx context.Context, role Role, most int) {
-	threads, used, at, needed := min(threadsFor(role, 0), most), OwnCPU(), time.Now(), time.Now()
+	threads := min(threadsFor(role, 0), most)
+	used, at := OwnCPU(), time.Now()
+	needed := at // when all of the threads last were
 	runtime.GOMAXPROCS(threads)
 	for ctx.Err() == nil {
 		time.Sleep(loadEvery)
@@ -39,3 +42,14 @@ func fitThreads(ctx context.Context, role Role, most int) {
 		}
 	}
 }
+
+// OwnCPU is what this process has used.
+func OwnCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for wrong arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// ballast makes collections rare, however small the live heap. Unless Go finds that it must
+// clear it, it is never touched, and only the garbage takes memory.
+func ballast() []byte { return make([]byte, 256<<20) }

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelson.dev/keelson/internal/lab/bench"
+	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/workloads"
+)
+
+func benchCommand() *cobra.Command {
+	var (
+		opts    bench.Options
+		out     string
+		rate    float64
+		workers int
+		command string
+	)
+	cmd := &cobra.Command{
+		Use:   "bench FILE",
+		Short: "Run a workload file",
+		Long:  "Run a workload file, as workloads/README.md describes. The exit code is 1 if the audit fails.",
+		Example: `  tidewell bench workloads/smoke.json --nodes 3 --partitions 2
+  tidewell bench workloads/sprint.json --rate 24000 --json result.json --profiles profiles/
+
+  # With a running cluster, and with the parts on other machines, whose clocks must agree:
+  tidewell bench workloads/peak.json --addr db1:7420 --listen 0.0.0.0:7500
+  tidewell gateway --bench host:7500 --ledger ledger.txt
+  tidewell generator --bench host:7500
+  tidewell worker --bench host:7500        # as many times as the file has workers`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if opts.Workload, err = readWorkload(args[0], rate, workers); err != nil {
+				return err
+			}
+			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
+			result, err := bench.Run(cmd.Context(), opts)
+			if err != nil {
+				return err
+			}
+			if result.Figures != nil {
+				result.PrintPhases(opts.Progress)
+				result.PrintHeadlines(opts.Progress)
+			}
+			return errors.Join(saveResult(result, out), verdict(result))
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&opts.Nodes, "nodes", 15, "node processes to start")
+	flags.IntVar(&opts.Partitions, "partitions", 5, "partitions to found, each with three replicas")
+	flags.BoolVar(&opts.Secure, "secure", false, "start the nodes with TLS and tokens; for a running cluster, set $KEELSON_CA and $KEELSON_TOKEN")
+	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")
+	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")
+	flags.StringVar(&opts.Dir, "dir", "", "a folder on the disk that the nodes should use (default: the one for temporary files)")
+	flags.StringVar(&opts.Profiles, "profiles", "", "a folder for CPU profiles of every process, from the first measured phase")
+	flags.StringVar(&out, "json", "", "a file for the full result")
+	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
+	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
+	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
+	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
+	cmd.MarkFlagsMutuallyExclusive("addr", "partitions")
+	return cmd
+}
+
+// readWorkload overrides the file's rate and number of workers, unless they are 0.
+func readWorkload(file string, rate float64, workers int) (*workload.Workload, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	w, err := workload.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	for i := range w.Phases {
+		w.Phases[i].BookingsPerS = cmp.Or(rate, w.Phases[i].BookingsPerS)
+	}
+	w.Workers = cmp.Or(workers, w.Workers)
+	return w, w.Check()
+}
+
+func saveResult(result *figures.Result, file string) error {
+	if file == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(result, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(text, '\n'), 0o644)
+}
+
+func verdict(result *figures.Result) error {
+	if !result.Passed() {
+		return errors.New("the audit failed, so the run has no figures")
+	}
+	return nil
+}
+
+func demoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "Kill a leader and a worker in the middle of some bookings, and audit them",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			w, err := workload.Parse(workloads.Smoke)
+			if err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			fmt.Fprint(out, "Each booking reserves room on a truck, tells the shipper, waits for a carrier and charges a card.\n"+
+				"On the way, a leader and a worker are killed with SIGKILL. Then every answer is audited.\n\n")
+			result, err := bench.Run(cmd.Context(), bench.Options{Workload: w, Nodes: 3, Partitions: 2, Progress: out})
+			if err != nil {
+				return err
+			}
+			if result.Figures != nil {
+				fmt.Fprintf(out, "The audit passed: %d bookings were paid, %d found their truck full, and %d were declined.\n",
+					result.Bookings["paid"], result.Bookings["full"], result.Bookings["declined"])
+				fmt.Fprintln(out, "The booking is in examples/tidewell/booking.go.")
+			}
+			return verdict(result)
+		},
+	}
+}

@@ -1,0 +1,109 @@
+package figures
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// PrintPhases writes a table that shows whether a run got slower, dearer or larger as it went on.
+func (r *Result) PrintPhases(w io.Writer) {
+	known := func(value *float64) any {
+		if value == nil {
+			return "-"
+		}
+		return *value
+	}
+	const row = "%8v %9v %16v %16v %18v %17v %10v %10v\n"
+	fmt.Fprintf(w, row, "from, s", "steps/s", "reserve p99, ms", "healthy after, s", "unhealthy seconds",
+		"CPU s/1000 steps", "memory MB", "folder MB")
+	for _, p := range r.Phases {
+		fmt.Fprintf(w, row, p.Start, int(p.StepsPerS), p.TimeToReserve.P99, p.Health.HealthyAfter, p.Health.UnhealthySeconds,
+			known(p.CPU.Nodes), known(p.NodeRSSMax), known(p.NodeFolderMax))
+	}
+	fmt.Fprintln(w)
+}
+
+// PrintHeadlines writes tables of the faults and waves, and then one figure on each line, with the one that matters most last.
+func (r *Result) PrintHeadlines(w io.Writer) {
+	f := r.Figures
+	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }
+	optional := func(name string, value *float64) {
+		if value != nil {
+			line(name, *value)
+		}
+	}
+	printFaults(w, r.Faults)
+	printWaves(w, r.Waves)
+	fmt.Fprintln(w, "audit", r.Audit)
+	fmt.Fprintln(w, "replicas_truncated", r.Logs.Truncated, "of", r.Logs.Replicas)
+	for _, status := range slices.Sorted(maps.Keys(f.Bookings)) {
+		line("bookings_"+status, float64(f.Bookings[status]))
+	}
+	line("steps_per_s", f.StepsPerS)
+	line("in_flight_max", float64(f.InFlightMax))
+	line("unobserved_steps", float64(f.UnobservedSteps))
+	optional("node_cpu_s_per_1000_steps", f.CPU.Nodes)
+	line("worker_cpu_s_per_1000_steps", f.CPU.Workers)
+	line("harness_cpu_s_per_1000_steps", f.CPU.Harness)
+	optional("node_rss_mb_max", f.NodeRSSMax)
+	optional("node_folder_mb_max", f.NodeFolderMax)
+	optional("disk_bytes_per_step", f.DiskBytesPerStep)
+	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
+	line("longest_gap_ms", f.LongestGap)
+	line("generator_lag_p99_ms", f.GeneratorLag.P99)
+	if f.LeaseLag.Samples > 0 {
+		line("lease_lag_max_ms", f.LeaseLag.Max)
+	}
+	for _, name := range stepKinds {
+		if step := f.Step[name]; step.Samples > 0 {
+			line("step_"+name+"_p99_ms", step.P99)
+		}
+	}
+	line("wake_lag_p99_ms", f.WakeLag.P99)
+	fmt.Fprintln(w, "healthy", f.Healthy)
+	line("time_to_reserve_max_ms", f.TimeToReserve.Max)
+	line("time_to_reserve_p999_ms", f.TimeToReserve.P999)
+	line("time_to_reserve_p50_ms", f.TimeToReserve.P50)
+	line("time_to_reserve_p99_ms", f.TimeToReserve.P99)
+}
+
+func printFaults(w io.Writer, faults []Fault) {
+	if len(faults) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "second\tevent\tgap ms\thealthy after s\tsettled after s\tunhealthy seconds\ttime to reserve p99 ms\tworst\tslowest step p99 ms")
+	row := func(at float64, event string, a *Aftermath) {
+		fmt.Fprintf(table, "%.1f\t%s\t%.0f\t%.1f\t%.1f\t%d of %d\t%.0f\t%.0f\t%.0f\n",
+			at, event, a.Gap, a.HealthyAfter, a.SettledAfter, a.UnhealthySeconds, a.Seconds, a.TimeToReserve.P99, a.TimeToReserve.Max, a.SlowestStep)
+	}
+	for _, f := range faults {
+		row(f.At, f.Do+" "+strings.Join(f.On, ","), f.Outage)
+		row(f.Undone, "  return", f.Return)
+		if f.CatchUp != nil {
+			row(f.Undone, fmt.Sprintf("  catch-up, of %.1f s", *f.CaughtUp-f.Undone), f.CatchUp)
+		}
+	}
+	_ = table.Flush() // as with every line that is printed
+	fmt.Fprintln(w)
+}
+
+func printWaves(w io.Writer, waves []Wave) {
+	if len(waves) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "second\twave\tcounted from\tdrained after s\ttime to reserve meanwhile, p50 ms\tp99\tworst")
+	for _, wave := range waves {
+		reserve := wave.Meanwhile.TimeToReserve
+		fmt.Fprintf(table, "%.1f\t%d %s\t%.1f\t%.1f\t%.0f\t%.0f\t%.0f\n",
+			wave.Due, wave.Count, wave.Of, wave.From, wave.Drained, reserve.P50, reserve.P99, reserve.Max)
+	}
+	_ = table.Flush() // as with every line that is printed
+	fmt.Fprintln(w)
+}

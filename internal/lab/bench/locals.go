@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+)
+
+// local is a part that the benchmark has started itself.
+type local struct {
+	*process.Process
+	program string // if not tidewell
+	args    []string
+}
+
+func (l *local) start() error {
+	if l.program != "" {
+		return l.Start(l.program, l.args...)
+	}
+	program, err := process.Program(process.Tidewell)
+	if err != nil {
+		return err
+	}
+	return l.Start(program, l.args...)
+}
+
+func (c *crew) startLocals() (err error) {
+	r := c.run
+	if c.gatewayPort, err = process.ReservePort(); err != nil {
+		return err
+	}
+	newLocal := func(role part.Role, name string, args ...string) *local {
+		p := &process.Process{Name: name, Log: filepath.Join(r.folder, name+".log")}
+		if r.Secure {
+			p.Env = append(os.Environ(), r.credentials.Environment()...)
+		}
+		return &local{Process: p, args: append([]string{string(role), "--bench", c.listener.Addr().String()}, args...)}
+	}
+	c.generator = newLocal(part.Generator, "generator")
+	c.gateway = newLocal(part.Gateway, "gateway", "--listen", c.gatewayPort.Addr, "--ledger", r.ledger())
+	for i := range r.Workload.Workers {
+		name := "worker" + strconv.Itoa(i+1)
+		worker := newLocal(part.Worker, name, "--name", name)
+		if command := r.WorkerCommand; len(command) > 0 {
+			worker.program, worker.args = command[0], slices.Concat(command[1:], worker.args[1:])
+		}
+		c.workers = append(c.workers, worker)
+	}
+	return parallel.Each(c.locals(), (*local).start)
+}
+
+func (c *crew) locals() []*local {
+	if c.generator == nil {
+		return nil
+	}
+	return append([]*local{c.generator, c.gateway}, c.workers...)
+}
+
+func (c *crew) crash() (err error) {
+	for _, l := range c.locals() {
+		err = errors.Join(err, l.Crash())
+	}
+	return err
+}
+
+// restart returns once a local part has its seat again.
+func (c *crew) restart(ctx context.Context, l *local) error {
+	c.mu.Lock()
+	s := c.seats[l.Name]
+	lives := s.lives
+	c.mu.Unlock()
+	if err := l.start(); err != nil {
+		return err
+	}
+	return c.await(ctx, func() bool { return s.lives > lives })
+}
