@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // AllNamespaces is the namespace of a token that is good in every one, and for the cluster itself.
@@ -123,13 +121,4 @@ func (c *CreateToken) Check() *Error {
 	k.require(c.Right != Right_RIGHT_MONITOR || c.Namespace == AllNamespaces, "the right to monitor is about the cluster, so it needs all namespaces")
 	k.duration("TTL", c.TtlMs)
 	return k.err
-}
-
-// Public is the layout without what only nodes may see.
-func (l *Layout) Public() *Layout {
-	if len(l.GetTokens()) > 0 {
-		l = proto.CloneOf(l)
-		l.Tokens = nil
-	}
-	return l
 }

@@ -4,8 +4,6 @@ package api
 
 import (
 	"hash/crc32"
-	"slices"
-	"sort"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -96,56 +94,4 @@ func ParseLease(lease string) (secret, job uint64, route string, ok bool) {
 	secret, err := strconv.ParseUint(digits, 10, 64)
 	job, route, ok = ParseJobID(id)
 	return secret, job, route, ok && err == nil
-}
-
-// Owner is the partition that owns a slot, or nil.
-func (l *Layout) Owner(slot uint32) *Partition {
-	all := l.GetPartitions()
-	i := sort.Search(len(all), func(i int) bool { return all[i].SlotEnd > slot })
-	if i == len(all) {
-		return nil
-	}
-	return all[i]
-}
-
-// DataPartitions are all but the directory.
-func (l *Layout) DataPartitions() []*Partition {
-	all := l.GetPartitions()
-	return all[:max(len(all)-1, 0)]
-}
-
-// Addr is a node's address, or "".
-func (l *Layout) Addr(node uint32) string {
-	for _, n := range l.GetNodes() {
-		if n.Id == node {
-			return n.Addr
-		}
-	}
-	return ""
-}
-
-// NodeAt is the node with this address, or nil.
-func (l *Layout) NodeAt(addr string) *Node {
-	for _, n := range l.GetNodes() {
-		if n.Addr == addr {
-			return n
-		}
-	}
-	return nil
-}
-
-// Removed tells a node that has left the cluster from one that joined after this layout.
-func (l *Layout) Removed(node uint32) bool { return node <= l.GetLastNode() && l.Addr(node) == "" }
-
-// Hosts are the nodes that may have a replica of the partition.
-func (p *Partition) Hosts() []uint32 { return slices.Concat(p.GetNodes(), p.GetLeaving()) }
-
-// Partition is the one with this id, or nil.
-func (l *Layout) Partition(id uint32) *Partition {
-	for _, p := range l.GetPartitions() {
-		if p.Id == id {
-			return p
-		}
-	}
-	return nil
 }

@@ -88,7 +88,7 @@ func nodeListing(status *api.ClusterStatus) listing {
 	for _, n := range status.Nodes {
 		leads := 0
 		for _, r := range n.Replicas {
-			leads += choose(r.Role == "leader", 1, 0)
+			leads += choose(r.Leads(), 1, 0)
 		}
 		state := nodeState(n, replicas[n.Node.Id])
 		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), n.Error)
@@ -134,7 +134,7 @@ func replicaListing(status *api.ClusterStatus) listing {
 				r = nodes[id].Replicas[i]
 			}
 			problem := choose(slices.Contains(p.Leaving, id), "leaving", r.Problem)
-			l.add(problem != "" || r.Role != "leader" && r.Role != "follower",
+			l.add(problem != "" || !r.TakesPart(),
 				name, slots, id, r.Role, r.Term, r.AppliedIndex, r.CommandsPerS, r.Bytes>>20, problem)
 		}
 	}

@@ -60,7 +60,7 @@ func hasFormat(status *api.ClusterStatus, format uint32) bool {
 func leaderOf(status *api.ClusterStatus, partition uint32) *api.ReplicaStatus {
 	for _, n := range status.Nodes {
 		for _, r := range n.Replicas {
-			if r.Partition == partition && r.Role == "leader" {
+			if r.Partition == partition && r.Leads() {
 				return r
 			}
 		}

@@ -164,7 +164,7 @@ func hasLeaders(ctx context.Context, cluster apiconnect.ClusterClient) error {
 	led, problems := map[uint32]bool{}, map[uint32]string{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Replicas {
-			led[replica.Partition] = led[replica.Partition] || replica.Role == "leader"
+			led[replica.Partition] = led[replica.Partition] || replica.Leads()
 			problems[replica.Partition] = cmp.Or(problems[replica.Partition], replica.Problem)
 		}
 	}

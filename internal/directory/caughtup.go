@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -57,7 +56,7 @@ func replicasOf(status *api.ClusterStatus) map[uint32]map[uint32]*api.ReplicaSta
 
 func leaderOf(replicas map[uint32]*api.ReplicaStatus) (leader *api.ReplicaStatus) {
 	for _, r := range replicas {
-		if r.Role == "leader" && r.Term > leader.GetTerm() {
+		if r.Leads() && r.Term > leader.GetTerm() {
 			leader = r
 		}
 	}
@@ -71,7 +70,7 @@ func checkCaughtUp(before, now *api.ClusterStatus) error {
 			switch r := later[p.Id][node]; {
 			case r == nil:
 				return fmt.Errorf("node %d, which has a replica of partition %d, is down or stopping", node, p.Id)
-			case r.Problem != "" || !slices.Contains([]string{"leader", "follower"}, r.Role):
+			case r.Problem != "" || !r.TakesPart():
 				return fmt.Errorf("the replica of partition %d on node %d is a %s: %s", p.Id, node, r.Role, r.Problem)
 			case r.AppliedIndex < leaderOf(earlier[p.Id]).GetCommitIndex():
 				return fmt.Errorf("the replica of partition %d on node %d is still catching up", p.Id, node)

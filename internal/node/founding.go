@@ -109,7 +109,7 @@ func (n *Node) foundingClient(addr string) nodepbconnect.FoundingClient {
 func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
 	ctx, cancel := context.WithTimeout(ctx, reservationTime)
 	defer cancel()
-	aside := func(r *api.ReplicaStatus) bool { return r.Role != "leader" && r.Role != "follower" }
+	aside := func(r *api.ReplicaStatus) bool { return !r.TakesPart() }
 	for _, node := range layout.Nodes {
 		for pause := new(driver.Backoff); ; {
 			status, err := n.clusterClient(node.Addr).LocalStatus(ctx, &api.Empty{})

@@ -142,7 +142,7 @@ func (n *Node) takePlace(layout *api.Layout) error {
 	if err := claimFolder(n.cfg.FS, n.cfg.Dir, layout.ClusterId); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(layout.Partitions, func(p *api.Partition) bool { return slices.Contains(p.Hosts(), own.Id) }) {
+	if len(layout.PartitionsOn(own.Id)) > 0 {
 		n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
 	}
 	return n.adopt(&nodepb.Identity{Node: own.Id, Layout: layout})

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,7 +84,7 @@ func (n *Node) become(identity *nodepb.Identity) (err error) {
 func (m *member) introduce(ctx context.Context) {
 	layout := m.layout.Load()
 	var peers []string
-	for _, p := range m.ownPart(layout) {
+	for _, p := range layout.PartitionsOn(m.id) {
 		for _, id := range p.Hosts() {
 			peers = append(peers, layout.Addr(id))
 		}
@@ -167,14 +166,9 @@ func (m *member) awaitLayout(ctx context.Context, fits func(*api.Layout) bool) b
 	return false
 }
 
-// hosts tells whether the node may have a replica of the partition.
-func (m *member) hosts(p *api.Partition) bool {
-	return slices.Contains(p.GetNodes(), m.id) || slices.Contains(p.GetLeaving(), m.id)
-}
-
 // followDirectory watches the directory while this node is one of its own. All others hear by gossip.
 func (m *member) followDirectory(ctx context.Context) {
-	inside := func(layout *api.Layout) bool { return m.hosts(layout.Partition(directory.ID)) }
+	inside := func(layout *api.Layout) bool { return layout.Partition(directory.ID).IsOn(m.id) }
 	for m.awaitLayout(ctx, inside) {
 		following, stop := context.WithCancel(ctx)
 		m.running.Go(func() { directory.Follow(following, m.trusted, m.setLayout) })
@@ -213,12 +207,7 @@ func (m *member) keepDisk(ctx context.Context, saved *api.Layout) {
 
 // urgentPart is what a restart should not forget.
 func (m *member) urgentPart(layout *api.Layout) *api.Layout {
-	return &api.Layout{Partitions: m.ownPart(layout), Tokens: layout.Tokens}
-}
-
-// ownPart lists the partitions that the node hosts.
-func (m *member) ownPart(layout *api.Layout) []*api.Partition {
-	return slices.DeleteFunc(slices.Clone(layout.Partitions), func(p *api.Partition) bool { return !m.hosts(p) })
+	return &api.Layout{Partitions: layout.PartitionsOn(m.id), Tokens: layout.Tokens}
 }
 
 func (m *member) close() {

@@ -140,7 +140,7 @@ func (rs *replicas) settle(ctx context.Context) (strays []uint32, unborn bool, e
 				rs.start(id)
 			}
 		}
-		for _, p := range m.ownPart(layout) {
+		for _, p := range layout.PartitionsOn(m.id) {
 			if rs.awaitsFork(ctx, p) {
 				unborn = true
 			} else {
@@ -176,7 +176,7 @@ func (rs *replicas) deliver(ctx context.Context, child *replica.Offspring) error
 
 func (rs *replicas) unwanted(layout *api.Layout, partition uint32) bool {
 	p := layout.Partition(partition)
-	return p != nil && !rs.member.hosts(p)
+	return p != nil && !p.IsOn(rs.member.id)
 }
 
 // deleteStrays asks the directory about folders that were strays before it was asked.

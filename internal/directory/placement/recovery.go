@@ -61,7 +61,7 @@ func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
 	}
 	for _, n := range s.layout.Nodes {
 		// Without the directory, any silent node may have a newer layout than ours.
-		needed := headless || slices.ContainsFunc(s.groups, func(g *group) bool { return stricken[g.Id] != nil && slices.Contains(g.Hosts(), n.Id) })
+		needed := headless || slices.ContainsFunc(s.groups, func(g *group) bool { return stricken[g.Id] != nil && g.IsOn(n.Id) })
 		if needed && !s.nodes[n.Id].answers() {
 			recovery.Silent = append(recovery.Silent, n.Id)
 		}

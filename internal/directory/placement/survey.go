@@ -74,7 +74,7 @@ func (s *survey) newGroup(p *api.Partition) *group {
 	var figures *api.ReplicaStatus
 	for _, id := range slices.Concat(p.Nodes, p.Leaving) {
 		r := s.nodes[id].replica(p.Id)
-		if r.GetRole() == "leader" && r.Term >= g.report.GetTerm() {
+		if r.Leads() && r.Term >= g.report.GetTerm() {
 			g.leader, g.report = s.nodes[id], r
 		}
 		figures = cmp.Or(g.report, figures, r)
@@ -195,7 +195,7 @@ func (g *group) trouble(n *node) string {
 		return "its replica is not open"
 	case r.Problem != "":
 		return r.Problem
-	case r.Role != "leader" && r.Role != "follower":
+	case !r.TakesPart():
 		return r.Role
 	case slices.Contains(g.report.GetBehind(), n.Id):
 		return "behind the leader"
