@@ -160,11 +160,11 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb
 	if addr := identity.Layout.Addr(identity.Node); addr != f.Addr() {
 		return nil, fmt.Errorf("the node advertises %s, so name it by that and not by %q", f.Addr(), addr)
 	}
-	if used, err := hasReplicas(f.cfg.FS, f.cfg.Dir); used || err != nil {
+	if used, err := f.folder.HasReplicas(); used || err != nil {
 		return nil, errors.Join(fmt.Errorf("the node's folder %s holds replicas of an earlier cluster", f.cfg.Dir), err)
 	}
 	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
-	staged, err := f.staged(identity.Layout.RestoredFrom)
+	staged, err := f.folder.Staged(identity.Layout.RestoredFrom)
 	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged}, err
 }
 
@@ -183,12 +183,12 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 		return nil, errors.New("the node is not reserved for this cluster")
 	}
 	f.empty = emptiness{}
-	if err := claimFolder(f.cfg.FS, f.cfg.Dir, identity.Layout.ClusterId); err != nil {
+	if err := f.folder.Claim(identity.Layout.ClusterId); err != nil {
 		return nil, err
 	}
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
-			if err := replica.Found(f.cfg.FS, replicaDir(f.cfg.FS, f.cfg.Dir, p.Id), identity.Node, p.Nodes); err != nil {
+			if err := replica.Found(f.cfg.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes); err != nil {
 				return nil, err
 			}
 		}
@@ -197,7 +197,7 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 }
 
 func (n *Node) adopt(identity *nodepb.Identity) error {
-	if err := saveIdentity(n.cfg.FS, n.cfg.Dir, identity); err != nil {
+	if err := n.folder.SaveIdentity(identity); err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
 	return n.become(identity)

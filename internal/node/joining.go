@@ -103,7 +103,7 @@ func (n *Node) join(addr string) error {
 
 func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
 	// Replicas are some earlier node's, whose identity is gone. A new node would delete them.
-	used, err := hasReplicas(n.cfg.FS, n.cfg.Dir)
+	used, err := n.folder.HasReplicas()
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +139,7 @@ func (n *Node) takePlace(layout *api.Layout) error {
 	if own == nil || !n.freeLocked() {
 		return nil
 	}
-	if err := claimFolder(n.cfg.FS, n.cfg.Dir, layout.ClusterId); err != nil {
+	if err := n.folder.Claim(layout.ClusterId); err != nil {
 		return err
 	}
 	if len(layout.PartitionsOn(own.Id)) > 0 {

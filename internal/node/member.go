@@ -52,7 +52,7 @@ type member struct {
 }
 
 func (n *Node) become(identity *nodepb.Identity) (err error) {
-	if err := n.foundStaged(identity); err != nil {
+	if err := n.folder.RestoreStaged(identity); err != nil {
 		return err
 	}
 	layout := identity.Layout
@@ -180,7 +180,7 @@ func (m *member) followDirectory(ctx context.Context) {
 func (m *member) saveLayout() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	return saveIdentity(m.node.cfg.FS, m.node.cfg.Dir, &nodepb.Identity{Node: m.id, Layout: m.layout.Load()})
+	return m.node.folder.SaveIdentity(&nodepb.Identity{Node: m.id, Layout: m.layout.Load()})
 }
 
 // keepDisk saves newer layouts than the one that is on the disk, and the last when ctx ends.

@@ -22,6 +22,7 @@ import (
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/replica"
@@ -63,6 +64,7 @@ type Config struct {
 type Node struct {
 	cfg    Config
 	logger *slog.Logger
+	folder folder.Folder
 	lock   io.Closer
 	server *http.Server
 	lobby  *lobby.Lobby
@@ -104,6 +106,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		cfg:    cfg,
+		folder: folder.Folder{FS: cfg.FS, Dir: cfg.Dir},
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		peers:  trust.Client{Certs: cfg.Certs, Network: cfg.Dial},
 	}
@@ -130,11 +133,11 @@ func (n *Node) open() (err error) {
 	if err := n.checkSecurity(); err != nil {
 		return err
 	}
-	if n.lock, err = lockFolder(n.cfg.FS, n.cfg.Dir); err != nil {
+	if n.lock, err = n.folder.Lock(); err != nil {
 		return err
 	}
-	identity, err := loadIdentity(n.cfg.FS, n.cfg.Dir)
-	if errors.Is(err, errDamagedIdentity) {
+	identity, err := n.folder.LoadIdentity()
+	if errors.Is(err, folder.ErrDamagedIdentity) {
 		n.logger.Error("the node will learn who it is from its peers", "error", err)
 	} else if err != nil {
 		return err

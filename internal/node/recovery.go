@@ -134,9 +134,9 @@ func (rs *replicas) foundDirectory(ctx context.Context) error {
 	return rs.inTurn(ctx, func() error {
 		rs.stop(directory.ID)
 		defer rs.start(directory.ID)
-		if err := trashReplica(cfg.FS, cfg.Dir, directory.ID); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := rs.member.node.folder.Trash(directory.ID); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return replica.Found(cfg.FS, replicaDir(cfg.FS, cfg.Dir, directory.ID), m.id, []uint32{m.id})
+		return replica.Found(cfg.FS, rs.member.node.folder.ReplicaDir(directory.ID), m.id, []uint32{m.id})
 	})
 }

@@ -100,7 +100,6 @@ func (rs *replicas) inTurn(ctx context.Context, do func() error) error {
 
 // keep follows the layout until ctx ends.
 func (rs *replicas) keep(ctx context.Context) {
-	cfg := rs.member.node.cfg
 	for ctx.Err() == nil {
 		_, outdated := rs.member.watchLayout()
 		strays, unborn, err := rs.settle(ctx)
@@ -108,7 +107,7 @@ func (rs *replicas) keep(ctx context.Context) {
 			err = rs.deleteStrays(ctx, strays)
 		}
 		var again <-chan time.Time
-		if err = errors.Join(err, emptyTrash(cfg.FS, cfg.Dir)); err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, rs.member.node.folder.EmptyTrash()); err != nil && ctx.Err() == nil {
 			rs.member.node.logger.Warn("cannot yet bring the data folder in line with the layout", "error", err)
 		}
 		if err != nil || unborn {
@@ -125,14 +124,14 @@ func (rs *replicas) keep(ctx context.Context) {
 // settle starts and stops replicas as the layout says, except those that are yet to come from a fork.
 func (rs *replicas) settle(ctx context.Context) (strays []uint32, unborn bool, err error) {
 	err = rs.inTurn(ctx, func() error {
-		m, cfg := rs.member, rs.member.node.cfg
+		m := rs.member
 		layout := m.layout.Load()
 		for id := range rs.running {
 			if rs.unwanted(layout, id) {
 				rs.stop(id)
 			}
 		}
-		folders, err := listReplicas(cfg.FS, cfg.Dir)
+		folders, err := rs.member.node.folder.Replicas()
 		for _, id := range folders {
 			if rs.unwanted(layout, id) {
 				strays = append(strays, id)
@@ -181,7 +180,7 @@ func (rs *replicas) unwanted(layout *api.Layout, partition uint32) bool {
 
 // deleteStrays asks the directory about folders that were strays before it was asked.
 func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
-	m, cfg := rs.member, rs.member.node.cfg
+	m := rs.member
 	asking, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	newest, err := directory.Read(asking, m.trusted)
@@ -198,7 +197,7 @@ func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
 			// A node that was removed keeps what it has, which may be the last copy of something.
 			if ctx.Err() == nil && rs.unwanted(m.layout.Load(), id) {
 				rs.stop(id)
-				err = errors.Join(err, rs.removeWitness(id), trashReplica(cfg.FS, cfg.Dir, id))
+				err = errors.Join(err, rs.removeWitness(id), rs.member.node.folder.Trash(id))
 			}
 		}
 		return err
@@ -209,7 +208,7 @@ func (rs *replicas) deleteStrays(ctx context.Context, strays []uint32) error {
 func (rs *replicas) configure(partition uint32) replica.Config {
 	m, cfg, logger := rs.member, rs.member.node.cfg, rs.member.node.logger
 	replicaCfg := replica.Config{
-		Group: partition, Node: m.id, FS: cfg.FS, Dir: replicaDir(cfg.FS, cfg.Dir, partition),
+		Group: partition, Node: m.id, FS: cfg.FS, Dir: rs.member.node.folder.ReplicaDir(partition),
 		Logger: logger, Store: store.Options{BlockCache: rs.blockCache, RowCache: rs.rowCache, Logger: logger.With("partition", partition)},
 	}
 	if file := rs.witnesses[partition]; file != nil {

@@ -3,18 +3,11 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
-	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // A restore is a founding whose replicas begin with a backup's copies.
@@ -24,58 +17,6 @@ import (
 //  3. Whenever a node becomes a member, and however, it first makes replicas of what is staged for that cluster.
 //
 // So once one node has the new identity, the others finish as soon as they hear from it.
-
-const (
-	// stagingPrefix is followed by a backup's id. That folder has one for each copy, named as a replica's when it is whole.
-	stagingPrefix = "restoring-"
-	partialSuffix = ".partial"
-)
-
-func (n *Node) stagingDir(backup uint64) string {
-	return n.cfg.FS.PathJoin(n.cfg.Dir, fmt.Sprintf("%s%016x", stagingPrefix, backup))
-}
-
-func (n *Node) stagedDir(backup uint64, partition uint32) string {
-	return replicaDir(n.cfg.FS, n.stagingDir(backup), partition)
-}
-
-// staged lists the partitions whose copies are whole.
-func (n *Node) staged(backup uint64) ([]uint32, error) {
-	partitions, err := listReplicas(n.cfg.FS, n.stagingDir(backup))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return partitions, err
-}
-
-// dropStaged deletes the copies of all backups but one.
-func (n *Node) dropStaged(except uint64) error {
-	names, err := n.cfg.FS.List(n.cfg.Dir)
-	for _, name := range names {
-		if dir := n.cfg.FS.PathJoin(n.cfg.Dir, name); strings.HasPrefix(name, stagingPrefix) && dir != n.stagingDir(except) {
-			err = errors.Join(err, n.cfg.FS.RemoveAll(dir))
-		}
-	}
-	return err
-}
-
-// foundStaged leaves a group that has moved since the restore to admit this node as a new member.
-func (n *Node) foundStaged(identity *nodepb.Identity) error {
-	disk, backup := n.cfg.FS, identity.Layout.RestoredFrom
-	partitions, err := n.staged(backup)
-	if err != nil {
-		return err
-	}
-	for _, id := range partitions {
-		if p := identity.Layout.Partition(id); slices.Contains(p.GetNodes(), identity.Node) && p.Placed == 0 {
-			err := replica.Restore(disk, replicaDir(disk, n.cfg.Dir, id), identity.Node, p.Nodes, n.stagedDir(backup, id))
-			if err != nil && !errors.Is(err, replica.ErrFounded) {
-				return fmt.Errorf("restore partition %d: %w", id, err)
-			}
-		}
-	}
-	return n.dropStaged(0)
-}
 
 func (s backupService) checkEmpty() error {
 	if layout := s.Layout(); layout != nil {
@@ -91,22 +32,8 @@ func (s backupService) StageCopy(_ context.Context, c *api.Copy) (*api.Copy, err
 	if c.Backup == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "the copy names no backup")
 	}
-	disk, whole := s.cfg.FS, s.stagedDir(c.Backup, c.Partition)
-	if _, err := disk.Stat(whole); err == nil {
-		return &api.Copy{}, nil
-	}
-	dir := whole + partialSuffix
-	if err := errors.Join(s.dropStaged(c.Backup), disk.MkdirAll(dir, 0o700)); err != nil {
-		return nil, err
-	}
-	lacking, err := archive.Tidy(disk, dir, c)
-	if err != nil || len(lacking) > 0 {
-		return &api.Copy{Files: lacking}, err
-	}
-	if err := disk.Rename(dir, whole); err != nil {
-		return nil, err
-	}
-	return &api.Copy{}, syncUpward(disk, whole)
+	lacking, err := s.folder.Stage(c)
+	return &api.Copy{Files: lacking}, err
 }
 
 func (s backupService) WriteCopy(_ context.Context, chunk *api.Chunk) (*api.Empty, error) {
@@ -116,13 +43,7 @@ func (s backupService) WriteCopy(_ context.Context, chunk *api.Chunk) (*api.Empt
 	if refusal := api.CheckFileName(chunk.Name); refusal != nil {
 		return nil, refusal
 	}
-	disk := s.cfg.FS
-	file, err := disk.OpenReadWrite(disk.PathJoin(s.stagedDir(chunk.Backup, chunk.Partition)+partialSuffix, chunk.Name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	_, err = file.WriteAt(chunk.Data, chunk.Offset)
-	return &api.Empty{}, errors.Join(err, file.Close())
+	return &api.Empty{}, s.folder.WriteStaged(chunk)
 }
 
 func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {

@@ -1,0 +1,137 @@
+// Package folder is a node's data folder. It holds:
+//
+//	lock           held by the one process that uses the folder
+//	identity       the node's id and its copy of the layout (identity.go)
+//	cluster-ID     empty, and says whose replicas these are
+//	partition-N    a replica, whose contents are package replica's business
+//	deleted-N      a replica that is being deleted
+//	restoring-ID   the copies of a backup that is being restored (staging.go)
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/durable"
+)
+
+const (
+	lockFile      = "lock"
+	identityFile  = "identity"
+	clusterPrefix = "cluster-"
+	replicaPrefix = "partition-"
+	trashPrefix   = "deleted-"
+	stagingPrefix = "restoring-"
+)
+
+// Folder keeps nothing in memory.
+type Folder struct {
+	FS  vfs.FS
+	Dir string
+}
+
+func (f Folder) path(name string) string { return f.FS.PathJoin(f.Dir, name) }
+
+// Lock makes the folder if there is none, and keeps other processes out until the lock is closed.
+func (f Folder) Lock() (io.Closer, error) {
+	if err := f.FS.MkdirAll(f.Dir, 0o700); err != nil {
+		return nil, fmt.Errorf("make the data folder: %w", err)
+	}
+	lock, err := f.FS.Lock(f.path(lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("the data folder %s is in use by another process: stop that, or choose another folder (%w)", f.Dir, err)
+	}
+	return lock, nil
+}
+
+// ReplicaDir is where a partition's replica is, or would be.
+func (f Folder) ReplicaDir(partition uint32) string {
+	return f.path(fmt.Sprint(replicaPrefix, partition))
+}
+
+// Replicas lists the partitions that have a folder.
+func (f Folder) Replicas() (partitions []uint32, err error) {
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		digits, isReplica := strings.CutPrefix(name, replicaPrefix)
+		if id, err := strconv.ParseUint(digits, 10, 32); isReplica && err == nil {
+			partitions = append(partitions, uint32(id))
+		}
+	}
+	return partitions, err
+}
+
+// HasReplicas tells whether any partition has a folder.
+func (f Folder) HasReplicas() (bool, error) {
+	partitions, err := f.Replicas()
+	return len(partitions) > 0, err
+}
+
+// Trash takes a replica's folder away in one durable step, so that no half of one is ever opened.
+func (f Folder) Trash(partition uint32) error {
+	if err := f.FS.Rename(f.ReplicaDir(partition), f.path(fmt.Sprint(trashPrefix, partition))); err != nil {
+		return err
+	}
+	return syncUpward(f.FS, f.Dir)
+}
+
+// EmptyTrash deletes what Trash has taken away.
+func (f Folder) EmptyTrash() error {
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, trashPrefix) {
+			// The process may have been killed between the rename and its sync.
+			if err := syncUpward(f.FS, f.Dir); err != nil {
+				return err
+			}
+			err = errors.Join(err, f.FS.RemoveAll(f.path(name)))
+		}
+	}
+	return err
+}
+
+// Claim keeps the replicas of one cluster out of another, also once the identity file is
+// gone: Raft could not tell their logs apart. SaveIdentity makes the claim durable.
+func (f Folder) Claim(cluster string) error {
+	if strings.ContainsAny(cluster, `/\`) {
+		return fmt.Errorf("%.40q is not a cluster id", cluster)
+	}
+	names, err := f.FS.List(f.Dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		other, ok := strings.CutPrefix(name, clusterPrefix)
+		if !ok || other == cluster {
+			continue
+		}
+		if used, err := f.HasReplicas(); used || err != nil {
+			return errors.Join(fmt.Errorf("%s holds replicas of cluster %s, not %s: start the node on another folder", f.Dir, other, cluster), err)
+		}
+		if err := f.FS.Remove(f.path(name)); err != nil {
+			return err
+		}
+	}
+	return f.FS.MkdirAll(f.path(clusterPrefix+cluster), 0o700)
+}
+
+// syncUpward makes a folder durable, and the names that lead to it, which may be just as new.
+func syncUpward(disk vfs.FS, dir string) error {
+	if err := durable.SyncDir(disk, dir); err != nil {
+		return err
+	}
+	for disk.PathDir(dir) != dir {
+		dir = disk.PathDir(dir)
+		// A parent that we may not read was not made by us.
+		if err := durable.SyncDir(disk, dir); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodepb"
+)
+
+// The identity file is a CRC-32, followed by an encoded Identity. Every format must keep the checksum, and
+// the layout's id and format, where they are, or an older program would take a newer folder for a damaged one.
+
+// ErrDamagedIdentity is no reason to give up, since the node's peers know who it is.
+var ErrDamagedIdentity = errors.New("the identity file is damaged")
+
+// LoadIdentity returns nil for an empty folder.
+func (f Folder) LoadIdentity() (*nodepb.Identity, error) {
+	file, err := f.FS.Open(f.path(identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) <= crc32.Size {
+		return nil, ErrDamagedIdentity
+	}
+	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]
+	identity := new(nodepb.Identity)
+	if sum != crc32.ChecksumIEEE(body) || identity.UnmarshalVT(body) != nil {
+		return nil, ErrDamagedIdentity
+	}
+	return identity, nil
+}
+
+// SaveIdentity is atomic and durable.
+func (f Folder) SaveIdentity(identity *nodepb.Identity) error {
+	body := api.Encode(identity)
+	sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
+	path := f.path(identityFile)
+	file, err := f.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(sum, body...))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.FS.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncUpward(f.FS, f.Dir)
+}
