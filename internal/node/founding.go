@@ -1,33 +1,22 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/replica"
 )
 
-// An empty node never founds a cluster by itself. An operator does, and only then do groups begin.
-// joining.go has the other ways to become a member.
+// An empty node never founds a cluster by itself. An operator does, through any node's package admin, which
+// calls the service in this file on each. joining.go has the other ways to become a member.
 
-const (
-	reservationTime = time.Minute
-	// askTime bounds one question to another node, and askingAtOnce how many are asked together.
-	askTime      = 2 * time.Second
-	askingAtOnce = 64
-)
+// reservationTime is how long a node that is reserved for one cluster joins no other.
+const reservationTime = time.Minute
 
 // emptiness is what an empty node remembers.
 type emptiness struct {
@@ -40,107 +29,8 @@ type emptiness struct {
 
 // Init founds a cluster on the nodes that init names, of which this need not be one.
 func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
-	if len(init.Addrs) == 0 {
-		init.Addrs = []string{n.Addr()}
-	}
-	layout, refusal := directory.Plan(init)
-	if refusal != nil {
-		return nil, refusal
-	}
-	if _, err := n.reserveAndSpread(ctx, layout); err != nil {
-		return nil, err
-	}
-	return layout, n.found(ctx, layout)
+	return n.admin().Init(ctx, init)
 }
-
-func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
-	reserved, err := tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
-		return n.foundingClient(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
-	})
-	if err != nil {
-		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
-	}
-	return reserved, nil
-}
-
-func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
-	reserved, err := n.reserve(ctx, layout)
-	if err != nil {
-		return nil, err
-	}
-	for i, node := range layout.Nodes {
-		node.Zone = reserved[i].Zone
-	}
-	placement.Spread(layout) // again, now that the zones are known
-	return reserved, nil
-}
-
-// found does not stop half-way because its caller has gone.
-func (n *Node) found(ctx context.Context, layout *api.Layout) error {
-	telling, cancel := context.WithTimeout(n.ctx, reservationTime)
-	defer cancel()
-	_, err := tellAll(telling, layout, func(ctx context.Context, node *api.Node) (*api.Empty, error) {
-		return n.foundingClient(node.Addr).Found(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
-	})
-	if err != nil {
-		remedy := "empty every node's folder, and try again"
-		if layout.RestoredFrom != 0 {
-			remedy = "run the restore again"
-		}
-		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the founding broke off: %s: %v", remedy, err)
-		refusal.OutcomeUnknown = true
-		return refusal
-	}
-	if err := n.awaitFounders(ctx, layout); err != nil {
-		refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster is founded, but not ready: see `keelson cluster status`: %v", err)
-		refusal.OutcomeUnknown = true
-		return refusal
-	}
-	return nil
-}
-
-func (n *Node) foundingClient(addr string) nodepbconnect.FoundingClient {
-	return nodepbconnect.NewFoundingClient(n.peers.At(addr))
-}
-
-// awaitFounders waits until every replica takes part in its group. A new one has no witness, and so
-// stands aside until it has heard from all of its peers: the loss of one node before that would
-// stop its partitions.
-func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
-	ctx, cancel := context.WithTimeout(ctx, reservationTime)
-	defer cancel()
-	aside := func(r *api.ReplicaStatus) bool { return !r.TakesPart() }
-	for _, node := range layout.Nodes {
-		for pause := new(driver.Backoff); ; {
-			status, err := n.clusterClient(node.Addr).LocalStatus(ctx, &api.Empty{})
-			if err == nil && !slices.ContainsFunc(status.Replicas, aside) {
-				break
-			}
-			if stop := pause.Wait(ctx); stop != nil {
-				return fmt.Errorf("%s: %w", node.Addr, errors.Join(err, stop))
-			}
-		}
-	}
-	return nil
-}
-
-func tellAll[Answer any](ctx context.Context, layout *api.Layout, tell func(context.Context, *api.Node) (Answer, error)) ([]Answer, error) {
-	answers := make([]Answer, len(layout.Nodes))
-	var all errgroup.Group
-	all.SetLimit(askingAtOnce)
-	for i, node := range layout.Nodes {
-		all.Go(func() (err error) {
-			if answers[i], err = tell(ctx, node); err != nil {
-				return fmt.Errorf("%s: %w", node.Addr, withoutCode(err))
-			}
-			return nil
-		})
-	}
-	return answers, all.Wait()
-}
-
-// withoutCode drops the gRPC code from the error of a call to another node.
-func withoutCode(err error) error { return cmp.Or(errors.Unwrap(err), err) }
 
 // founding is the node as the Founding service.
 type founding struct{ *Node }
@@ -188,17 +78,10 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	}
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
-			if err := replica.Found(f.cfg.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes); err != nil {
+			if err := replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return &api.Empty{}, f.adopt(identity)
-}
-
-func (n *Node) adopt(identity *nodepb.Identity) error {
-	if err := n.folder.SaveIdentity(identity); err != nil {
-		return fmt.Errorf("save the node's identity: %w", err)
-	}
-	return n.become(identity)
 }

@@ -1,5 +1,14 @@
-// Package node is one process of a cluster: one port, one data folder, the replicas that the
-// layout places on it, and a gateway to all the others.
+// Package node is one process of a cluster, with one port and one data folder.
+//
+// A node begins empty, unless its folder has an identity. It gets one by being founded or by joining, and
+// from then on package member does its work: the replicas that the layout places on it, and a gateway to all others.
+//
+//	node.go        starting and stopping
+//	server.go      the port; routes.go lists all that it serves and to whom, and origin.go keeps web pages out
+//	founding.go    an empty node is made part of a new cluster
+//	joining.go     an empty node finds its place in one that runs
+//	membership.go  becoming a member, and passing other nodes' calls on to it
+//	health.go      what the node says of itself to probes, scrapes and operators
 package node
 
 import (
@@ -20,11 +29,13 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/member"
+	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/trust"
@@ -71,7 +82,7 @@ type Node struct {
 	// refusals are those of the gateway, and those at the door.
 	refusals gateway.Refusals
 	// peers is how it reaches other nodes.
-	peers     trust.Client
+	peers     peers.Client
 	operators access.Operators
 
 	ctx     context.Context
@@ -82,17 +93,14 @@ type Node struct {
 	readiness readiness
 
 	// member is nil while the node is empty.
-	member atomic.Pointer[member]
+	member atomic.Pointer[member.Member]
 	// mu orders the ways of becoming a member, and Close.
 	mu    sync.Mutex
 	empty emptiness
 }
 
-// Stop tries for handOverTime to pass leadership on, and gives requests finishTime.
-const (
-	handOverTime = 2 * time.Second
-	finishTime   = 500 * time.Millisecond
-)
+// finishTime is how long Stop lets requests finish.
+const finishTime = 500 * time.Millisecond
 
 // Start returns once the node listens. It owns cfg.Listener, also if it fails.
 func Start(cfg Config) (*Node, error) {
@@ -108,7 +116,7 @@ func Start(cfg Config) (*Node, error) {
 		cfg:    cfg,
 		folder: folder.Folder{FS: cfg.FS, Dir: cfg.Dir},
 		logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		peers:  trust.Client{Certs: cfg.Certs, Network: cfg.Dial},
+		peers:  peers.Client{Client: trust.Client{Certs: cfg.Certs, Network: cfg.Dial}},
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.server = n.newServer()
@@ -165,25 +173,6 @@ func (n *Node) checkSecurity() error {
 	return nil
 }
 
-// ErrRemoved is why a node ends that is no longer part of its cluster.
-var ErrRemoved = errors.New("the node has been removed from its cluster")
-
-// checkPlace says why this process cannot be that node, if it cannot. A lone node may change its address.
-func (n *Node) checkPlace(id uint32, layout *api.Layout) error {
-	switch known := layout.Addr(id); {
-	case known == "":
-		return fmt.Errorf("%w: it was node %d of cluster %s. To come back as a new node, empty %s and start it with --join",
-			ErrRemoved, id, layout.ClusterId, n.cfg.Dir)
-	case known != n.Addr() && len(layout.Nodes) > 1:
-		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s", n.cfg.Dir, known, n.Addr())
-	}
-	return checkFormat(layout)
-}
-
-func checkFormat(layout *api.Layout) error {
-	return format.Check("cluster "+layout.ClusterId, layout.Format)
-}
-
 // Done is closed when the node cannot go on, and should be closed. Err then says why.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
@@ -196,7 +185,7 @@ func (n *Node) Addr() string { return n.cfg.Advertise }
 // Layout is nil while the node is empty.
 func (n *Node) Layout() *api.Layout {
 	if m := n.member.Load(); m != nil {
-		return m.layout.Load()
+		return m.Layout()
 	}
 	return nil
 }
@@ -206,13 +195,7 @@ func (n *Node) Layout() *api.Layout {
 func (n *Node) Stop() error {
 	n.stopping.Store(true)
 	if m := n.member.Load(); m != nil {
-		ctx, cancel := context.WithTimeout(n.ctx, handOverTime)
-		defer cancel()
-		var all sync.WaitGroup
-		for _, hosted := range m.replicas.all() {
-			all.Go(func() { hosted.HandOver(ctx) })
-		}
-		all.Wait()
+		m.Replicas.Each(func(hosted *hosting.Hosted) { hosted.HandOver(n.ctx) })
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, finishTime)
 	defer cancel()
@@ -228,7 +211,7 @@ func (n *Node) Close() error {
 	err := n.server.Close()
 	n.running.Wait()
 	if m := n.member.Swap(nil); m != nil {
-		m.close()
+		m.Close()
 	}
 	if n.lock != nil {
 		err = errors.Join(err, n.lock.Close())

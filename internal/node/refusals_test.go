@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/trust"
@@ -84,7 +85,7 @@ func TestFoundingTouchesNoNodeUnlessAllAreEmpty(t *testing.T) {
 func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{})
-	_, err := transport.Dial(t.Context(), cluster.Addrs[0], node.LinksPath+"1/peer", http.Header{
+	_, err := transport.Dial(t.Context(), cluster.Addrs[0], member.LinksPath+"1/peer", http.Header{
 		"Keelson-Cluster": {"another"}, "Keelson-From": {"2"}, "Keelson-To": {"1"},
 	})
 	mustMention(t, err, "this is node 1 of cluster "+cluster.Layout.ClusterId+", not node 1 of cluster another")

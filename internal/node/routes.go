@@ -5,13 +5,13 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/console"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/admin"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
@@ -25,27 +25,15 @@ func (n *Node) routes() *access.Mux {
 
 	mux.HandleFunc(api.CallsPath, access.AnyToken, n.serveCalls)
 	rpc.Register(mux, n.driver)
-	mux.Service(access.Methods{
-		"Status": access.Monitor, "LocalStatus": access.Monitor, "GetLayout": access.Monitor, "ListOperations": access.Monitor,
-		"Init": access.ClusterAdmin, "Configure": access.ClusterAdmin, "Vouch": access.ClusterAdmin, "HandOver": access.ClusterAdmin,
-		"SetDuty": access.ClusterAdmin, "SetReplicas": access.ClusterAdmin, "Split": access.ClusterAdmin,
-		"Upgrade": access.ClusterAdmin, "Recover": access.ClusterAdmin,
-	})(apiconnect.NewClusterHandler(clusterService{n}, options, connect.WithInterceptors(hideTokens)))
-	mux.Service(access.Methods{
-		"WhoAmI": access.AnyToken, "Create": access.ClusterAdmin, "List": access.ClusterAdmin, "Revoke": access.ClusterAdmin,
-	})(apiconnect.NewTokensHandler(tokenService{n}, options))
-	mux.Service(access.Methods{
-		"Cut": access.ClusterAdmin, "KeepCopies": access.ClusterAdmin, "ListCopy": access.ClusterAdmin, "ReadCopy": access.ClusterAdmin,
-		"Record": access.ClusterAdmin, "Restore": access.ClusterAdmin, "StageCopy": access.ClusterAdmin, "WriteCopy": access.ClusterAdmin,
-	})(apiconnect.NewBackupsHandler(backupService{n}, options))
+	admin.Register(mux, n.admin())
 
-	mux.HandleFunc(LinksPath+"{partition}/{purpose}", access.Peer, n.serveLink)
+	mux.HandleFunc(member.LinksPattern, access.Peer, n.serveLink)
 	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, options))
-	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(admission{n}, options))
-	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(succession{n}, options))
+	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(peerServices{n}, options))
+	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(peerServices{n}, options))
 	mux.Service(access.Methods{
 		"Compare": access.Peer, "Confirm": access.Peer, "Relink": access.Peer,
-	})(nodepbconnect.NewGossipHandler(gossiping{n}, options))
+	})(nodepbconnect.NewGossipHandler(peerServices{n}, options))
 
 	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, options))
 	mux.HandleFunc("/livez", access.Anyone, serveLive)
@@ -59,13 +47,18 @@ func (n *Node) routes() *access.Mux {
 	return mux
 }
 
+func (n *Node) admin() *admin.Node {
+	return &admin.Node{
+		Life: n.ctx, Addr: n.Addr(), Folder: n.folder, Peers: n.peers, Now: n.cfg.Now, Logger: n.logger,
+		Member: n.asMember, OwnStatus: n.status,
+	}
+}
+
 // identify says who a request is from. One with a token has that token's rights, whatever its certificate.
 func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	role, m := trust.RoleOf(r), n.member.Load()
 	switch secret := access.SecretOf(r); {
-	case n.cfg.Certs == nil:
-		return access.Caller{Peer: true, Standing: context.Background()}, nil
-	case secret == "" && role == trust.Node:
+	case n.cfg.Certs == nil, secret == "" && role == trust.Node:
 		return access.Caller{Peer: true, Standing: context.Background()}, nil
 	case secret == "" && role == trust.Operator:
 		return n.operators.Until(trust.ExpiryOf(r))
@@ -74,8 +67,14 @@ func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	case m == nil:
 		return access.Caller{}, errEmpty
 	default:
-		return m.keyring.Identify(r.Context(), secret)
+		return m.Keyring.Identify(r.Context(), secret)
 	}
 }
 
 var errNoToken = api.Errorf(api.Code_CODE_UNAUTHENTICATED, `this needs a token: set $KEELSON_TOKEN, or send "Authorization: Bearer TOKEN"`)
+
+// refuse turns a request away at the door.
+func (n *Node) refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
+	n.refusals.Add(refusal.Code)
+	rpc.Refuse(w, r, refusal)
+}

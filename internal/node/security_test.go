@@ -23,6 +23,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -68,7 +69,7 @@ func TestOnlyANodesCertificateMakesAPeer(t *testing.T) {
 	alone.Layout.ClusterId, alone.Layout.Nodes[0].Addr = "another", founder.Addr()
 	link := func(purpose string) func(trust.Client) error {
 		return func(c trust.Client) error {
-			conn, err := c.Dial(ctx, addr, node.LinksPath+"1/"+purpose, http.Header{
+			conn, err := c.Dial(ctx, addr, member.LinksPath+"1/"+purpose, http.Header{
 				"Keelson-Cluster": {cluster.Layout.ClusterId}, "Keelson-From": {"9"}, "Keelson-To": {"1"},
 			})
 			if err == nil {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -29,9 +28,6 @@ const (
 	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
 	defaultClientBytes = 384 << 20
 )
-
-var errEmpty = api.Errorf(api.Code_CODE_UNAVAILABLE,
-	"this node belongs to no cluster yet: found one with `keelson cluster init`, or start it with --join")
 
 // newServer puts everything on one port: HTTP/1.1, and HTTP/2 for gRPC, with or without TLS.
 func (n *Node) newServer() *http.Server {
@@ -70,11 +66,12 @@ func (l serverLog) Write(line []byte) (int, error) {
 
 func (n *Node) driver() (*driver.Driver, error) {
 	if m := n.member.Load(); m != nil {
-		return m.public, nil
+		return m.Driver, nil
 	}
 	return nil, errEmpty
 }
 
+// serveCalls hands an SDK's batched connection to the gateway.
 func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	m := n.member.Load()
 	if m == nil {
@@ -85,16 +82,18 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node is stopping: use another", http.StatusServiceUnavailable)
 		return
 	}
-	if conn, err := transport.Accept(w, r); err == nil {
-		guest := n.lobby.Enter(func() { go conn.Close() })
-		if r.TLS != nil {
-			guest.Hold(lobby.TLSBytes)
-		}
-		conn.Meter(guest.Hold)
-		caller := access.CallerOf(r.Context())
-		go func() {
-			defer guest.Leave()
-			m.gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals})
-		}()
+	conn, err := transport.Accept(w, r)
+	if err != nil {
+		return // Accept has answered.
 	}
+	guest := n.lobby.Enter(func() { go conn.Close() })
+	if r.TLS != nil {
+		guest.Hold(lobby.TLSBytes)
+	}
+	conn.Meter(guest.Hold)
+	caller := access.CallerOf(r.Context())
+	go func() {
+		defer guest.Leave()
+		m.Gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals})
+	}()
 }

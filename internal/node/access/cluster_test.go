@@ -27,6 +27,7 @@ import (
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/trust"
 )
@@ -374,7 +375,7 @@ func TestAGatewayThatHasMissedARevocationIsGrantedNoLink(t *testing.T) {
 	c.revoke("app")
 	peer, layout := trust.Client{Certs: c.Issue(trust.Node, "peer")}, c.Node(0).Layout()
 	dial := func(purpose string, version uint64) error {
-		conn, err := peer.Dial(c.ctx, c.Addrs[0], node.LinksPath+"1/"+purpose, http.Header{
+		conn, err := peer.Dial(c.ctx, c.Addrs[0], member.LinksPath+"1/"+purpose, http.Header{
 			"Keelson-Cluster": {layout.ClusterId}, "Keelson-From": {"9"}, "Keelson-To": {"1"}, "Keelson-Layout": {fmt.Sprint(version)},
 		})
 		if err == nil {

@@ -24,7 +24,7 @@ const (
 // it has the last word. If not, the token may have been made a moment ago, and the node fetches the
 // newest layout before it judges. It never calls a token unknown that it has merely not heard of.
 type Keyring struct {
-	fetch func(context.Context) error
+	fetch func(context.Context) (*api.Layout, error)
 	// fetching is held for each fetch. fetched is when the last one that worked began.
 	fetching chan struct{}
 	fetched  time.Time
@@ -40,8 +40,8 @@ type standing struct {
 	end context.CancelCauseFunc
 }
 
-// NewKeyring takes a function that reads the directory, and has called SetLayout when it returns nil.
-func NewKeyring(layout *api.Layout, fetch func(context.Context) error) *Keyring {
+// NewKeyring takes a function that reads the directory, and has called SetLayout when it succeeds.
+func NewKeyring(layout *api.Layout, fetch func(context.Context) (*api.Layout, error)) *Keyring {
 	return &Keyring{fetch: fetch, fetching: make(chan struct{}, 1), layout: layout, inUse: map[uint64]standing{}}
 }
 
@@ -128,7 +128,7 @@ func (k *Keyring) catchUp(ctx context.Context) bool {
 	}
 	defer time.AfterFunc(catchUpGap, func() { <-k.fetching })
 	began := time.Now()
-	if k.fetch(ctx) != nil {
+	if _, err := k.fetch(ctx); err != nil {
 		return false
 	}
 	k.fetched = began

@@ -51,7 +51,7 @@ func TestOnlyATokenThatIsOverMakesRoom(t *testing.T) {
 func TestMadeUpTokensShareTheirReadsOfTheDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var fetches int
-		keyring := NewKeyring(new(api.Layout), func(context.Context) error { fetches++; return nil })
+		keyring := NewKeyring(new(api.Layout), func(context.Context) (*api.Layout, error) { fetches++; return nil, nil })
 		var callers sync.WaitGroup
 		for range 1000 {
 			callers.Go(func() {

@@ -22,6 +22,9 @@ const reopenDelay = time.Second
 // turnPatience is how long a question that can be asked again waits for the loop.
 const turnPatience = 50 * time.Millisecond
 
+// handOverTime is how long a leader tries to pass the lead on.
+const handOverTime = 2 * time.Second
+
 // behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.
 const behindEntries = 256
 
@@ -210,8 +213,10 @@ func (h *Hosted) KeepCopy(ctx context.Context, id, index uint64, life time.Durat
 	return dir, refusal
 }
 
-// HandOver returns once the replica does not lead, or when ctx ends.
+// HandOver returns once the replica does not lead, or after handOverTime.
 func (h *Hosted) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
 	var begun bool
 	if h.call(ctx, func(l *loop) { begun = l.partition.HandOver() }) != nil || !begun {
 		return
@@ -221,6 +226,8 @@ func (h *Hosted) HandOver(ctx context.Context) {
 
 // HandOverTo is HandOver with the successor named.
 func (h *Hosted) HandOverTo(ctx context.Context, node uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
 	var begun bool
 	if err := h.call(ctx, func(l *loop) { begun = l.partition.HandOverTo(node) }); err != nil {
 		return err

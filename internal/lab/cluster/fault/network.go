@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/member"
 )
 
 // Dial opens a connection to a peer. Every connection between nodes is dialed by one of them, so
@@ -97,7 +97,7 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 // carriesCalls matches the paths of connections for clients' calls, be they from an SDK or forwarded by a peer.
-var carriesCalls = regexp.MustCompile(`^(` + api.CallsPath + `|` + node.LinksPath + `\d+/(leader|follower))$`)
+var carriesCalls = regexp.MustCompile(`^(` + api.CallsPath + `|` + member.LinksPath + `\d+/(leader|follower))$`)
 
 // MarkCalls wraps a node's handler, to learn what each connection is for. TLS hides that from the listener.
 func MarkCalls(next http.Handler) http.Handler {

@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/partition"
 )
 
@@ -27,17 +27,24 @@ const (
 
 var errLate = errors.New("its leader did not answer in time")
 
+// cutter has every partition keep a copy of its state as of one moment.
+type cutter struct {
+	node   *Node
+	member *member.Member
+}
+
 // cut makes attempts until one succeeds. partition/cut.go says how, and why that is consistent.
-func (m *member) cut(ctx context.Context) (*api.Manifest, error) {
+func (c cutter) cut(ctx context.Context) (*api.Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, cutTime)
 	defer cancel()
 	var failure error
-	for pause := firstPause; ; {
-		manifest, err := m.attemptCut(ctx, pause)
+	pause := firstPause
+	for {
+		manifest, err := c.attempt(ctx, pause)
 		if err == nil {
 			return manifest, nil
 		}
-		if failure == nil || ctx.Err() == nil {
+		if failure == nil || ctx.Err() == nil { // That the time is up explains less than an earlier failure.
 			failure = err
 		}
 		select {
@@ -51,30 +58,30 @@ func (m *member) cut(ctx context.Context) (*api.Manifest, error) {
 	}
 }
 
-func (m *member) attemptCut(ctx context.Context, pause time.Duration) (*api.Manifest, error) {
-	before, err := m.readLayout(ctx)
+func (c cutter) attempt(ctx context.Context, pause time.Duration) (*api.Manifest, error) {
+	before, err := c.readLayout(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// The least pause makes links to all leaders, so that the real one need not wait for any.
-	if _, err := m.order(ctx, before, roundTime, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: 1} }); err != nil {
+	if _, err := c.order(ctx, before, roundTime, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: 1} }); err != nil {
 		return nil, err
 	}
-	manifest := &api.Manifest{Backup: rand.Uint64() | 1, TimeMs: m.node.cfg.Now().UnixMilli()}
+	manifest := &api.Manifest{Backup: rand.Uint64() | 1, TimeMs: c.node.Now().UnixMilli()}
 	began := time.Now()
-	paused, err := m.order(ctx, before, pause, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: uint32(pause.Milliseconds())} })
+	paused, err := c.order(ctx, before, pause, func(int) *api.CutOrder { return &api.CutOrder{PauseMs: uint32(pause.Milliseconds())} })
 	if err != nil {
 		return nil, err
 	}
 	took := time.Since(began)
-	cut, err := m.order(ctx, before, roundTime, func(i int) *api.CutOrder {
+	cut, err := c.order(ctx, before, roundTime, func(i int) *api.CutOrder {
 		return &api.CutOrder{Backup: manifest.Backup, Term: paused[i].Term, Index: paused[i].Index}
 	})
 	if err != nil {
 		return nil, err
 	}
 	// No copy knows a newer layout than this one. If it has the same partitions, none has given slots away.
-	if manifest.Layout, err = m.readLayout(ctx); err != nil {
+	if manifest.Layout, err = c.readLayout(ctx); err != nil {
 		return nil, err
 	}
 	if len(manifest.Layout.Partitions) != len(before.Partitions) {
@@ -84,23 +91,22 @@ func (m *member) attemptCut(ctx context.Context, pause time.Duration) (*api.Mani
 	for _, answer := range cut {
 		manifest.Copies = append(manifest.Copies, &api.Copy{Backup: manifest.Backup, Partition: answer.Partition, Index: answer.Index})
 	}
-	m.node.logger.Info("made a cut for a backup", "backup", manifest.Backup, "pause", took)
+	c.node.Logger.Info("made a cut for a backup", "backup", manifest.Backup, "pause", took)
 	return manifest, nil
 }
 
-func (m *member) readLayout(ctx context.Context) (*api.Layout, error) {
+func (c cutter) readLayout(ctx context.Context) (*api.Layout, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTime)
 	defer cancel()
-	layout, err := directory.Read(ctx, m.trusted)
+	layout, err := c.member.FetchLayout(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("the directory: %w", err)
 	}
-	m.setLayout(layout)
 	return layout, nil
 }
 
-// order sends one to the leader of each of a layout's partitions. The answers are in the same order.
-func (m *member) order(ctx context.Context, layout *api.Layout, patience time.Duration, of func(i int) *api.CutOrder) ([]*api.Answer, error) {
+// order sends of(i) to the leader of the layout's partition at place i, and gives the answers by place.
+func (c cutter) order(ctx context.Context, layout *api.Layout, patience time.Duration, of func(i int) *api.CutOrder) ([]*api.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	calls, answers := make([]*api.Call, len(layout.Partitions)), make([]*api.Answer, len(layout.Partitions))
@@ -108,13 +114,13 @@ func (m *member) order(ctx context.Context, layout *api.Layout, patience time.Du
 		calls[i] = &api.Call{Tag: uint64(i), Slot: p.Slot, Cut: api.Encode(of(i))}
 	}
 	arrivals := make(cutAnswers, len(calls))
-	m.gateway.Forward(arrivals, calls)
+	c.member.Gateway.Forward(arrivals, calls)
 	for range calls {
 		select {
 		case answer := <-arrivals:
 			var reply api.Reply
-			if id := layout.Partitions[answer.Tag].Id; reply.UnmarshalVT(answer.Reply) == nil && reply.Error != nil {
-				return nil, fmt.Errorf("partition %d: %w", id, reply.Error)
+			if reply.UnmarshalVT(answer.Reply) == nil && reply.Error != nil {
+				return nil, fmt.Errorf("partition %d: %w", layout.Partitions[answer.Tag].Id, reply.Error)
 			}
 			answers[answer.Tag] = answer
 		case <-ctx.Done():
@@ -127,8 +133,8 @@ func (m *member) order(ctx context.Context, layout *api.Layout, patience time.Du
 // cutAnswers is a gateway.Sender with room for all of its answers.
 type cutAnswers chan *api.Answer
 
-func (c cutAnswers) Answer(answers []*api.Answer) {
+func (arrivals cutAnswers) Answer(answers []*api.Answer) {
 	for _, a := range answers {
-		c <- &api.Answer{Tag: a.Tag, Reply: slices.Clone(a.Reply), Partition: a.Partition, Term: a.Term, Index: a.Index}
+		arrivals <- &api.Answer{Tag: a.Tag, Reply: slices.Clone(a.Reply), Partition: a.Partition, Term: a.Term, Index: a.Index}
 	}
 }

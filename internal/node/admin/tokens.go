@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -6,25 +6,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/node/peers"
 )
 
 // Tokens are part of the layout, so they are changed, spread and saved as the rest of it is.
-
-// fetchLayout takes up the directory's own.
-func (m *member) fetchLayout(ctx context.Context) error {
-	layout, err := directory.Read(ctx, m.trusted)
-	if err == nil {
-		m.setLayout(layout)
-	}
-	return err
-}
 
 // hideTokens takes them out of the layouts that the Cluster service answers with, unless a node is asking.
 var hideTokens = connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
@@ -63,7 +52,7 @@ func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (create
 }
 
 func (s tokenService) List(ctx context.Context, _ *api.Empty) (*api.TokenList, error) {
-	newest, err := s.change(ctx, func(*api.Layout) *api.Error { return nil })
+	newest, err := s.change(ctx, func(*api.Layout) *api.Error { return nil }) // which only reads
 	list := new(api.TokenList)
 	for _, token := range newest.GetTokens() {
 		list.Tokens = append(list.Tokens, access.Public(token))
@@ -74,7 +63,8 @@ func (s tokenService) List(ctx context.Context, _ *api.Empty) (*api.TokenList, e
 func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.Revocation, error) {
 	// A token may revoke itself, which ends ctx. Both parts have time-outs of their own.
 	deadline, bounded := ctx.Deadline()
-	if ctx = context.WithoutCancel(ctx); bounded {
+	ctx = context.WithoutCancel(ctx)
+	if bounded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
@@ -95,57 +85,32 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 // Such a node goes on passing the token's calls along, so it must lose its links to the others. They
 // grant it no new ones until it has heard. Only then is it worth breaking every link in the cluster.
 func (n *Node) enforce(ctx context.Context, layout *api.Layout) (silent []string) {
-	version := &nodepb.Version{ClusterId: layout.ClusterId, Version: layout.Version, Addr: n.Addr()}
-	silent = n.callEach(ctx, layout.Nodes, func(ctx context.Context, node nodepbconnect.GossipClient) (*api.Empty, error) {
-		return node.Confirm(ctx, version)
+	version := &nodepb.Version{ClusterId: layout.ClusterId, Version: layout.Version, Addr: n.Addr}
+	silent = callEach(ctx, layout.Nodes, func(ctx context.Context, addr string) (*api.Empty, error) {
+		return n.Peers.Gossip(addr).Confirm(ctx, version)
 	})
 	if len(silent) == 0 {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node.Addr) })
-	return append(silent, n.callEach(ctx, others, func(ctx context.Context, node nodepbconnect.GossipClient) (*api.Empty, error) {
-		return node.Relink(ctx, &api.Empty{})
-	})...)
+	stillLinked := callEach(ctx, others, func(ctx context.Context, addr string) (*api.Empty, error) {
+		return n.Peers.Gossip(addr).Relink(ctx, &api.Empty{})
+	})
+	return append(silent, stillLinked...)
 }
 
 // callEach gives the addresses of the nodes whose call failed.
-func (n *Node) callEach(ctx context.Context, nodes []*api.Node, call func(context.Context, nodepbconnect.GossipClient) (*api.Empty, error)) []string {
-	addrs := make([]string, len(nodes))
-	var all errgroup.Group
-	all.SetLimit(statusesAtOnce)
-	for i, node := range nodes {
-		all.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, askTime)
-			defer cancel()
-			if _, err := call(ctx, nodepbconnect.NewGossipClient(n.peers.At(node.Addr))); err != nil {
-				addrs[i] = node.Addr
-			}
-			return nil
-		})
+func callEach(ctx context.Context, nodes []*api.Node, call func(ctx context.Context, addr string) (*api.Empty, error)) (failed []string) {
+	errs := peers.Survey(nodes, func(node *api.Node) error {
+		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+		defer cancel()
+		_, err := call(ctx, node.Addr)
+		return err
+	})
+	for i, err := range errs {
+		if err != nil {
+			failed = append(failed, nodes[i].Addr)
+		}
 	}
-	_ = all.Wait() // silence is in addrs
-	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == "" })
-}
-
-func (g gossiping) Confirm(ctx context.Context, theirs *nodepb.Version) (*api.Empty, error) {
-	m := g.member.Load()
-	if m == nil || m.layout.Load().ClusterId != theirs.ClusterId {
-		return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "this node is not part of cluster %.40s", theirs.ClusterId)
-	}
-	m.gossip.Heard(theirs.Addr, theirs.Version)
-	if !m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout.Version >= theirs.Version }) {
-		return nil, ctx.Err()
-	}
-	return &api.Empty{}, m.saveLayout()
-}
-
-func (g gossiping) Relink(context.Context, *api.Empty) (*api.Empty, error) {
-	m := g.member.Load()
-	if m == nil {
-		return nil, errEmpty
-	}
-	for _, hosted := range m.replicas.all() {
-		hosted.CloseLinks()
-	}
-	return &api.Empty{}, nil
+	return failed
 }

@@ -13,10 +13,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/metrics"
-	"keelson.dev/keelson/internal/node/rpc"
 )
 
 const (
@@ -25,6 +24,23 @@ const (
 	// lookTime is how long the node goes on looking after that, since distant leaders take longer to ask.
 	lookTime = 10 * time.Second
 )
+
+var build = sync.OnceValue(func() *api.Build {
+	version, commit := format.Build()
+	return &api.Build{Version: version, Commit: commit, NewestFormat: format.Newest}
+})
+
+// describe is the part of its status that even an empty node has.
+func (n *Node) describe() *api.NodeStatus {
+	return &api.NodeStatus{Node: &api.Node{Addr: n.Addr(), Zone: n.cfg.Zone}, Stopping: n.stopping.Load(), Build: build()}
+}
+
+func (n *Node) status(ctx context.Context) *api.NodeStatus {
+	if m := n.member.Load(); m != nil {
+		return m.Status(ctx)
+	}
+	return n.describe()
+}
 
 // readiness is whether a rolling restart may go on to the next node: this one is a member, is not
 // stopping, and has caught up since it started.
@@ -48,7 +64,7 @@ func (n *Node) ready() bool {
 	looked := r.looking.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(n.ctx, lookTime)
 		defer cancel()
-		err := directory.AwaitCaughtUp(ctx, m.lookAtOwnPart, nil)
+		err := m.AwaitCaughtUp(ctx)
 		r.caughtUp.CompareAndSwap(false, err == nil)
 		return nil, err
 	})
@@ -57,29 +73,6 @@ func (n *Node) ready() bool {
 	case <-time.After(probeTime):
 	}
 	return r.caughtUp.Load()
-}
-
-// lookAtOwnPart is the status of a cluster that has only this node's replicas, and their leaders. A
-// follower cannot tell by itself how far behind it is, since a heartbeat tells it only of entries that it has.
-func (m *member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) {
-	service, layout := clusterService{m.node}, m.layout.Load()
-	own, err := service.LocalStatus(ctx, &api.Empty{})
-	var leaders []uint32
-	for _, r := range own.GetReplicas() {
-		if r.Leader != m.id {
-			leaders = append(leaders, r.Leader)
-		}
-	}
-	status := &api.ClusterStatus{Layout: new(api.Layout), Nodes: []*api.NodeStatus{own}}
-	for _, leader := range service.askEach(ctx, layout, leaders) {
-		status.Nodes = append(status.Nodes, leader)
-	}
-	for _, p := range layout.Partitions {
-		if slices.Contains(p.Nodes, m.id) {
-			status.Layout.Partitions = append(status.Layout.Partitions, &api.Partition{Id: p.Id, Nodes: []uint32{m.id}})
-		}
-	}
-	return status, err
 }
 
 // serveReady tells strangers nothing but yes or no. `keelson cluster status` says why.
@@ -115,14 +108,8 @@ func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.Ch
 func (n *Node) hearsLeader() bool {
 	ctx, cancel := context.WithTimeout(n.ctx, probeTime)
 	defer cancel()
-	status, _ := clusterService{n}.LocalStatus(ctx, &api.Empty{}) // it never fails
+	status := n.status(ctx)
 	return len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Leader != 0 })
-}
-
-// refuse turns a request away at the door.
-func (n *Node) refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
-	n.refusals.Add(refusal.Code)
-	rpc.Refuse(w, r, refusal)
 }
 
 // measure reads all replicas at once, so that one which is stuck costs no other its figures.
@@ -130,8 +117,8 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 	reading := &metrics.Node{Layout: n.Layout(), Clients: n.lobby.Usage(), Refusals: &n.refusals}
 	var all sync.WaitGroup
 	if m := n.member.Load(); m != nil {
-		replicas := m.replicas.all()
-		reading.ID, reading.Replicas = m.id, make([]hosting.Vitals, len(replicas))
+		replicas := m.Replicas.All()
+		reading.ID, reading.Replicas = m.ID, make([]hosting.Vitals, len(replicas))
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}

@@ -1,4 +1,4 @@
-package node
+package member
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -15,7 +16,8 @@ import (
 // back-pressure, failure and the loss of leadership each touch only the traffic that they concern.
 const (
 	// LinksPath is followed by "PARTITION/PURPOSE".
-	LinksPath = "/keelson.node/links/"
+	LinksPath    = "/keelson.node/links/"
+	LinksPattern = LinksPath + "{partition}/{purpose}"
 
 	peerLink     = "peer"
 	leaderLink   = "leader"
@@ -36,51 +38,68 @@ var (
 	errMissedRevocation = errors.New("the caller has yet to hear that a token was revoked")
 )
 
-func (m *member) dial(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
-	layout := m.layout.Load()
+func (m *Member) dial(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
+	layout := m.Layout()
 	addr := layout.Addr(node)
 	if addr == "" {
 		return nil, fmt.Errorf("node %d is not in version %d of the layout", node, layout.Version)
 	}
-	return m.node.peers.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
+	return m.cfg.Peers.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
 		clusterHeader:  {layout.ClusterId},
-		fromHeader:     {fmt.Sprint(m.id)},
-		fromAddrHeader: {m.node.Addr()},
+		fromHeader:     {fmt.Sprint(m.ID)},
+		fromAddrHeader: {m.cfg.Addr},
 		toHeader:       {fmt.Sprint(node)},
 		layoutHeader:   {fmt.Sprint(layout.Version)},
 	})
 }
 
-func (m *member) dialLink(ctx context.Context, node uint32, to gateway.Target) (link *transport.Conn, err error) {
+func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
+	return m.dial(ctx, node, partition, peerLink)
+}
+
+// dialLink is the gateway's Dial.
+func (m *Member) dialLink(ctx context.Context, node uint32, to gateway.Target) (*transport.Conn, error) {
 	switch {
-	case node == m.id:
-		hosted := m.replicas.get(to.Partition)
-		if hosted == nil {
-			return nil, errNoReplica
-		}
-		err = m.link(ctx, hosted, to.Follower, func() (far *transport.Conn, _ error) {
-			link, far = transport.Pipe()
-			return far, nil
-		})
-		return link, err
+	case node == m.ID:
+		return m.linkLocally(ctx, to)
 	case to.Follower:
 		return m.dial(ctx, node, to.Partition, followerLink)
 	}
 	return m.dial(ctx, node, to.Partition, leaderLink)
 }
 
-func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
-	m := n.member.Load()
-	if m == nil {
-		n.calledBy(r.Header.Get(fromAddrHeader))
-		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
-		return
+func (m *Member) linkLocally(ctx context.Context, to gateway.Target) (near *transport.Conn, err error) {
+	hosted := m.Replicas.Get(to.Partition)
+	if hosted == nil {
+		return nil, errNoReplica
 	}
+	err = m.link(ctx, hosted, to.Follower, func() (far *transport.Conn, _ error) {
+		near, far = transport.Pipe()
+		return far, nil
+	})
+	return near, err
+}
+
+// link is hosted.Link, once the node has been introduced.
+func (m *Member) link(ctx context.Context, hosted *hosting.Hosted, follower bool, accept func() (*transport.Conn, error)) error {
+	select {
+	case <-m.introduced:
+		return hosted.Link(ctx, follower, accept)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// DialerAddr is the address of the node that asks for a link.
+func DialerAddr(r *http.Request) string { return r.Header.Get(fromAddrHeader) }
+
+// ServeLink answers another node's dial. It must be mounted at LinksPattern.
+func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 	if err := m.greet(r.Header); err != nil {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	hosted := m.replicas.get(parseID(r.PathValue("partition")))
+	hosted := m.Replicas.Get(parseID(r.PathValue("partition")))
 	answered := false
 	accept := func() (*transport.Conn, error) {
 		answered = true
@@ -92,7 +111,7 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 		err = errNoReplica
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
-	case versionOf(r.Header) < m.layout.Load().Revoked:
+	case versionOf(r.Header) < m.Layout().Revoked:
 		err = errMissedRevocation
 	default:
 		err = m.link(r.Context(), hosted, purpose == followerLink, accept)
@@ -103,16 +122,16 @@ func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 }
 
 // greet checks a dialer. If one of the two has the older layout, it will soon have the newer.
-func (m *member) greet(dialer http.Header) error {
-	layout, from := m.layout.Load(), parseID(dialer.Get(fromHeader))
+func (m *Member) greet(dialer http.Header) error {
+	layout, from := m.Layout(), parseID(dialer.Get(fromHeader))
 	ours := dialer.Get(clusterHeader) == layout.ClusterId
 	if version := versionOf(dialer); ours && version != 0 {
-		m.gossip.Heard(dialer.Get(fromAddrHeader), version)
+		m.Gossip.Heard(dialer.Get(fromAddrHeader), version)
 	}
 	switch {
-	case !ours || parseID(dialer.Get(toHeader)) != m.id:
+	case !ours || parseID(dialer.Get(toHeader)) != m.ID:
 		return fmt.Errorf("this is node %d of cluster %s, not node %.20s of cluster %.40s",
-			m.id, layout.ClusterId, dialer.Get(toHeader), dialer.Get(clusterHeader))
+			m.ID, layout.ClusterId, dialer.Get(toHeader), dialer.Get(clusterHeader))
 	case layout.Removed(from):
 		return fmt.Errorf("node %d has been removed from the cluster", from)
 	}

@@ -1,12 +1,12 @@
-package node
+package admin
 
 import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -15,33 +15,31 @@ import (
 type backupService struct{ *Node }
 
 func (s backupService) Cut(ctx context.Context, _ *api.Empty) (*api.Manifest, error) {
-	m := s.member.Load()
-	if m == nil {
-		return nil, errEmpty
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
 	}
-	return m.cut(ctx)
+	return cutter{s.Node, m}.cut(ctx)
 }
 
 func (s backupService) KeepCopies(ctx context.Context, keep *api.KeepCopies) (*api.Empty, error) {
-	m := s.member.Load()
-	if m == nil {
-		return nil, errEmpty
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
 	}
 	life := replica.CopyLife
 	if keep.Release {
 		life = 0
 	}
-	var all sync.WaitGroup
-	for _, hosted := range m.replicas.all() {
-		all.Go(func() { _, _ = hosted.KeepCopy(ctx, keep.Backup, 0, life) }) // not every replica has one
-	}
-	all.Wait()
+	m.Replicas.Each(func(hosted *hosting.Hosted) {
+		_, _ = hosted.KeepCopy(ctx, keep.Backup, 0, life) // not every replica has one
+	})
 	return &api.Empty{}, nil
 }
 
 // copyDir fails with UNAVAILABLE while the copy may yet come.
 func (s backupService) copyDir(ctx context.Context, backup uint64, partition uint32, index uint64) (string, error) {
-	hosted, err := clusterService(s).hosted(partition)
+	hosted, err := s.replica(partition)
 	if err != nil {
 		return "", err
 	}
@@ -59,13 +57,13 @@ func (s backupService) ListCopy(ctx context.Context, c *api.Copy) (*api.Copy, er
 	if err != nil {
 		return nil, err
 	}
-	names, err := s.cfg.FS.List(dir)
+	names, err := s.Folder.FS.List(dir)
 	if err != nil {
 		return nil, err
 	}
 	c.Files = nil
 	for _, name := range names {
-		info, err := s.cfg.FS.Stat(s.cfg.FS.PathJoin(dir, name))
+		info, err := s.Folder.FS.Stat(s.Folder.FS.PathJoin(dir, name))
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +80,7 @@ func (s backupService) ReadCopy(ctx context.Context, chunk *api.Chunk) (*api.Chu
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.cfg.FS.Open(s.cfg.FS.PathJoin(dir, chunk.Name))
+	file, err := s.Folder.FS.Open(s.Folder.FS.PathJoin(dir, chunk.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +95,8 @@ func (s backupService) ReadCopy(ctx context.Context, chunk *api.Chunk) (*api.Chu
 }
 
 func (s backupService) Record(ctx context.Context, manifest *api.Manifest) (*api.Empty, error) {
-	_, err := clusterService(s).change(ctx, func(layout *api.Layout) *api.Error {
-		layout.BackedUpMs = max(layout.BackedUpMs, min(manifest.TimeMs, s.cfg.Now().UnixMilli()))
+	_, err := s.change(ctx, func(layout *api.Layout) *api.Error {
+		layout.BackedUpMs = max(layout.BackedUpMs, min(manifest.TimeMs, s.Now().UnixMilli()))
 		return nil
 	})
 	return &api.Empty{}, err

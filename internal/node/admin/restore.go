@@ -1,4 +1,4 @@
-package node
+package admin
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/peers"
 )
 
 // A restore is a founding whose replicas begin with a backup's copies.
@@ -19,8 +20,8 @@ import (
 // So once one node has the new identity, the others finish as soon as they hear from it.
 
 func (s backupService) checkEmpty() error {
-	if layout := s.Layout(); layout != nil {
-		return api.Errorf(api.Code_CODE_CONFLICT, "the node belongs to cluster %s, and a backup is restored only to empty nodes", layout.ClusterId)
+	if m, err := s.Member(); err == nil {
+		return api.Errorf(api.Code_CODE_CONFLICT, "the node belongs to cluster %s, and a backup is restored only to empty nodes", m.Layout().ClusterId)
 	}
 	return nil
 }
@@ -32,7 +33,7 @@ func (s backupService) StageCopy(_ context.Context, c *api.Copy) (*api.Copy, err
 	if c.Backup == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "the copy names no backup")
 	}
-	lacking, err := s.folder.Stage(c)
+	lacking, err := s.Folder.Stage(c)
 	return &api.Copy{Files: lacking}, err
 }
 
@@ -43,12 +44,12 @@ func (s backupService) WriteCopy(_ context.Context, chunk *api.Chunk) (*api.Empt
 	if refusal := api.CheckFileName(chunk.Name); refusal != nil {
 		return nil, refusal
 	}
-	return &api.Empty{}, s.folder.WriteStaged(chunk)
+	return &api.Empty{}, s.Folder.WriteStaged(chunk)
 }
 
 func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
 	if len(wish.Addrs) == 0 {
-		wish.Addrs = []string{s.Addr()}
+		wish.Addrs = []string{s.Addr}
 	}
 	plan, refusal := directory.PlanRestore(wish)
 	if refusal != nil {
@@ -73,12 +74,14 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 	return &api.Restoration{Layout: plan.Public(), Founded: true}, s.found(ctx, plan)
 }
 
-// findRestored gives the layout of a cluster that is from the plan's backup and has all of its nodes, if one of those knows such.
+// findRestored notices a restore that is being repeated. It gives the layout that one of the plan's nodes
+// has already, if that is from the same backup and has all of those nodes.
 func (n *Node) findRestored(ctx context.Context, plan *api.Layout) *api.Layout {
-	layouts, _ := tellAll(ctx, plan, func(ctx context.Context, node *api.Node) (*api.Layout, error) { // empty nodes fail
-		ctx, cancel := context.WithTimeout(ctx, askTime)
+	// An empty node fails, and leaves a nil.
+	layouts, _ := tellAll(ctx, plan, func(ctx context.Context, node *api.Node) (*api.Layout, error) {
+		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 		defer cancel()
-		return n.clusterClient(node.Addr).GetLayout(ctx, &api.Empty{})
+		return n.Peers.Cluster(node.Addr).GetLayout(ctx, &api.Empty{})
 	})
 	for _, layout := range layouts {
 		stranger := func(node *api.Node) bool { return layout.NodeAt(node.Addr) == nil }

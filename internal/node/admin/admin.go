@@ -1,0 +1,106 @@
+// Package admin is what operators ask of a cluster: the Cluster, Tokens and Backups services.
+//
+// Any node answers for the whole cluster, and keeps nothing of a request. Most are an edit of the layout (change),
+// perhaps after a survey of the nodes, and the groups then bring themselves to where the layout says.
+//
+//	cluster.go    statuses, settings, moves, splits and upgrades
+//	founding.go   making a cluster of empty nodes; restore.go begins one from a backup
+//	recovery.go   going on without a majority
+//	backup.go     reading the copies that a cut (cut.go) has left on the replicas
+//	tokens.go     making and revoking tokens
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/folder"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/member"
+	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/node/rpc"
+)
+
+// changeTime bounds a change of the layout whose caller named no deadline.
+const changeTime = 30 * time.Second
+
+// Node is the one that serves an operator.
+type Node struct {
+	// Life ends when the node is closed.
+	Life   context.Context
+	Addr   string
+	Folder folder.Folder
+	Peers  peers.Client
+	Now    func() time.Time
+	Logger *slog.Logger
+	// Member fails while the node belongs to no cluster. OwnStatus works even then.
+	Member    func() (*member.Member, error)
+	OwnStatus func(context.Context) *api.NodeStatus
+}
+
+// Register mounts the services.
+func Register(mux *access.Mux, n *Node) {
+	const monitor, admin = access.Monitor, access.ClusterAdmin
+	mux.Service(access.Methods{
+		"Status": monitor, "LocalStatus": monitor, "GetLayout": monitor, "ListOperations": monitor,
+		"Init": admin, "Configure": admin, "Vouch": admin, "HandOver": admin, "SetDuty": admin,
+		"SetReplicas": admin, "Split": admin, "Upgrade": admin, "Recover": admin,
+	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), connect.WithInterceptors(hideTokens)))
+	mux.Service(access.Methods{
+		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin,
+	})(apiconnect.NewTokensHandler(tokenService{n}, rpc.Options()))
+	mux.Service(access.Methods{
+		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
+		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin,
+	})(apiconnect.NewBackupsHandler(backupService{n}, rpc.Options()))
+}
+
+// change is Member.ChangeLayout with a time-out, and an error that an operator can act on.
+func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	m, err := n.Member()
+	if err != nil {
+		return nil, err
+	}
+	patience := changeTime
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)*4/5) // so that the caller still hears why
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	layout, err := m.ChangeLayout(ctx, edit)
+	if refusal := driver.Refusal(err); refusal.GetCode() == api.Code_CODE_UNAVAILABLE {
+		explained := api.Errorf(refusal.Code, "this needs a majority of the directory's replicas, on nodes %v, "+
+			"and node %d cannot reach one: see `keelson cluster status`", m.Layout().Partition(directory.ID).Nodes, m.ID)
+		explained.OutcomeUnknown = refusal.OutcomeUnknown
+		return nil, explained
+	}
+	return layout, err
+}
+
+// replica is this node's own of a partition.
+func (n *Node) replica(partition uint32) (*hosting.Hosted, error) {
+	m, err := n.Member()
+	if err != nil {
+		return nil, err
+	}
+	hosted := m.Replicas.Get(partition)
+	if hosted == nil {
+		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.ID, partition)
+	}
+	return hosted, nil
+}
+
+// brokeOff is the error of work that is partly done.
+func brokeOff(format string, args ...any) error {
+	refusal := api.Errorf(api.Code_CODE_UNAVAILABLE, format, args...)
+	refusal.OutcomeUnknown = true
+	return refusal
+}

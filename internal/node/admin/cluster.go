@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
+)
+
+// clusterService is the node as the Cluster service.
+type clusterService struct{ *Node }
+
+func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	return m.Layout(), nil
+}
+
+func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.NodeStatus, error) {
+	return s.OwnStatus(ctx), nil
+}
+
+func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterStatus, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	layout := m.Layout()
+	statuses := m.AskAll(ctx, layout)
+	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
+	for _, node := range layout.Nodes {
+		status.Nodes = append(status.Nodes, statuses[node.Id])
+	}
+	return status, nil
+}
+
+func (s clusterService) ListOperations(ctx context.Context, _ *api.Empty) (*api.Operations, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	layout := m.Layout()
+	statuses := m.AskSome(ctx, layout, placement.Concerned(layout))
+	return &api.Operations{LayoutVersion: layout.Version, Operations: placement.Operations(layout, statuses)}, nil
+}
+
+func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*api.Settings, error) {
+	layout, err := s.change(ctx, func(layout *api.Layout) *api.Error {
+		settings := layout.Settings
+		setIfGiven(&settings.WatchWindowMs, change.WatchWindowMs)
+		setIfGiven(&settings.IdempotencyRetentionMs, change.IdempotencyRetentionMs)
+		setIfGiven(&settings.RunRetentionMs, change.RunRetentionMs)
+		setIfGiven(&settings.StreamRetentionMs, change.StreamRetentionMs)
+		setIfGiven(&settings.ReplaceAfterMs, change.ReplaceAfterMs)
+		setIfGiven(&settings.BalanceAfterMs, change.BalanceAfterMs)
+		setIfGiven(&settings.SplitAfterMs, change.SplitAfterMs)
+		setIfGiven(&settings.SplitCommandsPerS, change.SplitCommandsPerS)
+		setIfGiven(&settings.SplitBytes, change.SplitBytes)
+		return settings.Check()
+	})
+	return layout.GetSettings(), err
+}
+
+func setIfGiven(setting, given *int64) {
+	if given != nil {
+		*setting = *given
+	}
+}
+
+func (s clusterService) SetDuty(ctx context.Context, wish *api.SetDuty) (*api.Layout, error) {
+	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.SetDuty(layout, wish) })
+}
+
+func (s clusterService) SetReplicas(ctx context.Context, wish *api.SetReplicas) (*api.Layout, error) {
+	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.SetReplicas(layout, wish.Replicas) })
+}
+
+func (s clusterService) Split(ctx context.Context, wish *api.Split) (*api.Layout, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	known := m.Layout()
+	statuses := m.AskSome(ctx, known, known.Partition(wish.Partition).GetNodes())
+	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Split(layout, statuses, wish) })
+}
+
+func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.Layout, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	statuses := m.AskAll(ctx, m.Layout())
+	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
+}
+
+func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
+	hosted, err := s.replica(vouch.Partition)
+	if err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, hosted.Vouch(ctx)
+}
+
+func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {
+	hosted, err := s.replica(h.Partition)
+	if err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, hosted.HandOverTo(ctx, h.ToNode)
+}

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+// A founding has two rounds, so that no node is touched unless all are fit: each is reserved, and then each is founded.
+
+const (
+	// foundingTime bounds the second round, and then the wait for the new groups.
+	foundingTime = time.Minute
+	// toldAtOnce bounds the calls of a round that are under way. Each carries the whole layout.
+	toldAtOnce = 64
+)
+
+// Init founds a cluster on the nodes that init names, of which this need not be one.
+func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
+	if len(init.Addrs) == 0 {
+		init.Addrs = []string{n.Addr}
+	}
+	layout, refusal := directory.Plan(init)
+	if refusal != nil {
+		return nil, refusal
+	}
+	if _, err := n.reserveAndSpread(ctx, layout); err != nil {
+		return nil, err
+	}
+	return layout, n.found(ctx, layout)
+}
+
+func (n *Node) reserve(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
+	reserved, err := tellAll(ctx, layout, func(ctx context.Context, node *api.Node) (*nodepb.Reservation, error) {
+		return n.Peers.Founding(node.Addr).Reserve(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+	})
+	if err != nil {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "no cluster was founded: %v", err)
+	}
+	return reserved, nil
+}
+
+func (n *Node) reserveAndSpread(ctx context.Context, layout *api.Layout) ([]*nodepb.Reservation, error) {
+	reserved, err := n.reserve(ctx, layout)
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range layout.Nodes {
+		node.Zone = reserved[i].Zone
+	}
+	placement.Spread(layout) // again, now that the zones are known
+	return reserved, nil
+}
+
+// found does not stop half-way because its caller has gone.
+func (n *Node) found(ctx context.Context, layout *api.Layout) error {
+	telling, cancel := context.WithTimeout(n.Life, foundingTime)
+	defer cancel()
+	_, err := tellAll(telling, layout, func(ctx context.Context, node *api.Node) (*api.Empty, error) {
+		return n.Peers.Founding(node.Addr).Found(ctx, &nodepb.Identity{Node: node.Id, Layout: layout})
+	})
+	if err != nil {
+		remedy := "empty every node's folder, and try again"
+		if layout.RestoredFrom != 0 {
+			remedy = "run the restore again"
+		}
+		return brokeOff("the founding broke off: %s: %v", remedy, err)
+	}
+	if err := n.awaitFounders(ctx, layout); err != nil {
+		return brokeOff("the cluster is founded, but not ready: see `keelson cluster status`: %v", err)
+	}
+	return nil
+}
+
+// awaitFounders waits until every replica takes part in its group. A new one has no witness, and so
+// stands aside until it has heard from all of its peers: the loss of one node before that would
+// stop its partitions.
+func (n *Node) awaitFounders(ctx context.Context, layout *api.Layout) error {
+	ctx, cancel := context.WithTimeout(ctx, foundingTime)
+	defer cancel()
+	aside := func(r *api.ReplicaStatus) bool { return !r.TakesPart() }
+	for _, node := range layout.Nodes {
+		var pause driver.Backoff
+		for {
+			status, err := n.Peers.Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
+			if err == nil && !slices.ContainsFunc(status.Replicas, aside) {
+				break
+			}
+			if stop := pause.Wait(ctx); stop != nil {
+				return fmt.Errorf("%s: %w", node.Addr, errors.Join(err, stop))
+			}
+		}
+	}
+	return nil
+}
+
+// tellAll gives the answers in the order of the layout's nodes, and the first error.
+func tellAll[Answer any](ctx context.Context, layout *api.Layout, tell func(context.Context, *api.Node) (Answer, error)) ([]Answer, error) {
+	answers := make([]Answer, len(layout.Nodes))
+	var all errgroup.Group
+	all.SetLimit(toldAtOnce)
+	for i, node := range layout.Nodes {
+		all.Go(func() (err error) {
+			if answers[i], err = tell(ctx, node); err != nil {
+				return fmt.Errorf("%s: %w", node.Addr, peers.WithoutCode(err))
+			}
+			return nil
+		})
+	}
+	return answers, all.Wait()
+}

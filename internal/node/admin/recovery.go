@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/member"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+var errLayoutChanged = api.Errorf(api.Code_CODE_CONFLICT, "the layout changed while the nodes were being asked: try again")
+
+// Recover first fences, with a layout that removes the lost nodes and supersedes the stricken groups, and
+// then tells the heirs. If it breaks off in between, those groups are still stricken, and it can be repeated.
+func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Recovery, error) {
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
+	known, statuses, err := askUnderNewest(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	next := proto.CloneOf(known)
+	recovery, refusal := placement.Recover(next, statuses, wish)
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case !wish.Confirm:
+		return recovery, nil
+	case recovery.Groups[0].Partition == directory.ID:
+		m.SetLayout(next) // the directory takes it for its own, as it does any that is newer
+	default:
+		if _, err := s.change(ctx, func(current *api.Layout) *api.Error { return replaceLayout(current, known, next) }); err != nil {
+			return nil, err
+		}
+	}
+	s.Logger.Warn("an operator has recovered the cluster", "groups", len(recovery.Groups), "given_up", wish.GiveUp, "layout", next.Version)
+	return recovery, s.tellHeirs(ctx, next, recovery)
+}
+
+// replaceLayout is an edit for directory.Change, which counts the version itself.
+func replaceLayout(current, expected, next *api.Layout) *api.Error {
+	if current.Version != expected.Version {
+		return errLayoutChanged
+	}
+	current.Reset()
+	proto.Merge(current, next)
+	current.Version = expected.Version
+	return nil
+}
+
+// askUnderNewest asks every node, under the newest layout that any of them has.
+func askUnderNewest(ctx context.Context, m *member.Member) (*api.Layout, placement.Statuses, error) {
+	for {
+		layout := m.Layout()
+		statuses, newest := m.AskAll(ctx, layout), layout.Version
+		for _, status := range statuses {
+			newest = max(newest, status.LayoutVersion)
+		}
+		// Silence that is only this request's end must not be taken for a node's.
+		if !m.AwaitVersion(ctx, newest) {
+			return nil, nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time: try again with a longer --timeout")
+		}
+		if m.Layout() == layout {
+			return layout, statuses, nil
+		}
+	}
+}
+
+func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recovery *api.Recovery) error {
+	for _, g := range recovery.Groups {
+		bequest := &nodepb.Bequest{Layout: layout, Partition: g.Partition, FromNothing: g.Partition == directory.ID && len(g.Survivors) == 0}
+		if _, err := s.Peers.Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
+			return brokeOff("the recovery broke off at node %d, the heir of partition %d: run it again: %v",
+				g.Heir, g.Partition, peers.WithoutCode(err))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+const (
+	// admitTime is how long an applicant is kept waiting for the directory, and a node that has a
+	// place already is delayed by each of the directory's nodes while that is down.
+	admitTime = time.Second
+	// maxApplicants bounds those that wait at one node, and go into one change of the layout.
+	maxApplicants = 1024
+)
+
+// applicant is an application that waits for its answer.
+type applicant struct {
+	*nodepb.Application
+	refusal *api.Error
+	layout  chan *api.Layout
+}
+
+// Admit gives the directory's own layout, with the applicant in it if it may be.
+func (m *Member) Admit(ctx context.Context, application *nodepb.Application) (*api.Layout, error) {
+	if refusal := directory.CheckNode(application.Addr, application.Zone); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := m.callBack(ctx, application.Addr); refusal != nil {
+		return nil, refusal
+	}
+	waiting := &applicant{Application: application, layout: make(chan *api.Layout, 1)}
+	select {
+	case m.applicants <- waiting:
+	default:
+		return nil, api.Errorf(api.Code_CODE_OVERLOADED, "more than %d nodes are waiting to join: try again", maxApplicants)
+	}
+	select {
+	case layout := <-waiting.layout:
+		if waiting.refusal != nil {
+			return nil, waiting.refusal
+		}
+		if layout != nil {
+			return layout, nil
+		}
+	case <-time.After(admitTime):
+	case <-ctx.Done():
+	}
+	return nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the directory does not answer")
+}
+
+// callBack makes sure that an applicant's address leads to an empty node. A wrong one would add a
+// node that never answers, or give a second process the id of a running one.
+func (m *Member) callBack(ctx context.Context, addr string) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, admitTime)
+	defer cancel()
+	switch status, err := m.cfg.Peers.Cluster(addr).LocalStatus(ctx, &api.Empty{}); {
+	case err != nil:
+		return api.Errorf(api.Code_CODE_INVALID, "%s cannot reach this node at %s: check --listen, --advertise and the firewall: %v",
+			m.cfg.Addr, addr, peers.WithoutCode(err))
+	case status.ClusterId != "":
+		return api.Errorf(api.Code_CODE_CONFLICT, "node %d of cluster %s is running at %s: give this node an --advertise of its own",
+			status.Node.GetId(), status.ClusterId, addr)
+	}
+	return nil
+}
+
+// admitAll puts all who are waiting into one change of the layout.
+func (m *Member) admitAll(ctx context.Context) {
+	for {
+		var batch []*applicant
+		select {
+		case first := <-m.applicants:
+			batch = append(batch, first)
+		case <-ctx.Done():
+			return
+		}
+		for range len(m.applicants) {
+			batch = append(batch, <-m.applicants)
+		}
+		attempt, cancel := context.WithTimeout(ctx, peers.AskTime)
+		// If this fails, they get no layout, and apply again.
+		layout, _ := m.ChangeLayout(attempt, func(layout *api.Layout) *api.Error {
+			for _, a := range batch {
+				if !a.RejoinOnly {
+					a.refusal = directory.Admit(layout, a.Addr, a.Zone)
+				}
+			}
+			return nil
+		})
+		cancel()
+		for _, a := range batch {
+			a.layout <- layout
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package member
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/nodepb"
+)
+
+// saveEvery spaces out the saves of a layout that changes often, unless this node's own part in it
+// or a token changes. A node that restarts with an older one has the newest from the first peer that it meets.
+const saveEvery = 10 * time.Second
+
+// Layout is the newest that the node has heard of.
+func (m *Member) Layout() *api.Layout { return m.layout.Load() }
+
+// SetLayout puts a layout into effect and spreads it, unless it is no news.
+func (m *Member) SetLayout(layout *api.Layout) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if layout.Version <= m.Layout().Version {
+		return
+	}
+	m.layout.Store(layout)
+	m.Keyring.SetLayout(layout)
+	m.Gossip.Spread()
+	m.Gateway.SetLayout(layout)
+	m.Replicas.SetLayout(layout)
+	close(m.outdated)
+	m.outdated = make(chan struct{})
+	m.cfg.Learned(layout)
+}
+
+// FetchLayout reads the layout from the directory, and takes it up.
+func (m *Member) FetchLayout(ctx context.Context) (*api.Layout, error) {
+	layout, err := directory.Read(ctx, m.trusted)
+	if err == nil {
+		m.SetLayout(layout)
+	}
+	return layout, err
+}
+
+// ChangeLayout edits the layout in the directory, and takes up the result.
+func (m *Member) ChangeLayout(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	layout, err := directory.Change(ctx, m.trusted, edit)
+	if err == nil {
+		m.SetLayout(layout)
+	}
+	return layout, err
+}
+
+// WatchLayout gives the layout, and a channel that is closed when there is a newer one.
+func (m *Member) WatchLayout() (*api.Layout, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Layout(), m.outdated
+}
+
+// AwaitVersion reports whether the node had this version of the layout, or a later one, before ctx ended.
+func (m *Member) AwaitVersion(ctx context.Context, version uint64) bool {
+	return m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout.Version >= version })
+}
+
+func (m *Member) awaitLayout(ctx context.Context, fits func(*api.Layout) bool) bool {
+	for ctx.Err() == nil {
+		layout, outdated := m.WatchLayout()
+		if fits(layout) {
+			return true
+		}
+		select {
+		case <-outdated:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+// followDirectory watches the directory while this node is one of its own. All others hear by gossip.
+func (m *Member) followDirectory(ctx context.Context) {
+	inside := func(layout *api.Layout) bool { return layout.Partition(directory.ID).IsOn(m.ID) }
+	for m.awaitLayout(ctx, inside) {
+		following, stop := context.WithCancel(ctx)
+		m.running.Go(func() { directory.Follow(following, m.trusted, m.SetLayout) })
+		m.awaitLayout(ctx, func(layout *api.Layout) bool { return !inside(layout) })
+		stop()
+	}
+}
+
+// register corrects what the layout says of this node: its zone, and its address if it is alone.
+func (m *Member) register(ctx context.Context) {
+	addr, zone := m.cfg.Addr, m.cfg.Zone
+	if own := m.Layout().NodeAt(addr); own != nil && (zone == "" || zone == own.Zone) {
+		return
+	}
+	correct := func(layout *api.Layout) *api.Error {
+		for _, node := range layout.Nodes {
+			if node.Id == m.ID && zone != "" {
+				node.Zone = zone
+			}
+			if node.Id == m.ID && len(layout.Nodes) == 1 {
+				node.Addr = addr
+			}
+		}
+		return nil
+	}
+	var pause driver.Backoff
+	for {
+		if _, err := m.ChangeLayout(ctx, correct); err == nil || pause.Wait(ctx) != nil {
+			return
+		}
+	}
+}
+
+// SaveLayout returns once the newest layout is on the disk.
+func (m *Member) SaveLayout() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	return m.cfg.Folder.SaveIdentity(&nodepb.Identity{Node: m.ID, Layout: m.Layout()})
+}
+
+// keepDisk saves newer layouts than the one that is on the disk, and the last when ctx ends.
+func (m *Member) keepDisk(ctx context.Context) {
+	defer m.saveIfNewer()
+	for m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout != m.kept }) {
+		m.saveIfNewer()
+		urgent := m.urgentPart(m.kept)
+		rest, cancel := context.WithTimeout(ctx, saveEvery)
+		m.awaitLayout(rest, func(layout *api.Layout) bool { return !proto.Equal(m.urgentPart(layout), urgent) })
+		cancel()
+	}
+}
+
+func (m *Member) saveIfNewer() {
+	layout := m.Layout()
+	if layout == m.kept {
+		return
+	}
+	if err := m.SaveLayout(); err != nil {
+		m.cfg.Logger.Warn("cannot save the layout, and will fetch it again after a restart", "error", err)
+	}
+	m.kept = layout
+}
+
+// urgentPart is what a restart should not forget.
+func (m *Member) urgentPart(layout *api.Layout) *api.Layout {
+	return &api.Layout{Partitions: layout.PartitionsOn(m.ID), Tokens: layout.Tokens}
+}

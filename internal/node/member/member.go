@@ -1,0 +1,162 @@
+// Package member is a node from the moment that it belongs to a cluster.
+//
+//	member.go      its parts, and the duties that it runs
+//	layout.go      its copy of the layout: how that is changed, learned and saved
+//	links.go       connections to and from other nodes' replicas
+//	status.go      asking nodes how they are, for operators and for the controller
+//	admission.go   letting new nodes in
+//	succession.go  making a group anew, after an operator's recovery
+package member
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/gossip"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/node/replicas"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// Config is what a member needs from its process.
+type Config struct {
+	replicas.Machine
+	Addr, Zone string
+	// Seeds are the nodes that it was told to join.
+	Seeds    []string
+	Peers    peers.Client
+	Refusals *gateway.Refusals
+	// Describe gives a new status, with what the process knows of itself.
+	Describe func() *api.NodeStatus
+	// Learned hears of each newer layout, once that is in effect. It must not block.
+	Learned func(*api.Layout)
+}
+
+// Member ties a gateway, replicas, gossip and a keyring to one copy of the layout.
+//
+// A new layout takes effect at once in memory, and is passed on. The disk follows behind (keepDisk),
+// so a slow one delays no other node.
+type Member struct {
+	ID       uint32
+	Gateway  *gateway.Gateway
+	Replicas *replicas.Set
+	Gossip   *gossip.Gossip
+	Keyring  *access.Keyring
+	// Driver carries the requests of gRPC and JSON clients, and trusted the node's own to the directory.
+	Driver, trusted *driver.Driver
+
+	cfg Config
+	// life ends before Close.
+	life       context.Context
+	running    sync.WaitGroup
+	applicants chan *applicant
+	// introduced is closed once the node has asked around whether it is still part of the cluster.
+	introduced chan struct{}
+
+	layout atomic.Pointer[api.Layout]
+	// mu orders changes of the layout. Each closes and replaces outdated.
+	mu       sync.Mutex
+	outdated chan struct{}
+	// saving is held while the layout is written to the disk.
+	saving sync.Mutex
+	// kept is the last that keepDisk has dealt with, and belongs to that.
+	kept *api.Layout
+}
+
+// New starts the replicas of an identity that is on the disk. The member lasts until life ends.
+func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member, err error) {
+	m := &Member{
+		ID: identity.Node, cfg: cfg, life: life, kept: identity.Layout,
+		applicants: make(chan *applicant, maxApplicants), introduced: make(chan struct{}), outdated: make(chan struct{}),
+	}
+	m.layout.Store(identity.Layout)
+	m.Gateway = gateway.New(identity.Layout, m.dialLink)
+	m.Replicas = replicas.New(replicas.Config{
+		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
+	})
+	m.Keyring = access.NewKeyring(identity.Layout, m.FetchLayout)
+	m.Gossip = gossip.New(gossip.Config{Addr: cfg.Addr, Seeds: cfg.Seeds, Client: cfg.Peers.HTTP(0), Layout: m.Layout, Learn: m.SetLayout})
+	if m.Driver, err = m.connect(gateway.Client{Refusals: cfg.Refusals}); err == nil {
+		m.trusted, err = m.connect(gateway.Client{Refusals: cfg.Refusals, Trusted: true})
+	}
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	m.Replicas.Start(life)
+	return m, nil
+}
+
+// Start begins the member's duties. Other nodes will call back, so the process must answer as this member by now.
+func (m *Member) Start() {
+	duties := []func(context.Context){
+		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
+	}
+	for _, duty := range duties {
+		m.running.Go(func() { duty(m.life) })
+	}
+}
+
+// Close returns when all of the member's goroutines have ended, and its files are closed.
+func (m *Member) Close() {
+	for _, d := range []*driver.Driver{m.Driver, m.trusted} {
+		if d != nil {
+			d.Close()
+		}
+	}
+	m.running.Wait()
+	m.Gateway.Close()
+	m.Replicas.Close()
+}
+
+// connect makes a client of the node's own gateway.
+func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
+	return driver.Connect(m.life, driver.Options{
+		Addrs: []string{m.cfg.Addr},
+		Dial: func(context.Context, string) (*transport.Conn, error) {
+			near, far := transport.Pipe()
+			go m.Gateway.Serve(context.Background(), far, client)
+			return near, nil
+		},
+	})
+}
+
+// introduce asks the node's peers for a newer layout, before any replica here answers a client. Two nodes
+// that were given up, and that come back together, would otherwise be a majority of their old groups.
+func (m *Member) introduce(ctx context.Context) {
+	layout := m.Layout()
+	var addrs []string
+	for _, p := range layout.PartitionsOn(m.ID) {
+		for _, id := range p.Hosts() {
+			addrs = append(addrs, layout.Addr(id))
+		}
+	}
+	m.Gossip.Introduce(ctx, addrs)
+	if ctx.Err() == nil {
+		close(m.introduced)
+	}
+}
+
+// checkSeeds warns an operator who has reused the folder of another cluster. The node goes on, since
+// it may as well be the seed's address that was reused.
+func (m *Member) checkSeeds(ctx context.Context) {
+	own := m.Layout()
+	for _, addr := range m.cfg.Seeds {
+		if own.NodeAt(addr) != nil {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, peers.AskTime)
+		theirs, err := m.cfg.Peers.Cluster(addr).GetLayout(asking, &api.Empty{})
+		cancel()
+		if err == nil && theirs.ClusterId != own.ClusterId {
+			m.cfg.Logger.Warn("--join names another cluster than the one that the folder belongs to: to join that, use an empty folder",
+				"dir", m.cfg.Folder.Dir, "cluster", own.ClusterId, "join", addr, "other", theirs.ClusterId)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package member
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+// Status is this node's own. It comes in time for whoever asks, even if a replica hangs.
+func (m *Member) Status(ctx context.Context) *api.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime/2)
+	defer cancel()
+	status, layout := m.cfg.Describe(), m.Layout()
+	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
+	for _, hosted := range m.Replicas.All() {
+		status.Replicas = append(status.Replicas, hosted.Status(ctx))
+	}
+	return status
+}
+
+// Ask gives any node's status. If the node does not answer, that has only an Error.
+func (m *Member) Ask(ctx context.Context, node *api.Node) *api.NodeStatus {
+	if node.Id == m.ID {
+		status := m.Status(ctx)
+		status.Node = node
+		return status
+	}
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	status, err := m.cfg.Peers.Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
+	switch layout := m.Layout(); {
+	case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
+		return &api.NodeStatus{Node: node, Error: "no answer in time: it is frozen, overloaded or cut off"}
+	case err != nil:
+		return &api.NodeStatus{Node: node, Error: peers.WithoutCode(err).Error()}
+	case status.ClusterId != layout.ClusterId || status.Node.GetId() != node.Id:
+		return &api.NodeStatus{Node: node, Error: "the node at this address is empty, or is another"}
+	case status.LayoutVersion > layout.Version:
+		m.Gossip.Heard(node.Addr, status.LayoutVersion) // nobody tells a node that has been removed
+	}
+	status.Node = node
+	return status
+}
+
+// AskAll asks every node of a layout.
+func (m *Member) AskAll(ctx context.Context, layout *api.Layout) placement.Statuses {
+	return m.survey(ctx, layout.Nodes)
+}
+
+// AskSome asks those of a layout's nodes that have these ids.
+func (m *Member) AskSome(ctx context.Context, layout *api.Layout, ids []uint32) placement.Statuses {
+	unasked := func(node *api.Node) bool { return !slices.Contains(ids, node.Id) }
+	return m.survey(ctx, slices.DeleteFunc(slices.Clone(layout.Nodes), unasked))
+}
+
+func (m *Member) survey(ctx context.Context, nodes []*api.Node) placement.Statuses {
+	statuses := placement.Statuses{}
+	for _, status := range peers.Survey(nodes, func(node *api.Node) *api.NodeStatus { return m.Ask(ctx, node) }) {
+		statuses[status.Node.Id] = status
+	}
+	return statuses
+}
+
+// AwaitCaughtUp is directory.AwaitCaughtUp for this node's replicas alone.
+func (m *Member) AwaitCaughtUp(ctx context.Context) error {
+	return directory.AwaitCaughtUp(ctx, m.lookAtOwnPart, nil)
+}
+
+// lookAtOwnPart is the status of a cluster that has only this node's replicas, and their leaders. A
+// follower cannot tell by itself how far behind it is, since a heartbeat tells it only of entries that it has.
+func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) {
+	layout, own := m.Layout(), m.Status(ctx)
+	var leaders []uint32
+	for _, r := range own.Replicas {
+		if r.Leader != m.ID {
+			leaders = append(leaders, r.Leader)
+		}
+	}
+	status := &api.ClusterStatus{Layout: new(api.Layout), Nodes: []*api.NodeStatus{own}}
+	for _, leader := range m.AskSome(ctx, layout, leaders) {
+		status.Nodes = append(status.Nodes, leader)
+	}
+	for _, p := range layout.Partitions {
+		if slices.Contains(p.Nodes, m.ID) {
+			status.Layout.Partitions = append(status.Layout.Partitions, &api.Partition{Id: p.Id, Nodes: []uint32{m.ID}})
+		}
+	}
+	return status, nil
+}
+
+// controlFrom runs the controller whenever a replica of the directory leads, until that is closed.
+func (m *Member) controlFrom(partition uint32, hosted *hosting.Hosted) {
+	if partition != directory.ID {
+		return
+	}
+	control := func(ctx context.Context) { directory.Control(ctx, controlled{m}, m.trusted, m.cfg.Logger) }
+	m.running.Go(func() { hosted.WhileLeading(m.life, control) })
+}
+
+// controlled is the member as a directory.Cluster.
+type controlled struct{ *Member }
+
+func (c controlled) HandOver(ctx context.Context, leader uint32, to *api.HandOver) error {
+	_, err := c.cfg.Peers.Cluster(c.Layout().Addr(leader)).HandOver(ctx, to)
+	return err
+}

@@ -1,0 +1,63 @@
+// Package peers calls the services of other nodes.
+package peers
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
+	"keelson.dev/keelson/internal/trust"
+)
+
+const (
+	// AskTime bounds one question to another node, or to the directory.
+	AskTime = 2 * time.Second
+	// surveyedAtOnce is enough for an answer in 8 s when all of 1,000 nodes are silent.
+	surveyedAtOnce = 256
+)
+
+// Client reaches each service by a node's address. It keeps no connection between calls.
+type Client struct{ trust.Client }
+
+func (c Client) Cluster(addr string) apiconnect.ClusterClient {
+	return apiconnect.NewClusterClient(c.At(addr))
+}
+
+func (c Client) Founding(addr string) nodepbconnect.FoundingClient {
+	return nodepbconnect.NewFoundingClient(c.At(addr))
+}
+
+func (c Client) Admission(addr string) nodepbconnect.AdmissionClient {
+	return nodepbconnect.NewAdmissionClient(c.At(addr))
+}
+
+func (c Client) Gossip(addr string) nodepbconnect.GossipClient {
+	return nodepbconnect.NewGossipClient(c.At(addr))
+}
+
+func (c Client) Succession(addr string) nodepbconnect.SuccessionClient {
+	return nodepbconnect.NewSuccessionClient(c.At(addr))
+}
+
+// Survey asks many nodes at once, and gives the answers in the nodes' order. ask must have a time-out.
+func Survey[Answer any](nodes []*api.Node, ask func(*api.Node) Answer) []Answer {
+	answers := make([]Answer, len(nodes))
+	var all errgroup.Group
+	all.SetLimit(surveyedAtOnce)
+	for i, node := range nodes {
+		all.Go(func() error {
+			answers[i] = ask(node)
+			return nil
+		})
+	}
+	_ = all.Wait() // a failure is part of its answer
+	return answers
+}
+
+// WithoutCode drops the gRPC code from the error of a call, for a message that people read.
+func WithoutCode(err error) error { return cmp.Or(errors.Unwrap(err), err) }

@@ -1,0 +1,136 @@
+package replicas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/replica"
+)
+
+// settleAgain separates attempts to delete a replica, to read the data folder, or to start a new half.
+const settleAgain = time.Second
+
+// Start starts the replicas that can be started now. Keep tries the others again, and logs what stands in their way.
+func (s *Set) Start(ctx context.Context) { _, _, _ = s.settle(ctx) }
+
+// Keep follows the layout until ctx ends.
+func (s *Set) Keep(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, outdated := s.cfg.Layouts.WatchLayout()
+		strays, unborn, err := s.settle(ctx)
+		if len(strays) > 0 {
+			err = s.deleteStrays(ctx, strays)
+		}
+		err = errors.Join(err, s.cfg.Folder.EmptyTrash())
+		if err != nil && ctx.Err() == nil {
+			s.cfg.Logger.Warn("cannot yet bring the data folder in line with the layout", "error", err)
+		}
+		var again <-chan time.Time
+		if err != nil || unborn {
+			again = time.After(settleAgain)
+		}
+		select {
+		case <-outdated:
+		case <-again:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// settle starts and stops replicas as the layout says. unborn says that some are yet to come from a fork.
+func (s *Set) settle(ctx context.Context) (strays []uint32, unborn bool, err error) {
+	err = s.inTurn(ctx, func() error {
+		layout := s.cfg.Layouts.Layout()
+		for id := range s.running {
+			if s.unwanted(layout, id) {
+				s.stop(id)
+			}
+		}
+		folders, err := s.cfg.Folder.Replicas()
+		for _, id := range folders {
+			if s.unwanted(layout, id) {
+				strays = append(strays, id)
+			} else {
+				s.start(id)
+			}
+		}
+		for _, p := range layout.PartitionsOn(s.cfg.Node) {
+			if s.awaitsFork(ctx, p) {
+				unborn = true
+			} else {
+				s.start(p.Id)
+			}
+		}
+		return err
+	})
+	return strays, unborn, err
+}
+
+// unwanted is false of a partition that the layout does not know, since that may be newer than the layout.
+func (s *Set) unwanted(layout *api.Layout, partition uint32) bool {
+	p := layout.Partition(partition)
+	return p != nil && !p.IsOn(s.cfg.Node)
+}
+
+// awaitsFork spares a new half the snapshot that it would ask for if it were started empty. It needs a turn.
+func (s *Set) awaitsFork(ctx context.Context, p *api.Partition) bool {
+	parent := s.running[p.Parent]
+	return p.Parent != 0 && parent != nil && s.running[p.Id] == nil && parent.MayFork(ctx, p.Slot)
+}
+
+// deliver starts a new half from its parent's fork.
+func (s *Set) deliver(ctx context.Context, child *replica.Offspring) error {
+	return s.inTurn(ctx, func() error {
+		layout := s.cfg.Layouts.Layout()
+		if s.unwanted(layout, child.Group) { // It has been here, and has moved on.
+			return nil
+		}
+		if p := layout.Partition(child.Group); p != nil && p.Recoveries < child.Recoveries() {
+			return nil
+		}
+		s.stop(child.Group)
+		defer s.start(child.Group)
+		return child.Settle(s.configure(child.Group))
+	})
+}
+
+// deleteStrays asks the directory about folders that were strays before it was asked.
+func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
+	asking, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	if _, err := s.cfg.Layouts.FetchLayout(asking); err != nil {
+		return fmt.Errorf("ask the directory whether the replicas of partitions %v may go: %w", strays, err)
+	}
+	return s.inTurn(ctx, func() (err error) {
+		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/old-disks.md).
+		if err := s.cfg.Layouts.SaveLayout(); err != nil {
+			return fmt.Errorf("save the layout before deleting replicas: %w", err)
+		}
+		for _, id := range strays {
+			// A node that was removed keeps what it has, which may be the last copy of something.
+			if ctx.Err() == nil && s.unwanted(s.cfg.Layouts.Layout(), id) {
+				s.stop(id)
+				err = errors.Join(err, s.removeWitness(id), s.cfg.Folder.Trash(id))
+			}
+		}
+		return err
+	})
+}
+
+// FoundAlone puts an empty replica, which is all of its group, in the place of whatever the node has of a partition.
+func (s *Set) FoundAlone(ctx context.Context, partition uint32) error {
+	return s.inTurn(ctx, func() error {
+		s.stop(partition)
+		defer s.start(partition)
+		folder := s.cfg.Folder
+		if err := folder.Trash(partition); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return replica.Found(folder.FS, folder.ReplicaDir(partition), s.cfg.Node, []uint32{s.cfg.Node})
+	})
+}

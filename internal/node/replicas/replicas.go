@@ -1,0 +1,228 @@
+// Package replicas starts, stops and deletes a node's replicas, as the layout says.
+//
+// keep.go decides which should run, and this file starts and stops one.
+package replicas
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/folder"
+	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
+// that have gone to sleep in the last minutes, so that waking one needs no read from disk.
+const (
+	blockCacheBytes = 64 << 20
+	rowCacheBytes   = 384 << 20
+)
+
+// Machine is what replicas run on. node.Config explains the fields.
+type Machine struct {
+	Folder     folder.Folder
+	WitnessDir string
+	Now        func() time.Time
+	Tune       func(*replica.Config)
+	Logger     *slog.Logger
+}
+
+// Layouts is the node's copy of the layout.
+type Layouts interface {
+	Layout() *api.Layout
+	// WatchLayout also gives a channel that is closed when there is a newer one.
+	WatchLayout() (*api.Layout, <-chan struct{})
+	// FetchLayout takes up the directory's own.
+	FetchLayout(context.Context) (*api.Layout, error)
+	SaveLayout() error
+}
+
+// Config is what replicas need from their node.
+type Config struct {
+	Machine
+	Node    uint32
+	Layouts Layouts
+	Gateway *gateway.Gateway
+	// DialPeer connects to a partition's replica on another node.
+	DialPeer func(ctx context.Context, node, partition uint32) (*transport.Conn, error)
+	// Started hears of each replica that has been started, and must not block.
+	Started func(partition uint32, hosted *hosting.Hosted)
+}
+
+// Set is the replicas that a node runs. They come and go with the layout:
+//
+//   - One runs while the layout lists the node among its partition's hosts, or while it has a folder
+//     and the layout does not know its partition.
+//   - A folder that the layout knows and does not want is a stray. It is deleted only once the
+//     directory itself has said so, since a node's own layout can be older than its folders.
+//
+// Replicas are started, stopped and deleted only in a turn, and turns never overlap.
+type Set struct {
+	cfg        Config
+	blockCache *pebble.Cache
+	rowCache   *store.RowCache
+
+	// turn is full during a turn.
+	turn      chan struct{}
+	witnesses map[uint32]*witness.File
+
+	// running is changed in a turn and under mu, so either is enough to read it.
+	mu      sync.RWMutex
+	running map[uint32]*hosting.Hosted
+}
+
+// New starts no replica yet.
+func New(cfg Config) *Set {
+	return &Set{
+		cfg: cfg, blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes),
+		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
+	}
+}
+
+// Get gives nil unless the partition's replica runs here.
+func (s *Set) Get(partition uint32) *hosting.Hosted {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.running[partition]
+}
+
+// All are in the order of their partitions' ids.
+func (s *Set) All() (all []*hosting.Hosted) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range slices.Sorted(maps.Keys(s.running)) {
+		all = append(all, s.running[id])
+	}
+	return all
+}
+
+// Each calls do for all replicas at once, so that one which is stuck holds up no other, and waits for them.
+func (s *Set) Each(do func(*hosting.Hosted)) {
+	var all sync.WaitGroup
+	for _, hosted := range s.All() {
+		all.Go(func() { do(hosted) })
+	}
+	all.Wait()
+}
+
+// SetLayout tells those that run, without waiting for a turn. Layouts must have it already.
+func (s *Set) SetLayout(layout *api.Layout) {
+	for _, hosted := range s.All() {
+		hosted.SetLayout(layout)
+	}
+}
+
+// Close takes the last turn, and never ends it.
+func (s *Set) Close() {
+	s.turn <- struct{}{}
+	for id := range s.running {
+		s.stop(id)
+	}
+	s.blockCache.Unref()
+}
+
+// inTurn runs do, unless ctx ends first. A replica that asks for a turn must give its own context,
+// since the turn before may be waiting for it to stop.
+func (s *Set) inTurn(ctx context.Context, do func() error) error {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// start does nothing if the replica runs. It needs a turn.
+func (s *Set) start(partition uint32) {
+	if s.running[partition] != nil {
+		return
+	}
+	cfg := hosting.Config{
+		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Deliver: s.deliver,
+		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
+			return s.cfg.DialPeer(ctx, node, partition)
+		},
+	}
+	// Under the lock, it gets any newer layout either here or from SetLayout.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	hosted := hosting.Start(cfg, s.cfg.Layouts.Layout())
+	s.running[partition] = hosted
+	s.cfg.Started(partition, hosted)
+}
+
+// stop does nothing unless the replica runs, and returns when its files are closed. It needs a turn.
+func (s *Set) stop(partition uint32) {
+	s.mu.Lock()
+	hosted := s.running[partition]
+	delete(s.running, partition)
+	s.mu.Unlock()
+	if hosted != nil {
+		hosted.Close()
+	}
+	if file := s.witnesses[partition]; file != nil {
+		file.Close()
+		delete(s.witnesses, partition)
+	}
+}
+
+// configure needs a turn.
+func (s *Set) configure(partition uint32) replica.Config {
+	cfg := replica.Config{
+		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
+		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, Logger: s.cfg.Logger.With("partition", partition)},
+	}
+	if file := s.openWitness(partition); file != nil {
+		cfg.Witness = file
+	}
+	if s.cfg.Tune != nil {
+		s.cfg.Tune(&cfg)
+	}
+	return cfg
+}
+
+// openWitness gives nil if the replica must do without. stop closes the file. It needs a turn.
+func (s *Set) openWitness(partition uint32) *witness.File {
+	if file := s.witnesses[partition]; file != nil || s.cfg.WitnessDir == "" {
+		return file
+	}
+	file, err := witness.Open(s.witnessPath(partition))
+	if err != nil {
+		s.cfg.Logger.Warn("without a witness, this replica must hear from all its peers at every start", "partition", partition, "error", err)
+		return nil
+	}
+	s.witnesses[partition] = file
+	return file
+}
+
+func (s *Set) removeWitness(partition uint32) error {
+	if s.cfg.WitnessDir == "" {
+		return nil
+	}
+	if err := os.Remove(s.witnessPath(partition)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *Set) witnessPath(partition uint32) string {
+	return filepath.Join(s.cfg.WitnessDir, fmt.Sprintf("%s-%d-%d", s.cfg.Layouts.Layout().ClusterId, s.cfg.Node, partition))
+}
