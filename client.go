@@ -115,7 +115,8 @@ func (c *Client) Close() error { return c.driver.Close() }
 
 // sign says whose a command is.
 func (c *Client) sign(ctx context.Context, cmd *api.Command) {
-	if cmd.Namespace = c.namespace; c.tracer != nil {
+	cmd.Namespace = c.namespace
+	if c.tracer != nil {
 		cmd.Trace = worker.TraceOf(ctx)
 	}
 }

@@ -62,7 +62,8 @@ func (f fixture) fails(err error, want ...error) {
 func (f fixture) gives(want any) func(got any, err error) {
 	return func(got any, err error) {
 		f.Helper()
-		if f.ok(err); !reflect.DeepEqual(got, want) {
+		f.ok(err)
+		if !reflect.DeepEqual(got, want) {
 			f.Fatalf("got %#v, want %#v", got, want)
 		}
 	}

@@ -37,7 +37,8 @@ type GroupOptions struct {
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
 // so only a member that dies, or loses its lease, leaves some to be handled again.
 func (st Streams[T]) Consume(ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error) error {
-	if opts.Lease = cmp.Or(opts.Lease, api.DefaultGroupLease); opts.Lease < 0 {
+	opts.Lease = cmp.Or(opts.Lease, api.DefaultGroupLease)
+	if opts.Lease < 0 {
 		return invalidf("the lease is %v, and must not be negative", opts.Lease)
 	}
 	if len(opts.Streams) == 0 {
@@ -128,7 +129,9 @@ func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.P
 
 // sync reports every reader's position, and gives up the streams of those that have stopped.
 func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {
-	request.Group, request.Member, request.LeaseMs = m.group, m.name, millis(m.opts.Lease)
+	request.Group = m.group
+	request.Member = m.name
+	request.LeaseMs = millis(m.opts.Lease)
 	for stream, r := range m.readers {
 		list := &request.Holding
 		if r.stopped.Load() {
@@ -150,7 +153,8 @@ func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Po
 func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, assigned []*api.Position) {
 	keep := make(map[string]bool, len(assigned))
 	for _, position := range assigned {
-		if keep[position.Stream] = true; m.readers[position.Stream] != nil {
+		keep[position.Stream] = true
+		if m.readers[position.Stream] != nil {
 			continue
 		}
 		ctx, stop := context.WithCancel(life)

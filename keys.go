@@ -198,7 +198,8 @@ func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 		for raw, err := range w.watch.Changes(ctx) {
 			change := Change[T]{Deleted: raw.GetDeleted()}
 			if change.Deleted {
-				change.Key, change.Version = strings.TrimPrefix(raw.Key.Key, w.keys.prefix), raw.Key.Version
+				change.Key = strings.TrimPrefix(raw.Key.Key, w.keys.prefix)
+				change.Version = raw.Key.Version
 			} else if err == nil {
 				change.Entry, err = w.keys.entry(raw.Key)
 			}

@@ -114,7 +114,8 @@ func TestAMinorityRefusesWritesUntilTheMajorityIsBack(t *testing.T) {
 	f.cluster.Restart(0)
 	f.cluster.Restart(1)
 	sum, err := visits.Add(f.now, "a", 1).Get()
-	if f.ok(err); sum != 2 && errors.Is(refused, keelson.ErrNotApplied) || sum > 3 {
+	f.ok(err)
+	if sum != 2 && errors.Is(refused, keelson.ErrNotApplied) || sum > 3 {
 		t.Errorf("the sum is %d, after: %v", sum, refused)
 	}
 }

@@ -15,7 +15,8 @@ func (f fixture) awaitUsage(want ...keelson.LimitUsage) {
 	f.Helper()
 	for {
 		got, err := gathered(f.client.LimitUsage(f.ctx, keelson.LimitUsageFilter{Held: true}), func(u keelson.LimitUsage) keelson.LimitUsage { return u })
-		if f.ok(err); reflect.DeepEqual(got, want) {
+		f.ok(err)
+		if reflect.DeepEqual(got, want) {
 			return
 		}
 	}

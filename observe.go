@@ -88,7 +88,8 @@ func observer(observe func(StepEvent)) func(worker.Observation) {
 			Recorded: timeOf(o.Run.CreatedAtMs), Err: decodeFailure(o.Event.GetFailure()),
 		}
 		if o.Place != nil {
-			event.Place, event.Recorded = worker.PlaceName(o.Place), timeOf(o.Event.GetTimeMs())
+			event.Place = worker.PlaceName(o.Place)
+			event.Recorded = timeOf(o.Event.GetTimeMs())
 		}
 		observe(event)
 	}

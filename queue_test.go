@@ -19,7 +19,8 @@ func (f fixture) awaitCounts(want keelson.QueueInfo) {
 	f.Helper()
 	for {
 		info, err := chores.Describe(f.ctx, f.client)
-		if f.ok(err); info == want {
+		f.ok(err)
+		if info == want {
 			return
 		}
 	}
@@ -118,7 +119,8 @@ func TestConsumeMakesDeadLettersOfErrorsPanicsAndBadPayloads(t *testing.T) {
 	})
 	f.awaitCounts(keelson.QueueInfo{Dead: 3})
 	causes, err := gathered(keelson.NewQueue[string]("chores").DeadLetters(f.ctx, f.client), func(job keelson.Job[string]) string { return job.LastError })
-	if f.ok(err); causes[0] != "one" || causes[1] != "panic: two" || !strings.Contains(causes[2], `"four" is not a int`) {
+	f.ok(err)
+	if causes[0] != "one" || causes[1] != "panic: two" || !strings.Contains(causes[2], `"four" is not a int`) {
 		t.Errorf("the causes are %q", causes)
 	}
 }

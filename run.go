@@ -110,7 +110,8 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 		return publicError(api.Errorf(api.Code_CODE_TOO_LARGE,
 			"the parallel step %q has %d branches, and the limit is %d: do them in batches", name, len(branches), api.MaxBranches))
 	}
-	arms, errs := make([]Run, len(branches)), make([]error, len(branches))
+	arms := make([]Run, len(branches))
+	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
 		arms[i] = Run{branch: arm, client: run.client}
 		errs[i] = branches[i](&arms[i])

@@ -66,11 +66,13 @@ func TestWritersReadersAndWatchersSeeNothingOfASplit(t *testing.T) {
 	all.Go(func() error {
 		seen, deleted := map[string]int64{}, 0
 		for change, err := range watch.Changes(ctx) {
-			if seen[change.Key]++; err != nil || !change.Deleted && change.Value != seen[change.Key] {
+			seen[change.Key]++
+			if err != nil || !change.Deleted && change.Value != seen[change.Key] {
 				return fmt.Errorf("change %d of key %s is %+v: %w", seen[change.Key], change.Key, change, err)
 			}
 			if change.Deleted {
-				if deleted++; deleted == spreadNames {
+				deleted++
+				if deleted == spreadNames {
 					break
 				}
 			}

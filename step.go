@@ -65,7 +65,10 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		if err != nil && cmd != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
 			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
 		}
-		attempt.Conditions, attempt.Effects, attempt.Sent, attempt.Turn = cmd.GetConditions(), cmd.GetEffects(), tx.sent, tx.turn
+		attempt.Conditions = cmd.GetConditions()
+		attempt.Effects = cmd.GetEffects()
+		attempt.Sent = tx.sent
+		attempt.Turn = tx.turn
 		attempt.ReadBusyKey = tx.readBusyKey
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {

@@ -46,7 +46,8 @@ func TestAFollowerMissesNothingWhileNodesStop(t *testing.T) {
 	next := 0
 	for record, err := range readings.Follow(f.ctx, f.in("").client, "a", keelson.ReadOptions{Stale: true}) {
 		f.gives(next)(record.Value, err)
-		if next++; next == 7 {
+		next++
+		if next == 7 {
 			break
 		}
 		if next%2 == 1 {

@@ -88,7 +88,8 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 	// Direct.Once would not do: it answers only the very same command, and keeps a conflict as its answer.
 	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
 	err = c.Transact(ctx, func(tx *Tx) error {
-		if applied = onceKeys.WithTTL(keep).Create(tx, idempotencyKey, "") == nil; !applied {
+		applied = onceKeys.WithTTL(keep).Create(tx, idempotencyKey, "") == nil
+		if !applied {
 			return nil // any error but a conflict has already failed tx
 		}
 		return fn(tx)
@@ -110,11 +111,17 @@ func newTx(ctx context.Context, c *Client, inStep bool) *Tx {
 func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	clear(tx.keys)
 	clear(tx.ends)
-	tx.running, tx.conditions, tx.effects, tx.sent, tx.committed, tx.err = true, nil, nil, nil, new(api.Reply), nil
+	tx.running = true
+	tx.conditions = nil
+	tx.effects = nil
+	tx.sent = nil
+	tx.committed = new(api.Reply)
+	tx.err = nil
 	tx.turn, tx.readBusyKey = nil, false
 	returned := false
 	defer func() {
-		if tx.running = false; !returned || tx.err != nil {
+		tx.running = false
+		if !returned || tx.err != nil {
 			tx.turn.Pass()
 		}
 	}()
@@ -137,7 +144,8 @@ func (tx *Tx) lost(ctx context.Context, conflict *api.Error) {
 		tx.seat.Leave()
 		tx.seat = c.driver.TakeSeat(ctx, c.namespace, tx.contended)
 	}
-	if tx.losses++; tx.losses > eagerReruns {
+	tx.losses++
+	if tx.losses > eagerReruns {
 		_ = tx.pause.Wait(ctx) // the caller, or its next request, looks at the context
 	}
 }
@@ -197,7 +205,8 @@ func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error)
 }
 
 func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
-	if kv = tx.keys[key]; kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersions) {
+	kv = tx.keys[key]
+	if kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersions) {
 		return kv, nil
 	}
 	if kv, err = tx.fetch(key); err != nil {

@@ -41,7 +41,8 @@ func TestARerunSeesTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
 	var seen []int
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
 		a, err := accounts.Lookup(tx, "a")
-		if seen = append(seen, a.Value); len(seen) == 1 {
+		seen = append(seen, a.Value)
+		if len(seen) == 1 {
 			f.ok(accounts.Put(f.now, "a", 1))
 		}
 		return errors.Join(err, ledgers.Append(tx, "ledger", a.Value).Err())
@@ -57,7 +58,8 @@ func TestOutcomesWithoutWritesAreConfirmedToo(t *testing.T) {
 		var ends []uint64
 		err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
 			end, err := ledgers.End(tx, "ledger")
-			if ends = append(ends, end); len(ends) == 1 {
+			ends = append(ends, end)
+			if len(ends) == 1 {
 				f.ok(ledgers.Append(f.now, "ledger", 0).Err())
 			}
 			return errors.Join(err, outcome)

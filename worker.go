@@ -83,7 +83,9 @@ func (w *Worker) Run(ctx context.Context) error {
 	case config.MaxRuns < 0 || config.MaxCalls < 0:
 		return fmt.Errorf("MaxRuns is %d and MaxCalls is %d, and neither may be negative", config.MaxRuns, config.MaxCalls)
 	}
-	config.Driver, config.Namespace, config.Harness = w.client.driver, w.client.namespace, w.client.harness
+	config.Driver = w.client.driver
+	config.Namespace = w.client.namespace
+	config.Harness = w.client.harness
 	config.Tracer = w.client.tracer
 	return publicError(worker.Run(ctx, config))
 }

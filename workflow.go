@@ -137,7 +137,8 @@ func endUnseen(id string, err error) error {
 		return err
 	}
 	unseen := *e
-	unseen.Message, unseen.OutcomeUnknown = fmt.Sprintf("run %q was not seen to end, and may go on: %s", id, e.Message), true
+	unseen.Message = fmt.Sprintf("run %q was not seen to end, and may go on: %s", id, e.Message)
+	unseen.OutcomeUnknown = true
 	return &unseen
 }
 

@@ -111,7 +111,8 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 		if err != nil {
 			return s, err
 		}
-		s.busy, s.delayed = s.busy || jobs.Ready > 0, s.delayed+jobs.Waiting
+		s.busy = s.busy || jobs.Ready > 0
+		s.delayed = s.delayed + jobs.Waiting
 		held += jobs.Held
 	}
 	for run, err := range e.Client.Runs(ctx) {
@@ -121,7 +122,8 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 		_, handled := queues[run.Workflow]
 		run.Served = handled // The node learns of the worker a moment later.
 		s.busy = s.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
-		if s.runs = append(s.runs, run); run.HeldBy != nil {
+		s.runs = append(s.runs, run)
+		if run.HeldBy != nil {
 			held++
 		}
 	}
@@ -154,7 +156,8 @@ func (e *Env) stoppedByLimits(ctx context.Context, s *scene, queues map[string]s
 				active++
 			}
 		}
-		if s.paced = s.paced || usage.AtRate; usage.AtRate || usage.AtConcurrency && active >= usage.Active {
+		s.paced = s.paced || usage.AtRate
+		if usage.AtRate || usage.AtConcurrency && active >= usage.Active {
 			stopped += usage.Held
 		}
 	}

@@ -146,7 +146,8 @@ func TestObserverHearsEachStepOnceAsNews(t *testing.T) {
 			return "", err
 		}
 		return keelson.Call(run, "call", func(context.Context, string) (string, error) {
-			if attempts.add(""); len(attempts.all()) == 1 {
+			attempts.add("")
+			if len(attempts.all()) == 1 {
 				return "", errors.New("503")
 			}
 			return "", nil

@@ -247,7 +247,8 @@ func TestCallBacksOffDurablyUnderOneKey(t *testing.T) {
 		recovers := env.Now().Add(time.Hour)
 		start(t, env, func(run *keelson.Run) (string, error) {
 			return keelson.Call(run, "charge", func(_ context.Context, key string) (string, error) {
-				if keys.add(key); env.Now().Before(recovers) {
+				keys.add(key)
+				if env.Now().Before(recovers) {
 					return "", errors.New("503")
 				}
 				return "paid", nil
@@ -400,7 +401,8 @@ func TestCompensationsRunInReverseOnErrorAndCancel(t *testing.T) {
 					}
 					return answer.Wait(run, time.Hour)
 				})
-				if env.Sleep(0); status == keelson.RunCanceled {
+				env.Sleep(0)
+				if status == keelson.RunCanceled {
 					check(t, env.Client.CancelRun(t.Context(), "r", "the shipper left"))
 				}
 				_, err := flow.Await(t.Context(), env.Client, "r")

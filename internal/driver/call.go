@@ -54,7 +54,9 @@ type answer struct {
 
 func (d *Driver) newCall(slot, waitMs uint32) *call {
 	c := d.calls.Get().(*call)
-	c.wire.Slot, c.wait, c.patience = slot, min(time.Duration(waitMs)*time.Millisecond, api.MaxWait), firstPatience
+	c.wire.Slot = slot
+	c.wait = min(time.Duration(waitMs)*time.Millisecond, api.MaxWait)
+	c.patience = firstPatience
 	return c
 }
 
@@ -97,7 +99,8 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 		if !refusal.Code.Retryable() || refusal.Code == api.Code_CODE_MOVED && c.wire.Query != nil {
 			return nil, refusal
 		}
-		last, c.doubt = refusal, c.doubt || refusal.OutcomeUnknown && c.wire.Command != nil
+		last = refusal
+		c.doubt = c.doubt || refusal.OutcomeUnknown && c.wire.Command != nil
 		took := time.Since(began)
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
 		if c.wire.Command != nil && !c.doubt && c.wait == 0 {

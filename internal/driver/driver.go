@@ -192,9 +192,11 @@ func (s *stopped) Unwrap() []error { return []error{s.known, s.cause} }
 func giveUp(cause error, last *api.Error, unknown bool) error {
 	known := &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: cause.Error(), OutcomeUnknown: unknown}
 	if isBadToken(cause) {
-		known.Code, known.Message = Refusal(cause).Code, Refusal(cause).Message
+		known.Code = Refusal(cause).Code
+		known.Message = Refusal(cause).Message
 	} else if last != nil {
-		known.Code, known.Message = last.Code, fmt.Sprintf("%v, after: %s", cause, last.Message)
+		known.Code = last.Code
+		known.Message = fmt.Sprintf("%v, after: %s", cause, last.Message)
 	}
 	return &stopped{known, cause}
 }

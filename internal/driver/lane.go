@@ -84,7 +84,9 @@ func (l *lane) identify(cmd *api.Command) *session {
 	} else if cmd.WaitMs > 0 {
 		s = l.newSession()
 	}
-	cmd.Id.Session, cmd.Id.DoneBelow, cmd.Id.Number = s.id[:], s.doneBelow, s.doneBelow+uint64(len(s.done))
+	cmd.Id.Session = s.id[:]
+	cmd.Id.DoneBelow = s.doneBelow
+	cmd.Id.Number = s.doneBelow + uint64(len(s.done))
 	s.done = append(s.done, false)
 	return s
 }
@@ -121,7 +123,9 @@ func (l *lane) enter(c *call, on *link) {
 	defer l.mu.Unlock()
 	l.attempts++
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
-	c.link, c.swept, c.sweepsLeft = on, false, int64((c.wait+c.patience)/sweepEvery)
+	c.link = on
+	c.swept = false
+	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
 	select {
 	case on.used <- struct{}{}:

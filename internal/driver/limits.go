@@ -73,7 +73,8 @@ func (d *Driver) usages(namespace string, list *api.ListUsage) lister[*api.Usage
 			for {
 				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListUsage{ListUsage: part}})
 				got := reply.GetListUsage()
-				if part.After = got.GetAfter(); len(got.GetUsages()) > 0 || !got.GetMore() {
+				part.After = got.GetAfter()
+				if len(got.GetUsages()) > 0 || !got.GetMore() {
 					return pageOf(got.GetUsages(), got.GetMore()), err
 				}
 			}

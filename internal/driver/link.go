@@ -102,7 +102,8 @@ func (d *Driver) watch(l *link, patience time.Duration) time.Duration {
 		for _, lane := range routes.lanes {
 			// A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
 			awaited, urgent := lane.sweep(sweeps)
-			if nap = nap && !awaited && !urgent; awaited {
+			nap = nap && !awaited && !urgent
+			if awaited {
 				d.trouble.begin()
 			}
 			if lane.worksOn.Load() == l {
@@ -110,7 +111,8 @@ func (d *Driver) watch(l *link, patience time.Duration) time.Duration {
 			}
 			stuck = lane.trouble.lasted() > partitionPatience || stuck
 		}
-		if stuck = d.trouble.lasted() > patience || stuck; stuck && len(routes.layout.Nodes) > 1 {
+		stuck = d.trouble.lasted() > patience || stuck
+		if stuck && len(routes.layout.Nodes) > 1 {
 			return min(2*patience, partitionPatience)
 		}
 	}
@@ -239,7 +241,9 @@ func (d *Driver) race(ctx context.Context, addrs []string) (winner *link, errs [
 				l, err := d.open(ctx, addr)
 				results <- result{l, err}
 			}(addrs[0])
-			running, addrs, next = running+1, addrs[1:], time.After(dialStagger)
+			running = running + 1
+			addrs = addrs[1:]
+			next = time.After(dialStagger)
 		}
 		select {
 		case <-next:

@@ -72,7 +72,8 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 			if full && (i == 0 || l.compare(round.items[i-1], next) != 0) {
 				return pageOf(merged.items, true), nil
 			}
-			merged.items, bytes = append(merged.items, next), bytes+next.SizeVT()
+			merged.items = append(merged.items, next)
+			bytes = bytes + next.SizeVT()
 		}
 		merged.more, merged.next = round.more, round.next
 		if !merged.more || len(merged.items) >= l.limit || l.searches && time.Since(began) >= searchTime {
@@ -92,7 +93,8 @@ func (l lister[T]) merge(pages []page[T]) (merged page[T]) {
 	if merged.more {
 		merged.items = slices.DeleteFunc(merged.items, func(t T) bool { return l.compare(t, merged.next) > 0 })
 	}
-	if slices.SortStableFunc(merged.items, l.compare); l.add == nil {
+	slices.SortStableFunc(merged.items, l.compare)
+	if l.add == nil {
 		return merged
 	}
 	var sums []T
@@ -154,7 +156,8 @@ func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.J
 			for {
 				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
 				got := reply.GetListDead()
-				if part.After = got.GetAfter(); len(got.GetJobs()) > 0 || !got.GetMore() {
+				part.After = got.GetAfter()
+				if len(got.GetJobs()) > 0 || !got.GetMore() {
 					return pageOf(got.GetJobs(), got.GetMore()), err
 				}
 			}
@@ -200,7 +203,8 @@ func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListR
 	p, err := d.runs(namespace, list).page(ctx, d, after)
 	result := &api.ListRunsResult{Runs: p.items}
 	if p.more {
-		result.NextPage, result.ReachedMs = binary.AppendVarint(nil, p.next.CreatedAtMs), p.next.CreatedAtMs
+		result.NextPage = binary.AppendVarint(nil, p.next.CreatedAtMs)
+		result.ReachedMs = p.next.CreatedAtMs
 	}
 	return result, err
 }
@@ -216,7 +220,9 @@ func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo]
 		compare: func(a, b *api.RunInfo) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) },
 		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {
 			part := proto.CloneOf(list)
-			part.Page, part.Limit, part.CreatedBeforeMs = nil, limit+1, cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)
+			part.Page = nil
+			part.Limit = limit + 1
+			part.CreatedBeforeMs = cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)
 			return d.runsOf(ctx, namespace, s, part)
 		},
 	}
@@ -229,7 +235,9 @@ func (d *Driver) runsOf(ctx context.Context, namespace string, s span, list *api
 	for newest := cmp.Or(list.CreatedBeforeMs, math.MaxInt64) - 1; ; {
 		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListRuns{ListRuns: list}})
 		got := reply.GetListRuns()
-		if runs, list.Page = append(runs, got.GetRuns()...), got.GetNextPage(); len(list.Page) == 0 {
+		runs = append(runs, got.GetRuns()...)
+		list.Page = got.GetNextPage()
+		if len(list.Page) == 0 {
 			return pageOf(runs, false), err
 		}
 		if got.ReachedMs < newest {

@@ -46,7 +46,8 @@ func TestStreamsAndGroupsAreListedByName(t *testing.T) {
 		streams = append(streams, must(info, err)(t).Stream)
 	}
 	for info, err := range c.Groups(c.ctx, "", &api.ListGroups{Stream: "c", After: "a", Limit: 2}) {
-		if groups = append(groups, must(info, err)(t).Group); len(info.Streams) != 1 {
+		groups = append(groups, must(info, err)(t).Group)
+		if len(info.Streams) != 1 {
 			t.Errorf("a reader of c is %v", info)
 		}
 	}
@@ -77,7 +78,8 @@ func TestASearchFindsAFewRunsAmongMoreThanOneAnswerPassesOver(t *testing.T) {
 	}}, cluster.Addrs...)
 	search, found := &api.ListRuns{IdContains: "/7.", Limit: api.MaxPage}, map[string]int{}
 	first := must(slow.ListRuns(slow.ctx, "", search))(t)
-	if search.Page = first.NextPage; len(search.Page) == 0 || first.ReachedMs == 0 {
+	search.Page = first.NextPage
+	if len(search.Page) == 0 || first.ReachedMs == 0 {
 		t.Fatalf("a slow search did not stop to tell how far it had come: %v", first)
 	}
 	for _, run := range append(first.Runs, must(laterRuns(c, search))(t)...) {

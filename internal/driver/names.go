@@ -26,7 +26,8 @@ func byName[T item](s span, start string, limit uint32, name func(T) string,
 		fetch: func(ctx context.Context, s span, last T, limit uint32) (page[T], error) {
 			for after := cmp.Or(name(last), start); ; {
 				items, got, err := ask(ctx, s, after, limit)
-				if after = got.GetAfter(); len(items) > 0 || !got.GetMore() {
+				after = got.GetAfter()
+				if len(items) > 0 || !got.GetMore() {
 					return pageOf(items, got.GetMore()), err
 				}
 			}
@@ -133,9 +134,14 @@ func (d *Driver) CountRuns(ctx context.Context, namespace string, count *api.Cou
 			return reply.GetCountRuns().GetWorkflows(), reply.GetCountRuns(), err
 		})
 	l.add = func(sum, share workflowEntry) {
-		sum.Ready, sum.Running, sum.Waiting = sum.Ready+share.Ready, sum.Running+share.Running, sum.Waiting+share.Waiting
-		sum.Paused, sum.Failing, sum.Stuck = sum.Paused+share.Paused, sum.Failing+share.Failing, sum.Stuck+share.Stuck
-		sum.Served, sum.Overcounted = sum.Served || share.Served, sum.Overcounted || share.Overcounted
+		sum.Ready = sum.Ready + share.Ready
+		sum.Running = sum.Running + share.Running
+		sum.Waiting = sum.Waiting + share.Waiting
+		sum.Paused = sum.Paused + share.Paused
+		sum.Failing = sum.Failing + share.Failing
+		sum.Stuck = sum.Stuck + share.Stuck
+		sum.Served = sum.Served || share.Served
+		sum.Overcounted = sum.Overcounted || share.Overcounted
 	}
 	p, err := l.first(ctx, d)
 	return &api.CountRunsResult{Workflows: p.items, More: p.more, After: p.next.GetWorkflow()}, err

@@ -26,10 +26,12 @@ const (
 // wait. Partitions with ready jobs take turns, and one that is down does not hold up the others.
 func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	namespace = cmp.Or(namespace, api.DefaultNamespace)
-	all, until := spanOf(namespace, ""), time.Now().Add(wait)
+	all := spanOf(namespace, "")
+	until := time.Now().Add(wait)
 	for pop.Route != "" || d.whole(all) {
 		jobs, err := d.popParked(ctx, namespace, all.slot, pop, wait)
-		if wait = time.Until(until); len(jobs) > 0 || err != nil || wait < time.Millisecond {
+		wait = time.Until(until)
+		if len(jobs) > 0 || err != nil || wait < time.Millisecond {
 			return jobs, err
 		}
 	}
@@ -57,7 +59,8 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 // popLive pops once. A lease begins no earlier than it was asked for, but its answer may be so long on
 // its way that another consumer has the job by now. So late ones are extended, or else left out.
 func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
-	lease, asked := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease), time.Now()
+	lease := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease)
+	asked := time.Now()
 	reply, err := d.Do(ctx, popCommand(namespace, slot, pop, wait))
 	jobs := poppedJobs(reply)
 	for late := lease / 2; len(jobs) > 0 && time.Since(asked) >= late; late = lease {
@@ -113,7 +116,8 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	})
 	var failure error
 	for _, i := range rand.Perm(len(seen)) {
-		if failure = cmp.Or(failure, seen[i].err); seen[i].info.GetReady() > 0 {
+		failure = cmp.Or(failure, seen[i].err)
+		if seen[i].info.GetReady() > 0 {
 			if jobs, err := d.popLive(ctx, namespace, seen[i].span.slot, pop, 0); len(jobs) > 0 || err != nil {
 				return jobs, err
 			}
@@ -223,7 +227,8 @@ func (l *lookout) popFrom(ctx context.Context, d *Driver, p *part, pop *api.Pop)
 		err = nil
 	}
 	l.mu.Lock()
-	if p.popping--; len(jobs) == 0 {
+	p.popping--
+	if len(jobs) == 0 {
 		p.unclaimed = 0
 	}
 	l.mu.Unlock()

@@ -48,14 +48,17 @@ func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) 
 	backlogs, err := d.deadBacklogs(ctx, namespace, r.Queue, spanOf(namespace, ""))
 	for limit := cmp.Or(r.Limit, math.MaxUint32); len(backlogs) > 0 && err == nil; {
 		b, before := &backlogs[0], total.Jobs
-		if total.More = total.Jobs == limit; total.More {
+		total.More = total.Jobs == limit
+		if total.More {
 			break
 		}
 		err = d.redrive(ctx, namespace, b.slot, &api.Redrive{Queue: r.Queue, Limit: min(b.dead, limit-total.Jobs, api.MaxPage)}, total)
-		if b.dead -= total.Jobs - before; b.dead > 0 && total.Jobs > before || err != nil {
+		b.dead -= total.Jobs - before
+		if b.dead > 0 && total.Jobs > before || err != nil {
 			continue
 		}
-		if backlogs = backlogs[1:]; b.dead > 0 { // The rest may have gone in a split.
+		backlogs = backlogs[1:]
+		if b.dead > 0 { // The rest may have gone in a split.
 			var parts []backlog
 			parts, err = d.deadBacklogs(ctx, namespace, r.Queue, b.span)
 			backlogs = append(backlogs, slices.DeleteFunc(parts, func(part backlog) bool { return part.slot == b.slot })...)

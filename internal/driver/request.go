@@ -82,7 +82,8 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 	if err := cmd.Check(); err != nil {
 		return 0, err
 	}
-	if size = cmd.SizeVT(); size > api.MaxCommandBytes {
+	size = cmd.SizeVT()
+	if size > api.MaxCommandBytes {
 		return 0, api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d: send it in parts", size, api.MaxCommandBytes)
 	}
 	return size, nil
@@ -159,12 +160,14 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
 	// A read that raises confirmed has raised the index before, so they are read in the other order.
-	hearsay, confirmed := d.hearsay.Load(), lane.confirmed.Load()
+	hearsay := d.hearsay.Load()
+	confirmed := lane.confirmed.Load()
 	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		if q.Partition != 0 && q.Partition != lane.partition {
 			q.MinIndex = 0 // A new half begins with all that the old one ever had of its slots.
 		}
-		q.Partition, q.MinIndex = lane.partition, max(q.MinIndex, lane.index.Load())
+		q.Partition = lane.partition
+		q.MinIndex = max(q.MinIndex, lane.index.Load())
 	}
 	if q.Consistency == api.Consistency_CONSISTENCY_STALE && confirmed < hearsay {
 		q.Consistency = api.Consistency_CONSISTENCY_LINEARIZABLE

@@ -24,7 +24,8 @@ func TestALostReplyIsFetchedAgainAndNothingAppliesTwice(t *testing.T) {
 	for _, hangUp := range []bool{true, false} {
 		lost := 0
 		p := &tap{onAnswer: func(r *request, _ *api.Answer) bool {
-			if lost++; lost == 1 && hangUp {
+			lost++
+			if lost == 1 && hangUp {
 				r.hangUp()
 			}
 			return lost > 1
@@ -89,7 +90,8 @@ func TestTooOldAfterAnUnansweredCopyIsUnknownAndNotSentAnew(t *testing.T) {
 		c := connect(t, p, cluster.Addrs...)
 		p.locked(func() {
 			p.onCall = func(*request) *api.Error {
-				if calls++; calls == 1 {
+				calls++
+				if calls == 1 {
 					return nil
 				}
 				return &api.Error{Code: api.Code_CODE_TOO_OLD, OutcomeUnknown: true, TimeMs: time.Now().UnixMilli()}
@@ -199,7 +201,8 @@ func TestAWaitingCommandDoesNotHoldRepliesBackAndItsSessionIsReused(t *testing.T
 	sessions := map[string]bool{}
 	var last *api.RequestId
 	p := &tap{onCall: func(r *request) *api.Error {
-		if sessions[string(r.command.Id.Session)] = true; r.command.WaitMs > 0 {
+		sessions[string(r.command.Id.Session)] = true
+		if r.command.WaitMs > 0 {
 			parked <- struct{}{}
 		} else {
 			last = r.command.Id

@@ -90,7 +90,8 @@ func (s *seats) exit(name lineName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	row := s.rows[name]
-	if row.users--; row.users == 0 {
+	row.users--
+	if row.users == 0 {
 		delete(s.rows, name)
 	}
 }

@@ -19,7 +19,8 @@ func TestASeatThatIsNeverLeftRunsOutAndItsKeyIsForgotten(t *testing.T) {
 		if !other.IsFor("other") {
 			t.Error("the seats of one key kept out a loser on another")
 		}
-		if other.Leave(); d.TakeSeat(impatient, "test", "k") != nil {
+		other.Leave()
+		if d.TakeSeat(impatient, "test", "k") != nil {
 			t.Error("there was a seat too many")
 		}
 
@@ -31,7 +32,8 @@ func TestASeatThatIsNeverLeftRunsOutAndItsKeyIsForgotten(t *testing.T) {
 			}
 			seat.Leave()
 		}
-		if next.Leave(); len(d.seats.rows) != 0 {
+		next.Leave()
+		if len(d.seats.rows) != 0 {
 			t.Errorf("%d keys are remembered after everyone has left", len(d.seats.rows))
 		}
 	})

@@ -32,7 +32,8 @@ func (d *Driver) cut(s span) (parts []span) {
 	layout := d.Layout()
 	for s.slot < s.end {
 		end := min(layout.Owner(s.slot).SlotEnd, s.end)
-		parts, s.slot = append(parts, span{s.slot, end}), end
+		parts = append(parts, span{s.slot, end})
+		s.slot = end
 	}
 	return parts
 }

@@ -57,7 +57,8 @@ func TestPagesOfAScanAreFullSortedAndComplete(t *testing.T) {
 		var got []string
 		for scan, more := (&api.Scan{Prefix: "k/", Limit: uint32(limit)}), true; more; {
 			page := must(c.Scan(c.ctx, "", linearizable, scan))(t)
-			if more, scan.After = page.More, page.After; more && len(page.Keys) != limit || len(page.Keys) > limit {
+			more, scan.After = page.More, page.After
+			if more && len(page.Keys) != limit || len(page.Keys) > limit {
 				t.Fatalf("a page of %d has %d keys", limit, len(page.Keys))
 			}
 			for _, kv := range page.Keys {
@@ -96,7 +97,8 @@ func TestAScanAndAWatchGoOnThroughASplit(t *testing.T) {
 
 	var watched, polled []*api.Change
 	for change, err := range watch.Changes(watcher.ctx) {
-		if watched = append(watched, must(change, err)(t)); len(watched) == 2*keys {
+		watched = append(watched, must(change, err)(t))
+		if len(watched) == 2*keys {
 			break
 		}
 	}
@@ -112,7 +114,8 @@ func checkCounting(t *testing.T, changes []*api.Change, keys, top int) {
 	t.Helper()
 	counts := map[string]int{}
 	for _, change := range changes {
-		if counts[change.Key.Key]++; string(change.Key.Value) != strconv.Itoa(counts[change.Key.Key]) {
+		counts[change.Key.Key]++
+		if string(change.Key.Value) != strconv.Itoa(counts[change.Key.Key]) {
 			t.Fatalf("change %d of %s is %s", counts[change.Key.Key], change.Key.Key, change.Key.Value)
 		}
 	}

@@ -17,12 +17,14 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 	var moved int
 	p := &tap{onAnswer: func(r *request, a *api.Answer) bool {
 		var reply api.Reply
-		switch _ = reply.UnmarshalVT(a.Reply); {
+		_ = reply.UnmarshalVT(a.Reply)
+		switch {
 		case len(r.command.Effects) > 0:
 			event := &api.Event{Effects: []*api.EffectRecord{{Kind: "put", Name: "a"}}}
 			a.Reply = api.Encode(&api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{Event: event}}})
 		case reply.Error.GetCode() == api.Code_CODE_MOVED && r.query.Partition == 1:
-			if moved++; moved > 3 {
+			moved++
+			if moved > 3 {
 				a.Reply = api.Errorf(api.Code_CODE_INVALID, "the old half is named again and again").Encoded()
 			}
 		}

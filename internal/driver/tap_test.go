@@ -47,7 +47,8 @@ func (p *tap) dial(ctx context.Context, addr string) (*transport.Conn, error) {
 	go relay(p, far, hangUp, func(call *api.Call) {
 		r := &request{addr: addr, command: new(api.Command), query: new(api.Query), hangUp: hangUp, tell: tell}
 		_, _ = r.command.UnmarshalVT(call.Command), r.query.UnmarshalVT(call.Query)
-		if requests[call.Tag] = r; p.onCall != nil {
+		requests[call.Tag] = r
+		if p.onCall != nil {
 			if refusal := p.onCall(r); refusal != nil {
 				tell(&api.Answer{Tag: call.Tag, Reply: refusal.Encoded()})
 				return

@@ -54,7 +54,8 @@ func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConfl
 	b, inLine := d.lines.wait(ctx, name)
 	if b.key == nil {
 		q := name.get()
-		if q.Turn = api.Turn_TURN_IF_BUSY; afterConflict {
+		q.Turn = api.Turn_TURN_IF_BUSY
+		if afterConflict {
 			q.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
 		reply, err := d.Ask(ctx, q)
@@ -64,7 +65,8 @@ func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConfl
 			}
 			return reply.GetKey(), nil, err
 		}
-		if b = (baton{key: reply.GetKey(), number: reply.Turn, since: time.Now()}); inLine {
+		b = (baton{key: reply.GetKey(), number: reply.Turn, since: time.Now()})
+		if inLine {
 			b.sharers = d.lines.length(name)
 		}
 	}
@@ -88,7 +90,8 @@ func (t *Turn) ending() uint64 {
 // passAfter passes the turn once its command has a place on the connection.
 func (t *Turn) passAfter(cmd *api.Command) {
 	if !t.passed {
-		if t.key = cmd.Leaves(t.key); cmd.EndsTurn != 0 {
+		t.key = cmd.Leaves(t.key)
+		if cmd.EndsTurn != 0 {
 			t.baton = baton{}
 		}
 		t.Pass()

@@ -133,7 +133,8 @@ func (w *Watch) Changes(ctx context.Context) iter.Seq2[*api.Change, error] {
 				return
 			}
 			for _, change := range b.result.Changes {
-				if w.positions[b.span] = change.Key.Version; !yield(change, nil) {
+				w.positions[b.span] = change.Key.Version
+				if !yield(change, nil) {
 					return
 				}
 			}
@@ -194,7 +195,8 @@ func (w *Watch) catchUp(ctx context.Context) (changes []*api.Change, err error) 
 		return nil, batches[i].err
 	}
 	for _, b := range batches {
-		changes, w.positions[b.span] = append(changes, b.result.Changes...), b.result.Position
+		changes = append(changes, b.result.Changes...)
+		w.positions[b.span] = b.result.Position
 	}
 	return changes, nil
 }

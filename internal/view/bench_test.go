@@ -52,7 +52,8 @@ func (p *batcher) entry(effects []*api.Effect) [][]byte {
 	start := time.Now()
 	applied, err := p.Apply(p.at, p.term, data)
 	p.spent += time.Since(start)
-	if p.check(err); p.store.Dirty() > flushBytes {
+	p.check(err)
+	if p.store.Dirty() > flushBytes {
 		p.flush()
 	}
 	return applied.Commands

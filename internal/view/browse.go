@@ -30,7 +30,8 @@ func (d *Draft) Empty() bool { return d.page.Bytes() == 0 }
 // query, and the reply is a short page that may be sent instead.
 func (m *Machine) Browse(q *api.Query, draft *Draft, late func() bool) (*api.Reply, state.Topic, *Draft) {
 	tx := m.tx
-	if tx.Enter(q.Namespace); draft != nil {
+	tx.Enter(q.Namespace)
+	if draft != nil {
 		tx.Room = draft.page
 	}
 	tx.Room.Resume(late, inOneGo(q))

@@ -13,14 +13,16 @@ import (
 // browse answers a query that is always late, and counts its goes. It calls between after each but the last.
 func (p *partition) browse(op proto.Message, narrow bool, between func(*view.Draft)) (reply *api.Reply, goes int) {
 	q := query(op)
-	if q.Namespace, q.SlotEnd = api.DefaultNamespace, api.Slots; narrow {
+	q.Namespace, q.SlotEnd = api.DefaultNamespace, api.Slots
+	if narrow {
 		q.Slot = api.NameSlot(q.Namespace, "{a}")
 		q.SlotEnd = q.Slot + 1
 	}
 	q.Address()
 	for draft := (*view.Draft)(nil); ; between(draft) {
 		goes++
-		if reply, _, draft = p.Browse(q, draft, func() bool { return true }); draft == nil {
+		reply, _, draft = p.Browse(q, draft, func() bool { return true })
+		if draft == nil {
 			return reply, goes
 		}
 	}
@@ -37,7 +39,8 @@ func (p *partition) stock(n int) {
 		p.do(effect(&api.Release{Lease: p.do(effect(&api.Pop{Queue: "q"})).GetPop().Jobs[0].Lease}))
 		p.do(effect(&api.Push{Queue: name, DelayMs: int64(i%2) * 1e9}), effect(&api.Append{Stream: name, Records: [][]byte{nil}}))
 		p.do(effect(&api.SyncGroup{Group: name, Member: "m", AddStreams: []string{"s", fmt.Sprint(i % 3)}, LeaseMs: 1e9}))
-		if p.pass(int64(i % 2)); i == n/2 {
+		p.pass(int64(i % 2))
+		if i == n/2 {
 			p.flush()
 		}
 	}

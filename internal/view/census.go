@@ -36,7 +36,8 @@ type QueueCensus struct {
 func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 	tx, now := m.tx, max(at.Now, m.tx.Now)
 	subject, counts, next := tx.NextCounted(c.next)
-	switch tx.Enter(subject.Namespace); subject.Table {
+	tx.Enter(subject.Namespace)
+	switch subject.Table {
 	case workflow.Runs:
 		c.Workflows = append(c.Workflows, WorkflowCensus{subject, workflow.PopulationOf(counts)})
 	case queue.Jobs:

@@ -229,9 +229,11 @@ func executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Ef
 }
 
 func configure(tx *state.Tx, config *viewpb.Config) {
-	retention, recovered := tx.Settings().GetStreamRetentionMs(), tx.Config().Recovered
+	retention := tx.Settings().GetStreamRetentionMs()
+	recovered := tx.Config().Recovered
 	tx.Enter("")
-	if tx.Configure(config); tx.Settings().GetStreamRetentionMs() != retention {
+	tx.Configure(config)
+	if tx.Settings().GetStreamRetentionMs() != retention {
 		stream.DefaultChanged(tx, retention)
 	}
 	if tx.Config().Recovered != recovered {

@@ -23,7 +23,8 @@ func (r *run) oneIn(n int) bool { return r.below(n) == n-1 }
 func (r *run) below(n int) int {
 	var bits int
 	for range 8 {
-		if bits *= 2; rapid.Bool().Draw(r.t, "") {
+		bits *= 2
+		if rapid.Bool().Draw(r.t, "") {
 			bits++
 		}
 	}

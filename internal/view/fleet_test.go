@@ -139,7 +139,8 @@ func (f *fleet) settle() {
 
 func (f *fleet) add(queue, workflow, key string) *task {
 	w := &task{name: fmt.Sprint("task-", f.serial), queue: queue, workflow: workflow, key: key}
-	switch f.todo[w.name] = w; {
+	f.todo[w.name] = w
+	switch {
 	case queue == "":
 		f.must(f.parts[0], &api.Start{RunId: w.name, Workflow: workflow, Input: []byte(w.name), FairnessKey: key})
 	case workflow == "":
@@ -151,7 +152,8 @@ func (f *fleet) add(queue, workflow, key string) *task {
 			if push.Route == w.name {
 				push.RunId = w.name
 			}
-			if f.must(f.parts[0], push); push.RunId == "" {
+			f.must(f.parts[0], push)
+			if push.RunId == "" {
 				break
 			}
 		}
@@ -172,7 +174,8 @@ func (f *fleet) take(h *half, n uint32) (got []*task) {
 	claim := &api.Claim{Lease: f.worker[h], Limit: n, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "starts"}}}
 	for _, run := range f.must(h, claim).GetClaim().Runs {
 		w := f.todo[string(run.Input)]
-		if w.hold = run.Hold; !w.begun {
+		w.hold = run.Hold
+		if !w.begun {
 			w.begun, got = true, append(got, w)
 		}
 	}
@@ -183,7 +186,8 @@ func (f *fleet) take(h *half, n uint32) (got []*task) {
 		if w.workflow != "" {
 			scope = &api.LimitScope{Workflow: w.workflow}
 		}
-		if f.judge(scope, w); w.key != "" {
+		f.judge(scope, w)
+		if w.key != "" {
 			scope.Key = w.key
 			f.judge(scope, w)
 		}
@@ -232,7 +236,8 @@ func (f *fleet) judge(scope *api.LimitScope, w *task) {
 		if h.attempt == h.task.attempt && h.out(f.now) {
 			out++
 		}
-		if since++; h.version == f.version && b.Rate != 0 && float64(since) > float64(b.Burst)+b.Rate*float64(f.now-h.at)/1000 {
+		since++
+		if h.version == f.version && b.Rate != 0 && float64(since) > float64(b.Burst)+b.Rate*float64(f.now-h.at)/1000 {
 			f.Fatalf("%d were handed out within %d ms, under %v", since, f.now-h.at, b)
 		}
 	}
@@ -275,7 +280,8 @@ func (f *fleet) meddle(w *task) {
 	case n == 2:
 		control(api.Control_ACTION_CANCEL)
 	default:
-		if control(api.Control_ACTION_PAUSE); w.hold != nil {
+		control(api.Control_ACTION_PAUSE)
+		if w.hold != nil {
 			f.must(f.parts[0], &api.Yield{Hold: w.hold, Reason: &api.Yield_Waiting{}})
 			w.hold = nil
 		}

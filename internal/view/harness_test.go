@@ -117,7 +117,8 @@ func (p *partition) replay(entry logged) logged {
 func (p *partition) settle() (ticks int) {
 	for {
 		p.apply(new(viewpb.Entry))
-		if ticks++; min(p.NextDue()) > p.at.Now {
+		ticks++
+		if min(p.NextDue()) > p.at.Now {
 			return ticks
 		}
 	}

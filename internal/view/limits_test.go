@@ -61,7 +61,8 @@ func TestKeysTakeTurnsAtALimitWhicheverPartitionsHaveTheirWork(t *testing.T) {
 	f.settle()
 	late := f.add("q", "", "trickle")
 	for turns := 0; f.todo[late.name] != nil; turns++ {
-		if f.settle(); turns == 4 {
+		f.settle()
+		if turns == 4 {
 			t.Fatalf("%d jobs of the burst went first", turns)
 		}
 		for _, w := range slices.Concat(f.take(f.parts[0], 10), f.take(f.parts[1], 10)) {
@@ -85,7 +86,8 @@ func TestLiftingALimitOnEachKeyFreesMoreKeysAndJobsThanOneEntryHandles(t *testin
 	if n := ready(); n != keys {
 		t.Fatalf("%d jobs of %d keys are ready", n, keys)
 	}
-	if f.set(&api.Limit{Scope: scope}); ready() != keys*each+deep {
+	f.set(&api.Limit{Scope: scope})
+	if ready() != keys*each+deep {
 		t.Fatalf("without the limit, %d jobs are ready", ready())
 	}
 }
@@ -182,7 +184,8 @@ func TestAGateGrantsNothingUntilItHasTheLimitThatItIsAskedUnder(t *testing.T) {
 	if usages := f.usages(); len(usages) != 1 || usages[0].Active != 0 {
 		t.Fatalf("the gates are %v", usages)
 	}
-	if f.settle(); f.usages()[0].Active != 1 {
+	f.settle()
+	if f.usages()[0].Active != 1 {
 		t.Fatalf("with the limit, the gates are %v", f.usages())
 	}
 }

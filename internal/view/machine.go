@@ -91,7 +91,8 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	m.replyBytes = 0
 	tx.Begin(at, term)
 	tx.Claiming = entry.Claiming
-	if out.Split = entry.Split != nil; out.Split {
+	out.Split = entry.Split != nil
+	if out.Split {
 		tx.Cede(entry.Split)
 		out.Woken = tx.End()
 		return out, nil
@@ -175,7 +176,10 @@ func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
 		effects    [2]*api.Effect
 	}](tx)
 	cmd := &parts.Command
-	cmd.Id, cmd.Step, cmd.Conditions, cmd.Effects = &parts.id, &parts.step, parts.conditions[:0], parts.effects[:0]
+	cmd.Id = &parts.id
+	cmd.Step = &parts.step
+	cmd.Conditions = parts.conditions[:0]
+	cmd.Effects = parts.effects[:0]
 	cmd.Step.Hold, cmd.Step.Place = &parts.hold, &parts.place
 	err := cmd.UnmarshalVTUnsafe(data)
 	if parts.hold.RunId == "" { // Every step names its run.

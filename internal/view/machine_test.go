@@ -143,7 +143,8 @@ func (r *run) checkReply(cmd *api.Command, data []byte) {
 	r.doneBelow[string(cmd.Id.Session)] = max(r.doneBelow[string(cmd.Id.Session)], cmd.Id.DoneBelow)
 
 	var code api.Code
-	if r.model, code = r.model.command(cmd, reply); code != reply.Error.GetCode() {
+	r.model, code = r.model.command(cmd, reply)
+	if code != reply.Error.GetCode() {
 		r.t.Fatalf("the model says %v", code)
 	}
 	if current := reply.Error.GetCurrent(); current != nil {
@@ -242,7 +243,8 @@ func (r *run) checkWatch() {
 		if change.Key.Version <= last {
 			r.t.Fatalf("the versions do not rise in %v", changes)
 		}
-		if last = change.Key.Version; change.Deleted {
+		last = change.Key.Version
+		if change.Deleted {
 			change.Key.Version = 0
 		}
 		got.Changes = append(got.Changes, change)
@@ -359,7 +361,8 @@ func (r *run) replayElsewhere() {
 		if !sameOutcome(other.replay(r.log[i]), r.log[i]) {
 			r.t.Fatalf("entry %d gave something else the second time", i)
 		}
-		if i++; r.oneIn(20) {
+		i++
+		if r.oneIn(20) {
 			other.flush()
 			flushed = i
 		}

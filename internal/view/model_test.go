@@ -255,13 +255,15 @@ func (m *model) apply(e *api.Effect, result *api.Result) api.Code {
 			return api.Code_CODE_CONFLICT
 		}
 		_, exists := m.keys[kind.Delete.Key]
-		if m.expect(result, result.GetDelete().GetExisted() == exists); exists {
+		m.expect(result, result.GetDelete().GetExisted() == exists)
+		if exists {
 			m.remove(kind.Delete.Key)
 		}
 	case *api.Effect_Add:
 		add := kind.Add
 		n, numeric := m.number(add.Key)
-		if n += add.Delta; !numeric || !within(n, add.Min, add.Max) {
+		n += add.Delta
+		if !numeric || !within(n, add.Min, add.Max) {
 			return api.Code_CODE_OUT_OF_BOUNDS
 		}
 		m.expect(result, result.GetAdd().GetNumber() == n)
@@ -332,7 +334,8 @@ func (m *model) useLease(e *api.Effect) api.Code {
 			delay = *kind.Release.DelayMs
 		}
 		j.lastError = kind.Release.Error
-		if j.fail(m.after(delay)); j.dead {
+		j.fail(m.after(delay))
+		if j.dead {
 			m.unblock(push)
 		}
 	}

@@ -54,7 +54,8 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) string {
 		q := parse(t, d.Input, new(api.Query))
 		d.MaybeScanArgs(t, "ns", &q.Namespace)
 		reply, wait := s.ask(q)
-		if out = show(reply); wait != 0 && d.HasArg("park") {
+		out = show(reply)
+		if wait != 0 && d.HasArg("park") {
 			s.parked, s.waitsOn, out = q, wait, "parked\n"
 		}
 	case "pass":
@@ -62,7 +63,8 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) string {
 		d.MaybeScanArgs(t, "for", &both)
 		d.MaybeScanArgs(t, "jump", &jump)
 		s.pass(both.Milliseconds())
-		if s.at.Now += jump.Milliseconds(); !d.HasArg("silent") {
+		s.at.Now += jump.Milliseconds()
+		if !d.HasArg("silent") {
 			s.settle()
 		}
 	case "settings":
@@ -127,7 +129,8 @@ func (s *story) wake(entries []logged) string {
 		return ""
 	}
 	reply, wait := s.Query(s.parked)
-	if s.waitsOn = wait; wait != 0 {
+	s.waitsOn = wait
+	if wait != 0 {
 		return ""
 	}
 	s.parked = nil

@@ -34,7 +34,8 @@ func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 // Trim drops changes that are older than the watch window.
 func Trim(tx *state.Tx, key state.Key, at int64) int {
 	var log viewpb.ChangeLog
-	if tx.Load(key, &log); log.ScheduledMs != at {
+	tx.Load(key, &log)
+	if log.ScheduledMs != at {
 		return 1
 	}
 	log.ScheduledMs = 0
@@ -50,7 +51,8 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 			log.ScheduledMs = tx.Now
 			break
 		}
-		old, log.Trimmed = append(old, tx.Copy(change)), write.Version
+		old = append(old, tx.Copy(change))
+		log.Trimmed = write.Version
 	}
 	for _, change := range old {
 		tx.Delete(change)
@@ -80,7 +82,8 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
 	if !unchanged(tx, q) {
 		var log viewpb.ChangeLog
-		if tx.Load(logKey(tx), &log); *q.After < log.Trimmed {
+		tx.Load(logKey(tx), &log)
+		if *q.After < log.Trimmed {
 			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
 				"which begins at position %d: read the keys again, and watch from there", *q.After, tx.Settings().WatchWindowMs, log.Trimmed)
 			err.Offset = log.Trimmed
@@ -122,7 +125,8 @@ func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.Change
 		if !page.Visit(wanted, len(parts)+len(value)) {
 			break
 		}
-		if position = version; wanted {
+		position = version
+		if wanted {
 			var write viewpb.KeyWrite
 			state.Decode(bytes.Clone(value), &write)
 			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})

@@ -29,7 +29,8 @@ type entry struct {
 }
 
 func (e *entry) load(tx *state.Tx, name string) {
-	e.name, e.key = name, tx.Key(Values).Name(name).In(api.NameSlot(tx.Namespace, name))
+	e.name = name
+	e.key = tx.Key(Values).Name(name).In(api.NameSlot(tx.Namespace, name))
 	tx.Load(e.key, &e.row)
 }
 
@@ -47,7 +48,10 @@ func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
 
 func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.Doubt) (version uint64) {
 	write := state.Borrow[viewpb.KeyWrite](tx)
-	write.Version, write.TimeMs, write.ExpiresAtMs, write.Value = tx.Next(), tx.Now, expiresAt, value
+	write.Version = tx.Next()
+	write.TimeMs = tx.Now
+	write.ExpiresAtMs = expiresAt
+	write.Value = value
 	write.Doubt = doubt
 	data := tx.Encode(write)
 	if e.row.Version == 0 {
@@ -213,16 +217,19 @@ func (e *entry) refuse(code api.Code, format string, args ...any) *api.Error {
 
 // Scan lists the keys of some slots, in name order.
 func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
-	result, page := &api.ScanResult{After: scan.After}, tx.Page(scan.Limit)
+	result := &api.ScanResult{After: scan.After}
+	page := tx.Page(scan.Limit)
 	for key, value := range tx.Browse(tx.Key(Values).Named(scan.Prefix, scan.After)) {
 		var row viewpb.KeyWrite
 		state.Decode(value, &row)
 		parts := key.Parts()
-		name, wanted := parts.Name(), slots.Has(key.Slot()) && !expired(tx, &row)
+		name := parts.Name()
+		wanted := slots.Has(key.Slot()) && !expired(tx, &row)
 		if !page.Visit(wanted, len(name)+len(value)) {
 			break
 		}
-		if result.After = name; wanted {
+		result.After = name
+		if wanted {
 			row.Value = bytes.Clone(row.Value)
 			result.Keys = append(result.Keys, keyValue(name, &row))
 		}

@@ -11,14 +11,16 @@ import (
 // ListDead lists some slots' dead letters by number.
 func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
 	after, _, _ := api.ParseJobID(q.After)
-	result, page := &api.ListDeadResult{After: q.After}, tx.Page(q.Limit)
+	result := &api.ListDeadResult{After: q.After}
+	page := tx.Page(q.Limit)
 	for j := range deadAfter(tx, q.Queue, after) {
 		wanted := slots.Has(j.slot)
 		if !page.Visit(wanted, j.size()) {
 			result.More = true
 			return result
 		}
-		if result.After = api.JobID(j.number, j.Route); wanted {
+		result.After = api.JobID(j.number, j.Route)
+		if wanted {
 			result.Jobs = append(result.Jobs, j.public(tx))
 		}
 	}
@@ -69,7 +71,8 @@ func (j *job) revive(tx *state.Tx) {
 func deadAfter(tx *state.Tx, queue string, after uint64) iter.Seq[*job] {
 	return func(yield func(*job) bool) {
 		var counts viewpb.QueueCounts
-		if tx.Load(countsKey(tx, queue), &counts); counts.Dead == 0 || after >= tx.Last() {
+		tx.Load(countsKey(tx, queue), &counts)
+		if counts.Dead == 0 || after >= tx.Last() {
 			return
 		}
 		for key := range tx.Scan(deadKey(tx, queue, max(after+1, counts.DeadFrom)), deadKey(tx, queue, tx.Last()+1)) {

@@ -112,7 +112,8 @@ func (j *job) leave(tx *state.Tx) {
 }
 
 func (j *job) count(tx *state.Tx, delta int64) {
-	key, counts := countsKey(tx, j.Queue), state.Borrow[viewpb.QueueCounts](tx)
+	key := countsKey(tx, j.Queue)
+	counts := state.Borrow[viewpb.QueueCounts](tx)
 	existed := tx.Load(key, counts)
 	switch j.State {
 	case leased:
@@ -146,7 +147,8 @@ func (j *job) admit(tx *state.Tx) {
 		j.advance(tx)
 		return
 	}
-	key, number := j.orderKey(tx), binary.BigEndian.AppendUint64(nil, j.number)
+	key := j.orderKey(tx)
+	number := binary.BigEndian.AppendUint64(nil, j.number)
 	value, ok := tx.Get(key)
 	if !ok {
 		tx.Insert(key, number)
@@ -162,11 +164,13 @@ func (j *job) admit(tx *state.Tx) {
 
 // advance makes a job ready, now or when its delay is over.
 func (j *job) advance(tx *state.Tx) {
-	if j.DueMs = max(j.DueMs, tx.Proven(j.Doubt)); j.DueMs > tx.Now {
+	j.DueMs = max(j.DueMs, tx.Proven(j.Doubt))
+	if j.DueMs > tx.Now {
 		j.enter(tx, delayed)
 		return
 	}
-	if j.DueMs, j.Doubt = 0, nil; j.permitted(tx) {
+	j.DueMs, j.Doubt = 0, nil
+	if j.permitted(tx) {
 		j.enter(tx, isReady)
 	} else {
 		j.enter(tx, isHeld)

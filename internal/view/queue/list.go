@@ -7,12 +7,14 @@ import (
 
 // List lists the queues that have a job here.
 func List(tx *state.Tx, slots state.Slots, q *api.ListQueues) *api.ListQueuesResult {
-	result, page := &api.ListQueuesResult{After: q.After}, tx.Page(q.Limit)
+	result := &api.ListQueuesResult{After: q.After}
+	page := tx.Page(q.Limit)
 	for name := range tx.Counted(Jobs, q.Prefix, q.After) {
 		entry := &api.ListQueuesResult_Entry{Queue: name}
 		entry.Jobs, _ = Describe(tx, slots, &api.DescribeQueue{Queue: name})
 		entry.OldestPushedAtMs = OldestPush(tx, name)
-		result.Queues, result.After = append(result.Queues, entry), name
+		result.Queues = append(result.Queues, entry)
+		result.After = name
 	}
 	result.More, result.After = page.End(result.After)
 	return result

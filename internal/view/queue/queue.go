@@ -71,8 +71,10 @@ func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 	result := new(api.PopResult)
 	for j := range next(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
 		j.Attempts++
-		j.Token, j.LeaseEndMs = tx.Next(), leaseEnd(tx, pop.LeaseMs)
-		j.Secret, j.DueMs = secret(tx.Origin, j.Token), tx.FromSteady(j.LeaseEndMs)
+		j.Token = tx.Next()
+		j.LeaseEndMs = leaseEnd(tx, pop.LeaseMs)
+		j.Secret = secret(tx.Origin, j.Token)
+		j.DueMs = tx.FromSteady(j.LeaseEndMs)
 		j.enter(tx, leased)
 		j.save(tx)
 		result.Jobs = append(result.Jobs, j.public(tx))
@@ -275,13 +277,15 @@ func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.
 
 // Uncount takes a row that a split has given away out of the queue's counts, if it is in them.
 func Uncount(tx *state.Tx, row state.Key) {
-	if ready.Uncount(tx, lines, row); row.Table() != Jobs {
+	ready.Uncount(tx, lines, row)
+	if row.Table() != Jobs {
 		return
 	}
 	tx.Namespace = row.Namespace()
 	parts := row.Parts()
 	j := mustLoad(tx, parts.Uint(), row.Slot())
-	if tx.Count(Jobs, j.Queue, exists, 0); j.State != isReady {
+	tx.Count(Jobs, j.Queue, exists, 0)
+	if j.State != isReady {
 		j.count(tx, -1)
 	}
 }

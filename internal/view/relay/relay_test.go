@@ -21,7 +21,8 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		var onTheWay []*viewpb.RelayBatch
 		batch := func(skip, limit int) *viewpb.RelayBatch {
 			outbox, b := slices.Collect(relay.Unsent(sender, 0)), &viewpb.RelayBatch{SlotEnd: api.Slots}
-			if skip = min(skip, len(outbox)); skip > 0 {
+			skip = min(skip, len(outbox))
+			if skip > 0 {
 				b.After, b.AfterFrom = outbox[skip-1].Number, outbox[skip-1].From
 			}
 			b.Messages = outbox[skip:min(skip+limit, len(outbox))]

@@ -48,7 +48,8 @@ func (l *Ledger) Close(tx *state.Tx) {
 func (l *Ledger) open(tx *state.Tx, key state.Key) *viewpb.Session {
 	if !bytes.Equal(key, l.key) {
 		l.Close(tx)
-		l.key, l.session = append(l.key, key...), viewpb.Session{}
+		l.key = append(l.key, key...)
+		l.session = viewpb.Session{}
 		tx.Load(key, &l.session)
 	}
 	return &l.session
@@ -151,7 +152,8 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 	rows := 1
 	if session.KeepUntilMs <= tx.Now {
 		id := bytes.Clone(key.Parts())
-		if session.DoneBelow = free(tx, id, &session, maxNumber); session.DoneBelow == maxNumber {
+		session.DoneBelow = free(tx, id, &session, maxNumber)
+		if session.DoneBelow == maxNumber {
 			tx.Delete(key)
 			return rows
 		}

@@ -64,7 +64,8 @@ func TestNothingRunsTwice(t *testing.T) {
 			},
 			"pass": func(t *rapid.T) { pass(tx, spans.Draw(t, "ms"), rapid.IntRange(0, 1).Draw(t, "budget")) },
 		})
-		if pass(tx, 3*windowMs, 1000); rows(tx) != 0 {
+		pass(tx, 3*windowMs, 1000)
+		if rows(tx) != 0 {
 			t.Fatalf("%d rows are left", rows(tx))
 		}
 	})
@@ -100,7 +101,8 @@ func TestManyRepliesAreDeletedInSteps(t *testing.T) {
 	if afterCommand >= replies || afterCommand < replies/2 {
 		t.Errorf("one command left %d rows of %d", afterCommand, replies)
 	}
-	if pass(tx, windowMs+1, 1); rows(tx) == 0 || rows(tx) >= afterCommand {
+	pass(tx, windowMs+1, 1)
+	if rows(tx) == 0 || rows(tx) >= afterCommand {
 		t.Errorf("one step of expiry left %d rows of %d", rows(tx), afterCommand)
 	}
 	for range 10 {

@@ -66,7 +66,8 @@ func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 			}
 			tx.Enter(row.Namespace())
 			tx.Delete(key)
-			if budget--; !tx.foreign(row) {
+			budget--
+			if !tx.foreign(row) {
 				budget -= max(handle(tx, row, at)-1, 0)
 			}
 		}

@@ -81,7 +81,8 @@ func (c *census) sumOf(subject Subject) *sum {
 		if c.index == nil {
 			c.index = map[Subject]int{}
 		}
-		i, c.sums = len(c.sums), append(c.sums, sum{Subject: subject})
+		i = len(c.sums)
+		c.sums = append(c.sums, sum{Subject: subject})
 		c.index[subject] = i
 	}
 	return &c.sums[i]
@@ -91,7 +92,8 @@ func (tx *Tx) addCounts(s sum) {
 	tx.Enter(s.Namespace)
 	key := tx.Key(Census).Uint(uint64(s.Table)).Name(s.Name).In(WholePartition)
 	old, existed := tx.Get(key)
-	counts, value := decodeCounts(old), tx.Scratch(len(s.Counts)*binary.MaxVarintLen64)
+	counts := decodeCounts(old)
+	value := tx.Scratch(len(s.Counts) * binary.MaxVarintLen64)
 	for i := range counts {
 		counts[i] += s.Counts[i]
 		value = binary.AppendVarint(value, counts[i])
@@ -127,7 +129,8 @@ func (tx *Tx) Counted(table Table, prefix, after string) iter.Seq2[string, Count
 				name, counts = parts.Name(), decodeCounts(value)
 				break
 			}
-			if after = name; name == "" || !tx.Room.Visit(true, len(name)) || !yield(name, counts) {
+			after = name
+			if name == "" || !tx.Room.Visit(true, len(name)) || !yield(name, counts) {
 				return
 			}
 		}
@@ -146,7 +149,8 @@ func (tx *Tx) NextCounted(from Key) (subject Subject, counts Counts, next Key) {
 	reached := tx.store.ScanSome(from, Key{byte(Census + 1)}, unseenRows, func(key, value []byte) bool {
 		parts := Key(key).Parts()
 		subject = Subject{Table: Table(parts.Uint()), Namespace: Key(key).Namespace(), Name: parts.Name()}
-		counts, next = decodeCounts(value), Key(key).End()
+		counts = decodeCounts(value)
+		next = Key(key).End()
 		return false
 	})
 	if reached != nil {

@@ -81,7 +81,8 @@ func (p *Page) Bytes() int { return p.bytes }
 
 // Visit accounts for a row that a scan has come to. False means that the answer ends before it.
 func (p *Page) Visit(wanted bool, size int) bool {
-	switch p.visits++; {
+	p.visits++
+	switch {
 	case p.visits > leastVisits && !p.whole && p.pause():
 	case wanted:
 		p.full = !p.Fits(size)
@@ -106,7 +107,8 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 		}
 		visit := func(key, value []byte) bool { return yield(key, value) }
 		for {
-			if next = tx.store.ScanSome(next, to, unseenRows, visit); next == nil {
+			next = tx.store.ScanSome(next, to, unseenRows, visit)
+			if next == nil {
 				return
 			}
 			if !p.whole && p.pause() {
@@ -122,7 +124,8 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 func (tx *Tx) Glance(table Table, limit int, visit func(key Key, value []byte)) (all bool) {
 	from := tx.Key(table)
 	return tx.store.SortSome(from, unseenRows) && tx.store.ScanSome(from, from.End(), unseenRows, func(key, value []byte) bool {
-		if limit--; limit >= 0 {
+		limit--
+		if limit >= 0 {
 			visit(key, value)
 		}
 		return limit >= 0
@@ -133,7 +136,8 @@ func (tx *Tx) Glance(table Table, limit int, visit func(key Key, value []byte)) 
 func (k Key) Named(prefix, after string) (from, to Key) {
 	k = slices.Clip(k)
 	from = k.Prefix(prefix)
-	if to = from.End(); after >= prefix {
+	to = from.End()
+	if after >= prefix {
 		from = k.Name(after).End()
 	}
 	return from, to

@@ -32,15 +32,21 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 	if next.LayoutVersion == 0 {
 		next = config
 	} else if ceded := next.Ceded; ceded != nil && ceded.Partition == config.Partition {
-		next.Partition, next.Slot, next.SlotEnd, next.Ceded = ceded.Partition, ceded.Slot, ceded.SlotEnd, nil
+		next.Partition = ceded.Partition
+		next.Slot = ceded.Slot
+		next.SlotEnd = ceded.SlotEnd
+		next.Ceded = nil
 	}
 	if config.ClusterId != next.ClusterId {
 		// The old cluster went on after its backup, and others may hold the versions and fencing tokens
 		// that it gave out. No partition gives one in every microsecond, so these are above them all.
-		next.ClusterId, tx.head.Counter = config.ClusterId, max(tx.head.Counter, uint64(tx.Now)*1000)
+		next.ClusterId = config.ClusterId
+		tx.head.Counter = max(tx.head.Counter, uint64(tx.Now)*1000)
 	}
 	if config.LayoutVersion > next.LayoutVersion {
-		next.LayoutVersion, next.Settings, next.Recovered = config.LayoutVersion, config.Settings, config.Recovered
+		next.LayoutVersion = config.LayoutVersion
+		next.Settings = config.Settings
+		next.Recovered = config.Recovered
 	}
 	tx.saveConfig(next)
 }
@@ -83,7 +89,9 @@ func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 	if !tx.Sweeping() {
 		return
 	}
-	from, to, next := Key(tx.head.SweepFrom), Key{byte(endOfViews)}, Key{byte(Meta)}
+	from := Key(tx.head.SweepFrom)
+	to := Key{byte(endOfViews)}
+	next := Key{byte(Meta)}
 	if from.Table() < firstSwept {
 		to, next = Key{byte(firstSwept)}, nil
 	}
@@ -94,7 +102,9 @@ func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 			next = bytes.Clone(key)
 			break
 		}
-		if rows, size = rows+1, size+len(value); tx.foreign(key) {
+		rows = rows + 1
+		size = size + len(value)
+		if tx.foreign(key) {
 			doomed = append(doomed, bytes.Clone(key))
 		}
 	}

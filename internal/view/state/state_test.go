@@ -75,7 +75,8 @@ func TestAgenda(t *testing.T) {
 		tx.RunDue(state.Deadlines, budget, func(tx *state.Tx, row state.Key, at int64) int {
 			parts := row.Parts()
 			name := parts.Name()
-			if got = append(got, fmt.Sprint(name, "@", at-start)); name == "endless" {
+			got = append(got, fmt.Sprint(name, "@", at-start))
+			if name == "endless" {
 				tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 			}
 			return 1

@@ -174,7 +174,9 @@ func (tx *Tx) Lost(number uint64) bool {
 
 // Atomically keeps fn's writes only if it succeeds.
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
-	savepoint, moves, tally := tx.store.Savepoint(), len(tx.census.moves), tx.Tally
+	savepoint := tx.store.Savepoint()
+	moves := len(tx.census.moves)
+	tally := tx.Tally
 	err := fn()
 	if err != nil {
 		tx.store.RollBack(savepoint)

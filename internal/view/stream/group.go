@@ -28,7 +28,8 @@ func loadGroup(tx *state.Tx, name string) *group {
 
 // SyncGroup saves a member's progress, renews its lease and tells it what to read.
 func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Error) {
-	g, result := loadGroup(tx, sync.Group), new(api.SyncGroupResult)
+	g := loadGroup(tx, sync.Group)
+	result := new(api.SyncGroupResult)
 	g.add(sync.AddStreams)
 	holding := make(map[*viewpb.Group_Stream]bool)
 	for _, position := range sync.Holding {
@@ -59,7 +60,8 @@ func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Er
 
 // DescribeGroup lists a group's live members, and its streams with their positions.
 func DescribeGroup(tx *state.Tx, q *api.DescribeGroup) *api.GroupInfo {
-	g, info := loadGroup(tx, q.Group), &api.GroupInfo{Group: q.Group}
+	g := loadGroup(tx, q.Group)
+	info := &api.GroupInfo{Group: q.Group}
 	for _, m := range g.Members {
 		info.Members = append(info.Members, m.Name)
 	}
@@ -135,7 +137,8 @@ func (g *group) excess(member string) int {
 	for _, s := range g.Streams {
 		owned[s.Owner]++
 	}
-	share, rank := len(g.Streams)/len(g.Members), 0
+	share := len(g.Streams) / len(g.Members)
+	rank := 0
 	for _, m := range g.Members {
 		if owned[m.Name] > share && (owned[member] <= share || m.Name < member) {
 			rank++
@@ -152,7 +155,8 @@ func (g *group) checkLimits(name string) *api.Error {
 	const framing = 32
 	size, longest := 0, 0
 	for _, m := range g.Members {
-		size, longest = size+len(m.Name)+framing, max(longest, len(m.Name))
+		size = size + len(m.Name) + framing
+		longest = max(longest, len(m.Name))
 	}
 	for _, s := range g.Streams {
 		size += len(s.Name) + longest + framing

@@ -9,14 +9,17 @@ import (
 
 // List describes some slots' streams, by name.
 func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsResult {
-	result, page := &api.ListStreamsResult{After: q.After}, tx.Page(q.Limit)
+	result := &api.ListStreamsResult{After: q.After}
+	page := tx.Page(q.Limit)
 	for key := range tx.Browse(tx.Key(Heads).Named(q.Prefix, q.After)) {
 		parts := key.Parts()
-		name, wanted := parts.Name(), slots.Has(key.Slot())
+		name := parts.Name()
+		wanted := slots.Has(key.Slot())
 		if !page.Visit(wanted, len(name)) {
 			break
 		}
-		if result.After = name; wanted {
+		result.After = name
+		if wanted {
 			result.Streams = append(result.Streams, Describe(tx, &api.DescribeStream{Stream: name}))
 		}
 	}
@@ -26,7 +29,8 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsR
 
 // ListGroups describes some slots' consumer groups, by name.
 func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGroupsResult {
-	result, page := &api.ListGroupsResult{After: q.After}, tx.Page(q.Limit)
+	result := &api.ListGroupsResult{After: q.After}
+	page := tx.Page(q.Limit)
 	for key := range tx.Browse(tx.Key(groups).Named(q.Prefix, q.After)) {
 		parts := key.Parts()
 		info := DescribeGroup(tx, &api.DescribeGroup{Group: parts.Name()})
@@ -37,7 +41,8 @@ func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGro
 		if !page.Visit(wanted, info.SizeVT()) {
 			break
 		}
-		if result.After = info.Group; wanted {
+		result.After = info.Group
+		if wanted {
 			result.Groups = append(result.Groups, info)
 		}
 	}

@@ -114,14 +114,16 @@ func DefaultChanged(tx *state.Tx, earlierMs int64) {
 		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.Now-earlierMs)
 	}
 	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Now)
-	defaults.SweepFrom, defaults.ScheduledMs = state.Key{byte(Heads)}, tx.Now
+	defaults.SweepFrom = state.Key{byte(Heads)}
+	defaults.ScheduledMs = tx.Now
 	tx.Save(defaultsKey, &defaults)
 }
 
 // Sweep brings the next streams under a new default, so that those which nobody writes are trimmed too.
 func Sweep(tx *state.Tx, at int64) int {
 	var defaults viewpb.StreamDefaults
-	if tx.Load(defaultsKey, &defaults); defaults.ScheduledMs != at {
+	tx.Load(defaultsKey, &defaults)
+	if defaults.ScheduledMs != at {
 		return 1
 	}
 	var heads []state.Key
