@@ -122,7 +122,7 @@ func TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin(t *testing.T) {
 			if n, err := counter.Get(client.With(ctx), ""); n != crowd || err != nil {
 				t.Errorf("the count is %d (%v), want %d", n, err, crowd)
 			}
-			// Each has a first attempt and a last, and its win undoes the attempt in the other seat. The
+			// Each has a first attempt and a last, and its win undoes the attempt with the other retry right. The
 			// rest is for steps that a slow machine puts off.
 			t.Logf("%d attempts", attempts.Load())
 			if n := attempts.Load(); n > 5*crowd {

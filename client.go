@@ -113,8 +113,8 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 // Close ends the connection. Calls that are under way fail.
 func (c *Client) Close() error { return c.driver.Close() }
 
-// sign says whose a command is.
-func (c *Client) sign(ctx context.Context, cmd *api.Command) {
+// fillSender says whose a command is.
+func (c *Client) fillSender(ctx context.Context, cmd *api.Command) {
 	cmd.Namespace = c.namespace
 	if c.tracer != nil {
 		cmd.Trace = worker.TraceOf(ctx)
@@ -123,7 +123,7 @@ func (c *Client) sign(ctx context.Context, cmd *api.Command) {
 
 // do applies a command in the Client's namespace.
 func (c *Client) do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
-	c.sign(ctx, cmd)
+	c.fillSender(ctx, cmd)
 	reply, err := c.driver.Do(ctx, cmd)
 	return reply, publicError(err)
 }

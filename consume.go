@@ -47,7 +47,7 @@ func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, h
 	opts.Concurrency = cmp.Or(opts.Concurrency, defaultConcurrency)
 	opts.Lease = cmp.Or(opts.Lease, api.DefaultJobLease)
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
-	k := &consumer[T]{queue: q, client: c, opts: opts, handle: handle, busy: make(chan struct{}, opts.Concurrency)}
+	k := &consumer[T]{queue: q, client: c, opts: opts, handle: handle, places: make(chan struct{}, opts.Concurrency)}
 
 	popping, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -66,7 +66,7 @@ type consumer[T any] struct {
 	client  *Client
 	opts    ConsumeOptions
 	handle  func(context.Context, Job[T]) error
-	busy    chan struct{} // holds one token for each job that is being popped or handled
+	places  chan struct{} // holds one token for each job that is being popped or handled
 	running sync.WaitGroup
 }
 
@@ -80,12 +80,12 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 		asked := time.Now()
 		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
 		for range places - len(jobs) {
-			<-k.busy
+			<-k.places
 		}
 		for _, job := range jobs {
 			k.running.Go(func() {
 				k.work(handling, job, asked)
-				<-k.busy
+				<-k.places
 			})
 		}
 		// An outage that outlasts the retry window is no reason to stop.
@@ -97,13 +97,13 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 
 func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	select {
-	case k.busy <- struct{}{}:
+	case k.places <- struct{}{}:
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
 	for places = 1; places < jobsPerPop; places++ {
 		select {
-		case k.busy <- struct{}{}:
+		case k.places <- struct{}{}:
 		default:
 			return places, nil
 		}

@@ -55,7 +55,7 @@ func (st Streams[T]) Consume(ctx context.Context, c *Client, group string, opts 
 	}
 	for {
 		m := &member[T]{streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle, readers: map[string]*reader{}}
-		if err := m.live(ctx); !errors.Is(err, errLapsed) {
+		if err := m.serve(ctx); !errors.Is(err, errLapsed) {
 			return err
 		}
 	}
@@ -83,7 +83,7 @@ type reader struct {
 	stopped atomic.Bool
 }
 
-func (m *member[T]) live(ctx context.Context) error {
+func (m *member[T]) serve(ctx context.Context) error {
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	join := new(api.SyncGroup)

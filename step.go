@@ -48,7 +48,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 	var tx *Tx
 	defer func() {
 		if tx != nil {
-			tx.seat.Leave()
+			tx.retryRight.Release()
 		}
 	}()
 	event := run.branch.Commit(name, policyOf(options), func(ctx context.Context, slot uint32) worker.Attempt {
@@ -73,7 +73,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {
 		if tx != nil {
-			tx.lost(ctx, conflict)
+			tx.awaitRerun(ctx, conflict)
 		}
 	})
 	return outcomeOf[T](run, event)

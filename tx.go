@@ -48,20 +48,20 @@ type Tx struct {
 	needsVersions bool
 	losses        int
 	pause         driver.Backoff
-	seat          *driver.Seat
+	retryRight    *driver.RetryRight
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
 // again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
 func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	tx := newTx(ctx, c, false)
-	defer func() { tx.seat.Leave() }()
+	defer func() { tx.retryRight.Release() }()
 	for {
 		cmd, failure := tx.run(fn)
 		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
 			return failure
 		}
-		c.sign(ctx, cmd)
+		c.fillSender(ctx, cmd)
 		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
 		if err == nil {
 			tx.committed.Results = reply.Results
@@ -71,7 +71,7 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 		if refusal.GetCode() != api.Code_CODE_CONFLICT {
 			return publicError(err)
 		}
-		tx.lost(ctx, refusal)
+		tx.awaitRerun(ctx, refusal)
 	}
 }
 
@@ -136,13 +136,13 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	return &api.Command{Conditions: tx.conditions, Effects: tx.effects}, failure
 }
 
-// lost returns when it is time for another run, or ctx has ended. Every conflict calls for one, since
+// awaitRerun returns when it is time for another run, or ctx has ended. Every conflict calls for one, since
 // a Tx has no conditions but its reads.
-func (tx *Tx) lost(ctx context.Context, conflict *api.Error) {
+func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	tx.contended = conflict.Current.GetKey()
-	if c := tx.hints.client; tx.needsVersions && tx.contended != "" && !tx.seat.IsFor(tx.contended) {
-		tx.seat.Leave()
-		tx.seat = c.driver.TakeSeat(ctx, c.namespace, tx.contended)
+	if c := tx.hints.client; tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
+		tx.retryRight.Release()
+		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, tx.contended)
 	}
 	tx.losses++
 	if tx.losses > eagerReruns {
@@ -266,16 +266,16 @@ func (tx *Tx) apply(effect *api.Effect, err error) receipt {
 	if err := tx.fail(err); err != nil {
 		return receipt{err: err}
 	}
-	if err := tx.judge(effect); err != nil {
+	if err := tx.checkEffect(effect); err != nil {
 		return receipt{err: err}
 	}
 	tx.effects = append(tx.effects, effect)
 	return receipt{reply: tx.committed, effect: len(tx.effects) - 1}
 }
 
-// judge settles an effect's own condition by reading, and takes it off. The function then hears of
+// checkEffect settles an effect's own condition by reading, and takes it off. The function then hears of
 // a failed swap at once, and may go on without it.
-func (tx *Tx) judge(effect *api.Effect) (err error) {
+func (tx *Tx) checkEffect(effect *api.Effect) (err error) {
 	switch e := effect.Kind.(type) {
 	case *api.Effect_Put:
 		err = tx.expectKey(e.Put.Key, e.Put.IfVersion, e.Put.IfValue)

@@ -288,7 +288,7 @@ swap on its way has no version to give. So they were on [plain retry](busy-keys.
 loser tried again within 250 ms. That was 28 attempts for each win, on nodes that had no time to spare.
 
 **Fix.** A client has two seats for each key. A loser that needs versions tries again only while it has one, and the others wait in order
-(`driver/seat.go`). A seat runs out after 5 s, and a step that has waited as long is put off, so that it leaves the worker's memory.
+(`driver/retry_right.go`, where a seat is now a `RetryRight`). A seat runs out after 5 s, and a step that has waited as long is put off, so that it leaves the worker's memory.
 
 | the same command | steps of `rounds` | their attempts | a put's median in each 10 s, ms | last step, after the last fault |
 |---|---|---|---|---|

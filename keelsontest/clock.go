@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// lookEvery is how often a busy node is asked whether it has come to rest.
-	lookEvery = 200 * time.Microsecond
-	// hopeless is the number of failed attempts at which a test stops skipping to the next.
-	hopeless = 1000
-	// standstill is how long, in real time, a wait for a run lasts while nothing in the node can move.
+	// readEvery is how often a busy node is asked whether it has come to rest.
+	readEvery = 200 * time.Microsecond
+	// maxAttempts is the number of failed attempts at which a test stops skipping to the next.
+	maxAttempts = 1000
+	// maxStandstill is how long, in real time, a wait for a run lasts while nothing in the node can move.
 	// Until then, another goroutine of the test may be about to send a signal.
-	standstill = 10 * time.Second
+	maxStandstill = 10 * time.Second
 	// A node does not tell when a delayed job is due. So while a workflow's queue has one, the clock
 	// skips by a second, or by this fraction of what it has skipped so far.
 	strideFraction = 100
@@ -45,8 +45,8 @@ func (c *clock) skipTo(t time.Time) {
 	c.skipped = max(c.skipped, time.Until(t)+time.Millisecond)
 }
 
-// scene is all that decides whether the clock may skip, and how far.
-type scene struct {
+// reading is all that decides whether the clock may skip, and how far.
+type reading struct {
 	runs      []keelson.RunInfo
 	schedules []keelson.ScheduleInfo
 	delayed   uint64
@@ -62,12 +62,12 @@ type scene struct {
 func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 	e.startWorker()
 	began, moved := e.Now(), time.Now()
-	for last := (scene{busy: true}); ; {
+	for last := (reading{busy: true}); ; {
 		now := e.Now()
-		seen, err := e.look(ctx)
+		seen, err := e.read(ctx)
 		if err != nil {
 			if e, ok := errors.AsType[*keelson.Error](err); ok && runID != "" && !last.busy {
-				e.Message = "it " + last.holdUp(runID) + ": " + e.Message
+				e.Message = "it " + last.whyNotEnded(runID) + ": " + e.Message
 			}
 			return err
 		}
@@ -85,10 +85,10 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 			moved = time.Now()
 		}
 		switch {
-		case time.Since(moved) > standstill:
-			return fmt.Errorf("keelsontest: nothing has moved for %v, and no timer is set: run %q %s", standstill, runID, seen.holdUp(runID))
+		case time.Since(moved) > maxStandstill:
+			return fmt.Errorf("keelsontest: nothing has moved for %v, and no timer is set: run %q %s", maxStandstill, runID, seen.whyNotEnded(runID))
 		case !atRest || next.IsZero() || !timer.IsZero() && !timer.After(now):
-			time.Sleep(lookEvery)
+			time.Sleep(readEvery)
 		case !next.After(now):
 			return nil
 		default:
@@ -98,7 +98,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 	}
 }
 
-func (e *Env) look(ctx context.Context) (s scene, err error) {
+func (e *Env) read(ctx context.Context) (s reading, err error) {
 	e.mu.Lock()
 	queues := maps.Clone(e.queues)
 	e.mu.Unlock()
@@ -143,7 +143,7 @@ func (e *Env) look(ctx context.Context) (s scene, err error) {
 
 // stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
 // run's end a moment later, so one that counts more runs than there are has not.
-func (e *Env) stoppedByLimits(ctx context.Context, s *scene, queues map[string]string) (stopped uint64, err error) {
+func (e *Env) stoppedByLimits(ctx context.Context, s *reading, queues map[string]string) (stopped uint64, err error) {
 	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
 		if err != nil {
 			return 0, err
@@ -164,15 +164,15 @@ func (e *Env) stoppedByLimits(ctx context.Context, s *scene, queues map[string]s
 	return stopped, nil
 }
 
-func (s scene) find(runID string) *keelson.RunInfo {
+func (s reading) find(runID string) *keelson.RunInfo {
 	if i := slices.IndexFunc(s.runs, func(run keelson.RunInfo) bool { return run.ID == runID }); i >= 0 {
 		return &s.runs[i]
 	}
 	return nil
 }
 
-// holdUp says why a run has not ended.
-func (s scene) holdUp(runID string) string {
+// whyNotEnded says why a run has not ended.
+func (s reading) whyNotEnded(runID string) string {
 	switch run := s.find(runID); {
 	case run == nil:
 		return "has not started"
@@ -190,13 +190,13 @@ func (s scene) holdUp(runID string) string {
 }
 
 // stuck tells of a run that only other code could move on.
-func (s scene) stuck() error {
+func (s reading) stuck() error {
 	for _, run := range s.runs {
 		if errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch) {
 			return fmt.Errorf("keelsontest: run %q is stuck: %w", run.ID, run.Err)
 		}
 		for _, step := range run.OpenSteps {
-			if step.Attempts >= hopeless {
+			if step.Attempts >= maxAttempts {
 				return fmt.Errorf("keelsontest: step %q of run %q has failed %d times: %s", step.Name, run.ID, step.Attempts, step.LastError)
 			}
 		}
@@ -205,7 +205,7 @@ func (s scene) stuck() error {
 }
 
 // nextTimer is zero if there is none. stride stands in for the time of a delayed job.
-func (s scene) nextTimer(stride time.Time) (next time.Time) {
+func (s reading) nextTimer(stride time.Time) (next time.Time) {
 	if s.delayed > 0 {
 		next = stride
 	}

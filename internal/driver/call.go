@@ -26,14 +26,14 @@ type call struct {
 	body     []byte
 	wait     time.Duration
 	patience time.Duration
-	// doubt is set once any copy of a command may have been applied without our hearing of it.
-	doubt bool
-	// bounded is set if its caller has a deadline, and may then need to hear that it was not applied.
-	bounded bool
-	// orphan, if set, is given the reply to an attempt whose caller has gone.
-	orphan func(*api.Reply)
-	// sent, if set, is called whenever the call has its place on a connection.
-	sent func()
+	// maybeApplied is set once any copy of a command may have been applied without our hearing of it.
+	maybeApplied bool
+	// hasDeadline is set if its caller has a deadline, and may then need to hear that it was not applied.
+	hasDeadline bool
+	// onLateReply, if set, is given the reply to an attempt whose caller has gone.
+	onLateReply func(*api.Reply)
+	// onSent, if set, is called whenever the call has its place on a connection.
+	onSent func()
 
 	// Of the current attempt.
 	link       *link
@@ -61,7 +61,7 @@ func (d *Driver) newCall(slot, waitMs uint32) *call {
 }
 
 func (d *Driver) recycle(c *call) {
-	if cap(c.body) <= maxPooledBytes && c.orphan == nil { // or its attempt may still be pending
+	if cap(c.body) <= maxPooledBytes && c.onLateReply == nil { // or its attempt may still be pending
 		*c = call{body: c.body, ended: c.ended}
 		d.calls.Put(c)
 	}
@@ -78,15 +78,15 @@ func (c *call) encode(m transport.Message) []byte {
 func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, error) {
 	var pause Backoff
 	var last *api.Error
-	_, c.bounded = ctx.Deadline()
+	_, c.hasDeadline = ctx.Deadline()
 	for {
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
 		if err != nil {
-			if barred := d.barred.Load(); barred != nil {
-				err = fmt.Errorf("%w, without a connection: %s", err, barred.Message)
+			if refusal := d.dialRefusal.Load(); refusal != nil {
+				err = fmt.Errorf("%w, without a connection: %s", err, refusal.Message)
 			}
-			return nil, giveUp(withCause(ctx, err), last, c.doubt)
+			return nil, giveUp(withCause(ctx, err), last, c.maybeApplied)
 		}
 		if reply == nil {
 			continue
@@ -100,19 +100,21 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 			return nil, refusal
 		}
 		last = refusal
-		c.doubt = c.doubt || refusal.OutcomeUnknown && c.wire.Command != nil
+		if refusal.OutcomeUnknown && c.wire.Command != nil {
+			c.maybeApplied = true
+		}
 		took := time.Since(began)
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
-		if c.wire.Command != nil && !c.doubt && c.wait == 0 {
-			d.sitOut(ctx, took*4/3)
+		if c.wire.Command != nil && !c.maybeApplied && c.wait == 0 {
+			d.awaitNearDeadline(ctx, took*4/3)
 		}
 	}
 }
 
-// sitOut waits for ctx's deadline if that is nearer than an attempt takes to be refused. A node
+// awaitNearDeadline waits for ctx's deadline if that is nearer than an attempt takes to be refused. A node
 // holds a command while it looks for a leader, so one more attempt would probably be cut off, and
 // turn "not applied" into "outcome unknown".
-func (d *Driver) sitOut(ctx context.Context, attempt time.Duration) {
+func (d *Driver) awaitNearDeadline(ctx context.Context, attempt time.Duration) {
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < attempt {
 		select {
 		case <-ctx.Done():
@@ -126,64 +128,51 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if err := d.send(ctx, lane, c); err != nil {
 		return nil, err
 	}
-	if c.sent != nil {
-		c.sent()
+	if c.onSent != nil {
+		c.onSent()
 	}
-	var a answer
 	select {
-	case a = <-c.ended:
+	case a := <-c.ended:
+		return d.replyOf(lane, c, a), nil
 	case <-ctx.Done():
-		c.doubt = c.wire.Command != nil
+		c.maybeApplied = c.wire.Command != nil
 		d.abandon(lane, c)
 		return nil, ctx.Err()
 	}
+}
+
+// replyOf decodes an answer, and notes what it tells of the call and the cluster. It gives nil if the attempt was lost.
+func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	reply := new(api.Reply)
 	lost := !a.heard || reply.UnmarshalVT(a.reply) != nil
 	if lost || a.resent {
-		c.doubt = c.wire.Command != nil
-	}
-	// A refusal that does not come from the log knows nothing of earlier copies.
-	if reply.Error != nil && a.index == 0 && c.doubt {
-		reply.Error.OutcomeUnknown = true
+		c.maybeApplied = c.wire.Command != nil
 	}
 	if lost {
 		if c.link == d.link.Load() {
 			c.patience = min(2*c.patience, maxPatience)
 		}
-		d.note(c.link, lane, false)
-		return nil, nil
+		d.noteOutcome(c.link, lane, false)
+		return nil
+	}
+	// A refusal that does not come from the log knows nothing of earlier copies.
+	if reply.Error != nil && a.index == 0 && c.maybeApplied {
+		reply.Error.OutcomeUnknown = true
 	}
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
-		raise(&answerer.index, a.index)
+		raiseTo(&answerer.index, a.index)
 	}
 	if len(reply.GetStep().GetEvent().GetEffects()) > 0 {
-		d.hearsay.Add(1)
+		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
 	// So neither proves anything.
 	if code := reply.Error.GetCode(); code == api.Code_CODE_UNAVAILABLE {
-		d.note(c.link, lane, false)
+		d.noteOutcome(c.link, lane, false)
 	} else if code != api.Code_CODE_OVERLOADED && !c.wire.Stale {
-		d.note(c.link, lane, true)
+		d.noteOutcome(c.link, lane, true)
 	}
-	return reply, nil
-}
-
-// note keeps the current link's record.
-func (d *Driver) note(on *link, lane *lane, worked bool) {
-	if on != d.link.Load() {
-		return
-	}
-	if worked {
-		d.trouble.end()
-		lane.trouble.end()
-		if lane.worksOn.Load() != on && lane.worksOn.Swap(on) != on {
-			lane.abort(func(c *call) bool { return c.link != d.link.Load() })
-		}
-	} else {
-		d.trouble.begin()
-		lane.trouble.begin()
-	}
+	return reply
 }
 
 // send begins an attempt, waiting for a connection with room if it must. After an error nothing was sent.
@@ -193,7 +182,7 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 			return err
 		}
 		l := d.link.Load()
-		lane.enter(c, l)
+		lane.beginAttempt(c, l)
 		err := l.conn.SendWait(ctx, &c.wire)
 		if err == nil {
 			return nil
@@ -209,21 +198,22 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 	}
 }
 
+// withdraw ends an attempt, and drops whatever answer it has had.
 func (c *call) withdraw(lane *lane) {
-	lane.deliver(c.wire.Tag, answer{})
+	lane.endAttempt(c.wire.Tag, answer{})
 	<-c.ended
 }
 
 // abandon ends the caller's part in an attempt that has been sent.
 func (d *Driver) abandon(lane *lane, c *call) {
-	if c.orphan == nil {
+	if c.onLateReply == nil {
 		c.withdraw(lane)
 		return
 	}
-	go func(ended <-chan answer, orphan func(*api.Reply)) {
+	go func(ended <-chan answer, onLateReply func(*api.Reply)) {
 		var reply api.Reply
 		if a := <-ended; a.heard && reply.UnmarshalVT(a.reply) == nil {
-			orphan(&reply)
+			onLateReply(&reply)
 		}
-	}(c.ended, c.orphan)
+	}(c.ended, c.onLateReply)
 }

@@ -1,16 +1,22 @@
 // Package driver is the client's half of the protocol: one connection to any node, requests that
 // apply once however often they are sent, and reads and pops that span partitions. The Go SDK, the
 // command line and a node's own HTTP API all stand on it.
+//
+// Read it in this order:
+//
+//   - request.go has Do and Ask, on which all else is built. call.go repeats a request until it is
+//     settled, lane.go has what is kept for each partition, and session.go numbers commands.
+//   - link.go decides when to leave a node, and dial.go finds the next.
+//   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, queues.go,
+//     pop.go, finder.go, runs.go and limits.go do so for one kind of thing each.
+//   - turn.go and retry_right.go keep the writers of a busy key out of each other's way.
 package driver
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net"
+	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,23 +52,23 @@ type Driver struct {
 	// grant is what its token allows, and sessionPrefix ties its sessions to that. Every node names the same.
 	grant         *api.Grant
 	sessionPrefix []byte
-	// barred is why the last dialing was refused, if that is something for a person to mend.
-	barred atomic.Pointer[api.Error]
-	// clockMs is what to add to this machine's clock to get the cluster's.
-	clockMs atomic.Int64
-	// hearsay counts the steps with effects that it has been told of. Those may lie in a partition that
-	// has given it no index since, so the next stale read in each is made linearizable.
-	hearsay  atomic.Uint64
-	trouble  streak
-	calls    sync.Pool
-	lookouts lookouts
-	lines    lines
-	seats    seats
+	// dialRefusal is why the last dialing was refused, if that is something for a person to mend.
+	dialRefusal atomic.Pointer[api.Error]
+	// clockOffsetMs is what to add to this machine's clock to get the cluster's.
+	clockOffsetMs atomic.Int64
+	// effectsHeard counts the answers that told of a step's effects. Those may lie in another partition than
+	// the one that answered, whose index is then unknown. So the next stale read in each is made linearizable.
+	effectsHeard atomic.Uint64
+	trouble      streak
+	calls        sync.Pool
+	finders      jobFinders
+	turnLines    turnLines
+	retryRights  retryRights
 
 	life     context.Context // ends at Close
 	end      context.CancelCauseFunc
 	running  sync.WaitGroup
-	learning sync.Mutex // orders changes to routes
+	routesMu sync.Mutex // orders changes to routes
 }
 
 // routes is a layout with a lane for each partition. It is replaced, never changed.
@@ -96,17 +102,18 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	d := &Driver{opts: opts}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(&routes{replaced: make(chan struct{})})
-	d.lookouts.all = map[[2]string]*lookout{}
+	d.finders.all = map[queueName]*jobFinder{}
 	first, err := d.dial(ctx, opts.Addrs)
-	if refusal := d.barred.Load(); refusal != nil {
+	if refusal := d.dialRefusal.Load(); refusal != nil {
 		return nil, refusal
-	} else if err != nil {
-		return nil, &stopped{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}
+	}
+	if err != nil {
+		return nil, &givenUpError{api.Errorf(api.Code_CODE_UNAVAILABLE, "no node could be reached: %v", err), ctx.Err()}
 	}
 	d.life, d.end = context.WithCancelCause(context.Background())
 	d.grant, d.sessionPrefix = first.greeting.Grant, first.greeting.SessionPrefix
-	d.use(first)
-	d.running.Go(func() { d.tend(first) })
+	d.useLink(first)
+	d.running.Go(func() { d.keepConnected(first) })
 	return d, nil
 }
 
@@ -122,7 +129,7 @@ func (d *Driver) FollowLayout() (*api.Layout, <-chan struct{}) {
 // Addr is the address of the node that the Driver is connected to, or last was.
 func (d *Driver) Addr() string { return d.link.Load().addr }
 
-// At is trust.Client's, for that node.
+// At gives an HTTP client for that node, and its URL.
 func (d *Driver) At() (*http.Client, string) { return d.opts.Client.At(d.Addr()) }
 
 // Indexes gives the highest log index that the Driver has seen in each partition.
@@ -141,18 +148,16 @@ func (d *Driver) Close() error {
 	return nil
 }
 
-// learn adopts a layout, unless it has a newer one.
-func (d *Driver) learn(layout *api.Layout) {
-	d.learning.Lock()
-	defer d.learning.Unlock()
+// adoptLayout adopts a layout, unless it has a newer one.
+func (d *Driver) adoptLayout(layout *api.Layout) {
+	d.routesMu.Lock()
+	defer d.routesMu.Unlock()
 	old := d.routes.Load()
 	if old.layout != nil && layout.Version <= old.layout.Version {
 		return
 	}
 	next := &routes{layout: layout, lanes: make(map[uint32]*lane, len(layout.Partitions)), replaced: make(chan struct{})}
-	for id, lane := range old.lanes {
-		next.lanes[id] = lane
-	}
+	maps.Copy(next.lanes, old.lanes)
 	for _, partition := range layout.Partitions {
 		if next.lanes[partition.Id] == nil {
 			next.lanes[partition.Id] = newLane(partition.Id, d.sessionPrefix)
@@ -176,59 +181,5 @@ func (d *Driver) lane(slot uint32) *lane {
 	return nil
 }
 
-// ErrClosed is the cause of a request's failure after Close.
-var ErrClosed = errors.New("the client is closed")
-
-// stopped is the error of a request that was given up: what is known of it, and why it was.
-type stopped struct {
-	known *api.Error
-	cause error
-}
-
-func (s *stopped) Error() string   { return s.known.Error() }
-func (s *stopped) Unwrap() []error { return []error{s.known, s.cause} }
-
-// giveUp explains a request that cause has ended. last is its latest refusal, if it had one.
-func giveUp(cause error, last *api.Error, unknown bool) error {
-	known := &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: cause.Error(), OutcomeUnknown: unknown}
-	if isBadToken(cause) {
-		known.Code = Refusal(cause).Code
-		known.Message = Refusal(cause).Message
-	} else if last != nil {
-		known.Code = last.Code
-		known.Message = fmt.Sprintf("%v, after: %s", cause, last.Message)
-	}
-	return &stopped{known, cause}
-}
-
-// Refusal is the *api.Error in an error from this package, or nil.
-func Refusal(err error) *api.Error {
-	refusal, _ := errors.AsType[*api.Error](err)
-	return refusal
-}
-
-// ParseAddrs splits a list of addresses at commas and spaces.
-func ParseAddrs(list string) []string {
-	return strings.Fields(strings.ReplaceAll(list, ",", " "))
-}
-
-// CheckAddrs refuses addresses that no amount of trying could reach.
-func CheckAddrs(addrs []string) error {
-	for _, addr := range addrs {
-		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
-			return api.Errorf(api.Code_CODE_INVALID, "the address %q must be a HOST:PORT, such as %s", addr, api.DefaultAddr)
-		}
-	}
-	return nil
-}
-
 // Err is nil until the Driver is closed. It then matches ErrClosed, and has a Refusal if that was for its token.
 func (d *Driver) Err() error { return context.Cause(d.life) }
-
-// withCause adds the reason that ctx was given when it was canceled, if there is one.
-func withCause(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
-		return fmt.Errorf("%w: %w", err, cause)
-	}
-	return err
-}

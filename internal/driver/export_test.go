@@ -3,6 +3,6 @@ package driver
 import "time"
 
 // SkewClock makes the Driver's clock wrong.
-func (d *Driver) SkewClock(by time.Duration) { d.clockMs.Store(by.Milliseconds()) }
+func (d *Driver) SkewClock(by time.Duration) { d.clockOffsetMs.Store(by.Milliseconds()) }
 
 const SearchTime = searchTime

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"crypto/rand"
 	"sync"
 	"sync/atomic"
 
@@ -30,7 +29,7 @@ type lane struct {
 	sessionPrefix     []byte
 	room, waitingRoom *semaphore.Weighted
 	index             atomic.Uint64 // the highest in any answer
-	confirmed         atomic.Uint64 // how much of Driver.hearsay index is known to cover
+	effectsCovered    atomic.Uint64 // how many of Driver.effectsHeard are known to lie at or below index
 	trouble           streak
 	worksOn           atomic.Pointer[link] // that of the last success
 
@@ -39,21 +38,6 @@ type lane struct {
 	attempts uint64
 	pending  map[uint64]*call     // by tag
 	sessions map[string]*sessions // by namespace
-}
-
-// sessions are those of one namespace in one partition. Ordinary commands share one. A command that
-// can wait borrows one for itself, or it would keep the partition from dropping later replies.
-type sessions struct {
-	shared *session
-	spare  []*session
-	usedAt int64
-}
-
-// session numbers commands, and knows below which number all are done.
-type session struct {
-	id        [api.SessionBytes]byte
-	doneBelow uint64
-	done      []bool // for each number that was given out, from doneBelow on
 }
 
 func newLane(partition uint32, sessionPrefix []byte) *lane {
@@ -67,58 +51,10 @@ func newLane(partition uint32, sessionPrefix []byte) *lane {
 	}
 }
 
-func (l *lane) newSession() *session {
-	s := &session{doneBelow: 1}
-	rand.Read(s.id[copy(s.id[:], l.sessionPrefix):])
-	return s
-}
-
-// identify fills in the command's session and number. The caller must retire them.
-func (l *lane) identify(cmd *api.Command) *session {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	all := l.sessionsOf(cmd.Namespace)
-	s := all.shared
-	if last := len(all.spare) - 1; cmd.WaitMs > 0 && last >= 0 {
-		s, all.spare = all.spare[last], all.spare[:last]
-	} else if cmd.WaitMs > 0 {
-		s = l.newSession()
-	}
-	cmd.Id.Session = s.id[:]
-	cmd.Id.DoneBelow = s.doneBelow
-	cmd.Id.Number = s.doneBelow + uint64(len(s.done))
-	s.done = append(s.done, false)
-	return s
-}
-
-// retire notes that the command will never be sent again.
-func (l *lane) retire(cmd *api.Command, s *session) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	s.done[cmd.Id.Number-s.doneBelow] = true
-	for len(s.done) > 0 && s.done[0] {
-		s.done, s.doneBelow = s.done[1:], s.doneBelow+1
-	}
-	if cmd.WaitMs > 0 {
-		all := l.sessionsOf(cmd.Namespace)
-		all.spare = append(all.spare, s)
-	}
-}
-
-func (l *lane) sessionsOf(namespace string) *sessions {
-	all := l.sessions[namespace]
-	if all == nil {
-		all = &sessions{shared: l.newSession()}
-		l.sessions[namespace] = all
-	}
-	all.usedAt = l.sweeps
-	return all
-}
-
 func laneOf(tag uint64) uint32 { return uint32(tag & (1<<laneBits - 1)) }
 
-// enter begins an attempt. Whoever takes it out of pending ends it, with one send on c.ended.
-func (l *lane) enter(c *call, on *link) {
+// beginAttempt begins an attempt. Whoever takes it out of pending ends it, with one send on c.ended.
+func (l *lane) beginAttempt(c *call, on *link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.attempts++
@@ -133,8 +69,8 @@ func (l *lane) enter(c *call, on *link) {
 	}
 }
 
-// deliver ends an attempt, unless it has ended.
-func (l *lane) deliver(tag uint64, a answer) {
+// endAttempt ends an attempt, unless it has ended.
+func (l *lane) endAttempt(tag uint64, a answer) {
 	l.mu.Lock()
 	c := l.pending[tag]
 	delete(l.pending, tag)
@@ -144,8 +80,8 @@ func (l *lane) deliver(tag uint64, a answer) {
 	}
 }
 
-// abort ends the matching attempts without an answer.
-func (l *lane) abort(match func(*call) bool) {
+// abortAttempts ends the matching attempts without an answer.
+func (l *lane) abortAttempts(match func(*call) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for tag, c := range l.pending {
@@ -169,19 +105,29 @@ func (l *lane) sweep(sweeps int64) (awaited, urgent bool) {
 		}
 	}
 	l.mu.Unlock()
-	l.abort(func(c *call) bool {
+	l.abortAttempts(func(c *call) bool {
 		awaited = awaited || c.wait == 0 && !c.wire.Stale
 		if c.swept {
 			c.sweepsLeft -= sweeps
 		}
-		c.swept, urgent = true, urgent || c.sweepsLeft < napSweeps
+		c.swept = true
+		urgent = urgent || c.sweepsLeft < napSweeps
 		return c.sweepsLeft <= 0
 	})
 	return awaited, urgent
 }
 
-func raise(mark *atomic.Uint64, to uint64) {
+// raiseTo sets mark, unless it is higher already.
+func raiseTo(mark *atomic.Uint64, to uint64) {
 	for old := mark.Load(); to > old && !mark.CompareAndSwap(old, to); {
 		old = mark.Load()
 	}
+}
+
+// roomFor gives the semaphore that a request must acquire, and how much of it.
+func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weight int64) {
+	if waitMs > 0 {
+		return l.waitingRoom, int64(size + waitingRequestBytes)
+	}
+	return l.room, int64(size + requestBytes)
 }

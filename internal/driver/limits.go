@@ -66,18 +66,13 @@ func (d *Driver) usages(namespace string, list *api.ListUsage) lister[*api.Usage
 	return lister[*api.Usage]{
 		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
 		compare: func(a, b *api.Usage) int { return compareScopes(a.Limit.Scope, b.Limit.Scope) },
-		fetch: func(ctx context.Context, s span, after *api.Usage, limit uint32) (page[*api.Usage], error) {
-			part := &api.ListUsage{
-				Queue: list.Queue, Workflow: list.Workflow, Held: list.Held, After: cmp.Or(after.GetLimit().GetScope(), list.After), Limit: limit,
-			}
-			for {
+		fetch: func(ctx context.Context, s span, last *api.Usage, limit uint32) (page[*api.Usage], error) {
+			start := cmp.Or(last.GetLimit().GetScope(), list.After)
+			return firstItems(start, func(after *api.LimitScope) ([]*api.Usage, pageEnd[*api.LimitScope], error) {
+				part := &api.ListUsage{Queue: list.Queue, Workflow: list.Workflow, Held: list.Held, After: after, Limit: limit}
 				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListUsage{ListUsage: part}})
-				got := reply.GetListUsage()
-				part.After = got.GetAfter()
-				if len(got.GetUsages()) > 0 || !got.GetMore() {
-					return pageOf(got.GetUsages(), got.GetMore()), err
-				}
-			}
+				return reply.GetListUsage().GetUsages(), reply.GetListUsage(), err
+			})
 		},
 	}
 }

@@ -12,10 +12,10 @@ func TestANodeThatHasNotHeardOfARecoveryIsNotUsed(t *testing.T) {
 	}
 	d := new(Driver)
 	d.routes.Store(&routes{layout: layout(9, 7)})
-	if d.accept(layout(6, 0)) == nil {
+	if d.checkLayout(layout(6, 0)) == nil {
 		t.Error("a node from before the recovery is accepted")
 	}
-	if err := d.accept(layout(7, 7)); err != nil {
+	if err := d.checkLayout(layout(7, 7)); err != nil {
 		t.Errorf("a node that is merely behind is refused: %v", err)
 	}
 }

@@ -18,8 +18,8 @@ const (
 	answerTime = 100 * time.Millisecond
 	// partPatience is how long a pop over many partitions spends on one that does not answer.
 	partPatience = 2 * time.Second
-	// idleLookout is how long a lookout is kept for new callers after the last one came.
-	idleLookout = time.Minute
+	// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
+	releaseTimeout = 5 * time.Second
 )
 
 // Pop leases up to pop.Limit jobs, all from one partition. It returns none if none was ready within
@@ -28,7 +28,7 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 	namespace = cmp.Or(namespace, api.DefaultNamespace)
 	all := spanOf(namespace, "")
 	until := time.Now().Add(wait)
-	for pop.Route != "" || d.whole(all) {
+	for pop.Route != "" || d.inOnePartition(all) {
 		jobs, err := d.popParked(ctx, namespace, all.slot, pop, wait)
 		wait = time.Until(until)
 		if len(jobs) > 0 || err != nil || wait < time.Millisecond {
@@ -44,7 +44,7 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 		return nil, err
 	}
 	if wait > 0 {
-		if jobs, err := d.lookouts.get(namespace, pop.Queue).pop(ctx, d, pop, wait); len(jobs) > 0 || err != nil {
+		if jobs, err := d.finders.get(namespace, pop.Queue).pop(ctx, d, pop, wait); len(jobs) > 0 || err != nil {
 			return jobs, err
 		}
 	}
@@ -100,25 +100,25 @@ func (d *Driver) popParked(ctx context.Context, namespace string, slot uint32, p
 
 // popNow asks every partition, and pops from a random one of those that have jobs.
 func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *api.Pop) ([]*api.Job, error) {
-	type sighting struct {
+	type count struct {
 		span span
 		info *api.QueueInfo
 		err  error
 	}
 	looking, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
-	seen, _ := each(looking, d, all, func(ctx context.Context, s span) (sighting, error) {
+	counts, _ := eachPart(looking, d, all, func(ctx context.Context, s span) (count, error) {
 		info, err := d.countJobs(ctx, namespace, pop.Queue, s, 0)
-		if moved(err) {
-			return sighting{span: s}, err // to be asked again in parts
+		if isMoved(err) {
+			return count{span: s}, err // to be asked again in parts
 		}
-		return sighting{s, info, err}, nil
+		return count{s, info, err}, nil
 	})
 	var failure error
-	for _, i := range rand.Perm(len(seen)) {
-		failure = cmp.Or(failure, seen[i].err)
-		if seen[i].info.GetReady() > 0 {
-			if jobs, err := d.popLive(ctx, namespace, seen[i].span.slot, pop, 0); len(jobs) > 0 || err != nil {
+	for _, i := range rand.Perm(len(counts)) {
+		failure = cmp.Or(failure, counts[i].err)
+		if counts[i].info.GetReady() > 0 {
+			if jobs, err := d.popLive(ctx, namespace, counts[i].span.slot, pop, 0); len(jobs) > 0 || err != nil {
 				return jobs, err
 			}
 		}
@@ -126,148 +126,19 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	return nil, failure
 }
 
-func (d *Driver) countJobs(ctx context.Context, namespace, queue string, s span, waitMs uint32) (*api.QueueInfo, error) {
-	q := &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}}
-	if waitMs > 0 {
-		q.Consistency = api.Consistency_CONSISTENCY_HINT // the pop will tell
+func poppedJobs(reply *api.Reply) []*api.Job {
+	if len(reply.GetResults()) == 0 {
+		return nil
 	}
-	reply, err := d.askSpan(ctx, namespace, s, q)
-	return reply.GetQueue(), err
+	return reply.Results[0].GetPop().GetJobs()
 }
 
-// lookout knows where one queue has ready jobs, for all of a Driver's pops.
-//
-// Parking a pop at every partition would lease a job from each when one was wanted, and use up their
-// attempts. So what is parked is a count, which takes nothing and is shared by all callers. Each
-// part of the queue is in one of three states: being counted, holding jobs that no caller has
-// claimed yet, or being popped from. When the last two are over it is counted again.
-type lookout struct {
-	namespace, queue string
-	changed          chan struct{} // wakes one caller, who wakes the next if there is more to do
-	usedAt           time.Time     // guarded by lookouts.mu
-
-	mu     sync.Mutex
-	layout *api.Layout // that parts were cut by
-	parts  []*part
-	turn   int
-}
-
-type part struct {
-	span      span
-	counting  bool
-	unclaimed uint64
-	popping   int
-}
-
-func (l *lookout) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
-	timeout := time.NewTimer(wait)
-	defer timeout.Stop()
-	defer l.nudge()
-	for {
-		if p := l.claim(d, uint64(max(pop.Limit, 1))); p != nil {
-			l.nudge()
-			if jobs, err := l.popFrom(ctx, d, p, pop); len(jobs) > 0 || err != nil {
-				return jobs, err
-			}
-		}
-		select {
-		case <-l.changed:
-		case <-timeout.C:
-			return nil, nil
-		case <-ctx.Done():
-			return nil, giveUp(ctx.Err(), nil, false)
-		case <-d.life.Done():
-			return nil, giveUp(d.Err(), nil, false)
-		}
-	}
-}
-
-// claim picks the next part in turn that has unclaimed jobs, and has all idle parts counted.
-func (l *lookout) claim(d *Driver, jobs uint64) (picked *part) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if layout := d.Layout(); layout != l.layout {
-		l.layout, l.parts = layout, nil
-		for _, s := range d.cut(spanOf(l.namespace, "")) {
-			l.parts = append(l.parts, &part{span: s})
-		}
-	}
-	first := l.turn
-	for i := range l.parts {
-		at := (first + i) % len(l.parts)
-		switch p := l.parts[at]; {
-		case p.unclaimed > 0 && picked == nil:
-			p.unclaimed -= min(p.unclaimed, jobs)
-			p.popping++
-			picked, l.turn = p, at+1
-		case p.unclaimed == 0 && p.popping == 0 && !p.counting:
-			p.counting = true
-			go l.count(d, p)
-		}
-	}
-	return picked
-}
-
-func (l *lookout) count(d *Driver, p *part) {
-	info, err := d.countJobs(d.life, l.namespace, l.queue, p.span, longWaitMs)
-	if err != nil {
-		_ = (&Backoff{bound: maxBackoff}).Wait(d.life) // callers notice Close for themselves
-	}
-	l.mu.Lock()
-	p.counting, p.unclaimed = false, info.GetReady()
-	l.mu.Unlock()
-	l.nudge()
-}
-
-func (l *lookout) popFrom(ctx context.Context, d *Driver, p *part, pop *api.Pop) ([]*api.Job, error) {
-	trying, cancel := context.WithTimeout(ctx, partPatience)
+// giveBack makes jobs that were leased for nobody ready again.
+func (d *Driver) giveBack(namespace string, jobs []*api.Job) {
+	ctx, cancel := context.WithTimeout(d.life, releaseTimeout)
 	defer cancel()
-	jobs, err := d.popLive(trying, l.namespace, p.span.slot, pop, 0)
-	if trying.Err() != nil && ctx.Err() == nil {
-		err = nil
-	}
-	l.mu.Lock()
-	p.popping--
-	if len(jobs) == 0 {
-		p.unclaimed = 0
-	}
-	l.mu.Unlock()
-	l.nudge()
-	return jobs, err
-}
-
-func (l *lookout) nudge() {
-	select {
-	case l.changed <- struct{}{}:
-	default:
-	}
-}
-
-// lookouts are those of the queues that were popped lately.
-type lookouts struct {
-	mu  sync.Mutex
-	all map[[2]string]*lookout
-}
-
-func (ls *lookouts) get(namespace, queue string) *lookout {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	name := [2]string{namespace, queue}
-	l := ls.all[name]
-	if l == nil {
-		l = &lookout{namespace: namespace, queue: queue, changed: make(chan struct{}, 1), turn: rand.N(api.Slots)}
-		ls.all[name] = l
-	}
-	l.usedAt = time.Now()
-	return l
-}
-
-func (ls *lookouts) sweep() {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	for name, l := range ls.all {
-		if time.Since(l.usedAt) > idleLookout {
-			delete(ls.all, name)
-		}
+	for _, job := range jobs {
+		release := &api.Release{Lease: job.Lease, DelayMs: new(int64), Error: job.LastError}
+		_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_Release{Release: release}}}})
 	}
 }

@@ -2,17 +2,13 @@ package driver
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"keelson.dev/keelson/api"
 )
-
-// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
-const releaseTimeout = 5 * time.Second
 
 // noSession stands in for the session while a command is checked.
 var noSession = make([]byte, api.SessionBytes)
@@ -29,7 +25,7 @@ func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
 // DoInTurn is Do for the command that a turn was taken for, and passes the turn on. That may be nil.
 func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*api.Reply, error) {
 	defer turn.Pass()
-	cmd.EndsTurn = turn.ending()
+	cmd.EndsTurn = turn.numberToEnd()
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, refusal
@@ -46,7 +42,7 @@ func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 
 	var pause Backoff
 	for {
-		reply, doubt, err := d.submit(ctx, lane, cmd, turn)
+		reply, maybeApplied, err := d.submit(ctx, lane, cmd, turn)
 		if err == nil {
 			return reply, nil
 		}
@@ -54,8 +50,8 @@ func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 		if refusal.Code != api.Code_CODE_TOO_OLD {
 			return nil, err
 		}
-		d.clockMs.Store(refusal.TimeMs - time.Now().UnixMilli())
-		if doubt {
+		d.clockOffsetMs.Store(refusal.TimeMs - time.Now().UnixMilli())
+		if maybeApplied {
 			return nil, err
 		}
 		// Every copy was refused, so it is safe to begin again under a new id and a better clock.
@@ -77,7 +73,7 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 	if err != nil {
 		return 0, err
 	}
-	const widest = 1<<63 - 1
+	const widest = math.MaxInt64
 	cmd.Id = &api.RequestId{Session: noSession, Number: widest, DoneBelow: widest, FirstSentMs: widest}
 	if err := cmd.Check(); err != nil {
 		return 0, err
@@ -90,38 +86,22 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 }
 
 // submit gives the command a new id, and settles it under that id.
-func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn *Turn) (reply *api.Reply, doubt bool, err error) {
-	defer lane.retire(cmd, lane.identify(cmd))
-	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockMs.Load()
+func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn *Turn) (reply *api.Reply, maybeApplied bool, err error) {
+	session := lane.assignID(cmd)
+	defer lane.markDone(cmd, session)
+	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
 	c := d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
 	c.wire.Command = c.encode(cmd)
 	if turn != nil {
-		c.sent = func() { turn.passAfter(cmd) }
+		c.onSent = func() { turn.passAfter(cmd) }
 	}
 	if len(cmd.Effects) == 1 && cmd.Effects[0].GetPop() != nil && cmd.IdempotencyKey == "" {
 		namespace := cmd.Namespace
-		c.orphan = func(reply *api.Reply) { d.giveBack(namespace, poppedJobs(reply)) }
+		c.onLateReply = func(reply *api.Reply) { d.giveBack(namespace, poppedJobs(reply)) }
 	}
 	reply, err = d.settle(ctx, lane, c)
-	return reply, c.doubt, err
-}
-
-func poppedJobs(reply *api.Reply) []*api.Job {
-	if len(reply.GetResults()) == 0 {
-		return nil
-	}
-	return reply.Results[0].GetPop().GetJobs()
-}
-
-// giveBack makes jobs that were leased for nobody ready again.
-func (d *Driver) giveBack(namespace string, jobs []*api.Job) {
-	ctx, cancel := context.WithTimeout(d.life, releaseTimeout)
-	defer cancel()
-	for _, job := range jobs {
-		release := &api.Release{Lease: job.Lease, DelayMs: new(int64), Error: job.LastError}
-		_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_Release{Release: release}}}})
-	}
+	return reply, c.maybeApplied, err
 }
 
 // Ask answers a query, retrying until ctx ends. It fills in the slots of a query about one name.
@@ -138,15 +118,15 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	}
 	var pause Backoff
 	for {
-		reply, err := d.ask(ctx, q)
-		if !moved(err) || !d.whole(span{q.Slot, q.SlotEnd}) {
+		reply, err := d.askOnce(ctx, q)
+		if !isMoved(err) || !d.inOnePartition(span{q.Slot, q.SlotEnd}) {
 			return reply, err
 		}
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
 	}
 }
 
-func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
+func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	lane := d.lane(q.Slot)
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
@@ -159,9 +139,9 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 
 	c := d.newCall(q.Slot, q.WaitMs)
 	defer d.recycle(c)
-	// A read that raises confirmed has raised the index before, so they are read in the other order.
-	hearsay := d.hearsay.Load()
-	confirmed := lane.confirmed.Load()
+	// A read that raises effectsCovered has raised the index before, so they are read in the other order.
+	heard := d.effectsHeard.Load()
+	covered := lane.effectsCovered.Load()
 	if q.Consistency != api.Consistency_CONSISTENCY_LINEARIZABLE {
 		if q.Partition != 0 && q.Partition != lane.partition {
 			q.MinIndex = 0 // A new half begins with all that the old one ever had of its slots.
@@ -169,7 +149,7 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 		q.Partition = lane.partition
 		q.MinIndex = max(q.MinIndex, lane.index.Load())
 	}
-	if q.Consistency == api.Consistency_CONSISTENCY_STALE && confirmed < hearsay {
+	if q.Consistency == api.Consistency_CONSISTENCY_STALE && covered < heard {
 		q.Consistency = api.Consistency_CONSISTENCY_LINEARIZABLE
 		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
 	}
@@ -177,18 +157,10 @@ func (d *Driver) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	c.wire.Query = c.encode(q)
 	reply, err := d.settle(ctx, lane, c)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {
-		raise(&lane.confirmed, hearsay)
+		raiseTo(&lane.effectsCovered, heard)
 	}
 	return reply, err
 }
 
-func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weight int64) {
-	if waitMs > 0 {
-		return l.waitingRoom, int64(size + waitingRequestBytes)
-	}
-	return l.room, int64(size + requestBytes)
-}
-
-func errNoSlot(slot uint32) error {
-	return api.Errorf(api.Code_CODE_INVALID, "no partition owns slot %d", slot)
-}
+// longWaitMs is the wait of a query that is simply asked again.
+const longWaitMs = uint32(api.MaxWait / time.Millisecond)

@@ -27,8 +27,8 @@ func spanOfName(namespace, name string) span {
 	return span{slot, slot + 1}
 }
 
-// cut divides a span where partitions meet.
-func (d *Driver) cut(s span) (parts []span) {
+// partsOf divides a span where partitions meet.
+func (d *Driver) partsOf(s span) (parts []span) {
 	layout := d.Layout()
 	for s.slot < s.end {
 		end := min(layout.Owner(s.slot).SlotEnd, s.end)
@@ -38,23 +38,23 @@ func (d *Driver) cut(s span) (parts []span) {
 	return parts
 }
 
-// whole tells whether one partition owns all of s.
-func (d *Driver) whole(s span) bool {
+// inOnePartition tells whether one partition owns all of s.
+func (d *Driver) inOnePartition(s span) bool {
 	return d.Layout().Owner(s.slot).GetSlotEnd() >= s.end
 }
 
-// each calls fn for every partition's part of s, all at once, and joins the results in slot order.
+// eachPart calls fn for every partition's part of s, all at once, and joins the results in slot order.
 // A part that turns out to have been split is cut up and tried again.
-func each[T any](ctx context.Context, d *Driver, s span, fn func(context.Context, span) (T, error)) ([]T, error) {
-	parts := d.cut(s)
+func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Context, span) (T, error)) ([]T, error) {
+	parts := d.partsOf(s)
 	results := make([][]T, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		group.Go(func() error {
 			result, err := fn(ctx, part)
 			results[i] = []T{result}
-			if moved(err) && ctx.Err() == nil {
-				results[i], err = each(ctx, d, part, fn)
+			if isMoved(err) && ctx.Err() == nil {
+				results[i], err = eachPart(ctx, d, part, fn)
 			}
 			return err
 		})
@@ -62,8 +62,6 @@ func each[T any](ctx context.Context, d *Driver, s span, fn func(context.Context
 	err := group.Wait()
 	return slices.Concat(results...), err
 }
-
-func moved(err error) bool { return Refusal(err).GetCode() == api.Code_CODE_MOVED }
 
 // askSpan is Ask for a query that covers s.
 func (d *Driver) askSpan(ctx context.Context, namespace string, s span, q *api.Query) (*api.Reply, error) {

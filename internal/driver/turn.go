@@ -21,16 +21,16 @@ const (
 	linePatience = 2 * time.Second
 )
 
-// lines are the readers that wait behind the one who is asking for a turn, or has it.
-type lines struct {
+// turnLines are the readers that wait behind the one who is asking for a turn, or has it.
+type turnLines struct {
 	mu      sync.Mutex
-	waiting map[lineName][]chan baton
+	waiting map[keyName][]chan handover
 }
 
-type lineName struct{ namespace, key string }
+type keyName struct{ namespace, key string }
 
-// baton is what a reader gets from the one before. Without a key, it is to ask the leader itself.
-type baton struct {
+// handover is what a reader gets from the one before. Without a key, it is to ask the leader itself.
+type handover struct {
 	key    *api.KeyValue
 	number uint64
 	since  time.Time
@@ -40,9 +40,9 @@ type baton struct {
 
 // Turn is one reader's, and is for one goroutine. It must be given to DoInTurn, or passed.
 type Turn struct {
-	baton
+	handover
 	driver *Driver
-	name   lineName
+	name   keyName
 	// inLine is false for a reader who has left its line, and has nobody to pass to.
 	inLine bool
 	passed bool
@@ -50,10 +50,10 @@ type Turn struct {
 
 // TakeTurn reads a key for a swap, as a hint. The Turn is nil unless the key is busy.
 func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConflict bool) (*api.KeyValue, *Turn, error) {
-	name := lineName{namespace, key}
-	b, inLine := d.lines.wait(ctx, name)
-	if b.key == nil {
-		q := name.get()
+	name := keyName{namespace, key}
+	h, inLine := d.turnLines.wait(ctx, name)
+	if h.key == nil {
+		q := name.hintQuery()
 		q.Turn = api.Turn_TURN_IF_BUSY
 		if afterConflict {
 			q.Turn = api.Turn_TURN_AFTER_CONFLICT
@@ -61,26 +61,27 @@ func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConfl
 		reply, err := d.Ask(ctx, q)
 		if reply.GetTurn() == 0 {
 			if inLine {
-				d.lines.dissolve(name)
+				d.turnLines.dissolve(name)
 			}
 			return reply.GetKey(), nil, err
 		}
-		b = (baton{key: reply.GetKey(), number: reply.Turn, since: time.Now()})
+		h = (handover{key: reply.GetKey(), number: reply.Turn, since: time.Now()})
 		if inLine {
-			b.sharers = d.lines.length(name)
+			h.sharers = d.turnLines.length(name)
 		}
 	}
-	return b.key, &Turn{baton: b, driver: d, name: name, inLine: inLine}, nil
+	return h.key, &Turn{handover: h, driver: d, name: name, inLine: inLine}, nil
 }
 
-func (n lineName) get() *api.Query {
+func (n keyName) hintQuery() *api.Query {
 	return &api.Query{Namespace: n.namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Kind: &api.Query_Get{Get: &api.Get{Key: n.key}}}
 }
 
+// shared tells whether the next in line may have this turn too.
 func (t *Turn) shared() bool { return t.sharers > 0 && time.Since(t.since) < shareTime }
 
-// ending gives the number that the turn's command must carry: 0 if others will share the turn.
-func (t *Turn) ending() uint64 {
+// numberToEnd gives the number that the turn's command must carry: 0 if others will share the turn.
+func (t *Turn) numberToEnd() uint64 {
 	if t == nil || t.passed || t.shared() {
 		return 0
 	}
@@ -92,7 +93,7 @@ func (t *Turn) passAfter(cmd *api.Command) {
 	if !t.passed {
 		t.key = cmd.Leaves(t.key)
 		if cmd.EndsTurn != 0 {
-			t.baton = baton{}
+			t.handover = handover{}
 		}
 		t.Pass()
 	}
@@ -104,45 +105,47 @@ func (t *Turn) Pass() {
 		return
 	}
 	t.passed = true
-	var next baton
+	var next handover
 	if t.shared() {
-		next = t.baton
+		next = t.handover
 		next.sharers--
 	}
-	if taken := t.inLine && t.driver.lines.pass(t.name, next); t.number != 0 && (!taken || next.number == 0) {
+	taken := t.inLine && t.driver.turnLines.pass(t.name, next)
+	goesOn := taken && next.number != 0
+	if t.number != 0 && !goesOn {
 		go t.driver.endTurn(t.name, t.number)
 	}
 }
 
-func (d *Driver) endTurn(name lineName, number uint64) {
+func (d *Driver) endTurn(name keyName, number uint64) {
 	ctx, cancel := context.WithTimeout(d.life, api.TurnTime)
 	defer cancel()
-	q := name.get()
+	q := name.hintQuery()
 	q.EndsTurn = number
 	_, _ = d.Ask(ctx, q) // it runs out in any case
 }
 
 // wait returns at once for the first in line. It reports false for one who has left the line.
-func (l *lines) wait(ctx context.Context, name lineName) (b baton, inLine bool) {
+func (l *turnLines) wait(ctx context.Context, name keyName) (h handover, inLine bool) {
 	l.mu.Lock()
 	before, taken := l.waiting[name]
 	if !taken {
 		if l.waiting == nil {
-			l.waiting = map[lineName][]chan baton{}
+			l.waiting = map[keyName][]chan handover{}
 		}
 		l.waiting[name] = nil
 		l.mu.Unlock()
-		return baton{}, true
+		return handover{}, true
 	}
-	own := make(chan baton, 1)
+	own := make(chan handover, 1)
 	l.waiting[name] = append(before, own)
 	l.mu.Unlock()
 
 	patience := time.NewTimer(linePatience)
 	defer patience.Stop()
 	select {
-	case b, inLine = <-own:
-		return b, inLine
+	case h, inLine = <-own:
+		return h, inLine
 	case <-patience.C:
 	case <-ctx.Done():
 	}
@@ -150,20 +153,20 @@ func (l *lines) wait(ctx context.Context, name lineName) (b baton, inLine bool) 
 	defer l.mu.Unlock()
 	if i := slices.Index(l.waiting[name], own); i >= 0 {
 		l.waiting[name] = slices.Delete(l.waiting[name], i, i+1)
-		return baton{}, false
+		return handover{}, false
 	}
-	b, inLine = <-own
-	return b, inLine
+	h, inLine = <-own
+	return h, inLine
 }
 
-func (l *lines) length(name lineName) int {
+func (l *turnLines) length(name keyName) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return len(l.waiting[name])
 }
 
 // pass reports whether anyone was waiting.
-func (l *lines) pass(name lineName, b baton) bool {
+func (l *turnLines) pass(name keyName, h handover) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	waiting := l.waiting[name]
@@ -171,13 +174,13 @@ func (l *lines) pass(name lineName, b baton) bool {
 		delete(l.waiting, name)
 		return false
 	}
-	waiting[0] <- b
+	waiting[0] <- h
 	l.waiting[name] = waiting[1:]
 	return true
 }
 
 // dissolve sends everyone in a line to ask for themselves, as nobody needs to wait for a key that is not busy.
-func (l *lines) dissolve(name lineName) {
+func (l *turnLines) dissolve(name keyName) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, own := range l.waiting[name] {

@@ -42,7 +42,7 @@ func (d *Driver) Watch(ctx context.Context, namespace, key string, prefix bool, 
 		}
 		return w, nil
 	}
-	batches, err := each(ctx, d, w.span(), func(ctx context.Context, s span) (batch, error) {
+	batches, err := eachPart(ctx, d, w.span(), func(ctx context.Context, s span) (batch, error) {
 		b := w.fetch(ctx, s, nil, 0, 0)
 		return b, b.err
 	})
@@ -86,7 +86,7 @@ func (w *Watch) batches(ctx context.Context) iter.Seq[batch] {
 			follow(s)
 		}
 		for b := range arrived {
-			if moved(b.err) && ctx.Err() == nil {
+			if isMoved(b.err) && ctx.Err() == nil {
 				for _, part := range w.split(b.span) {
 					follow(part)
 				}
@@ -116,7 +116,7 @@ func (w *Watch) follow(ctx context.Context, s span, after uint64, arrived chan<-
 
 // split gives a span's position to each of its parts.
 func (w *Watch) split(s span) []span {
-	position, parts := w.positions[s], w.d.cut(s)
+	position, parts := w.positions[s], w.d.partsOf(s)
 	delete(w.positions, s)
 	for _, part := range parts {
 		w.positions[part] = position
@@ -189,7 +189,7 @@ func (w *Watch) catchUp(ctx context.Context) (changes []*api.Change, err error) 
 	}
 	fetchers.Wait()
 	if i := slices.IndexFunc(batches, func(b batch) bool { return b.err != nil }); i >= 0 {
-		if moved(batches[i].err) && ctx.Err() == nil {
+		if isMoved(batches[i].err) && ctx.Err() == nil {
 			return w.catchUp(ctx)
 		}
 		return nil, batches[i].err

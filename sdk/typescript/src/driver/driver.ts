@@ -56,7 +56,7 @@ export class Driver {
    * Counts the steps with effects that it has been told of. Those may lie in a partition that has given it no index since,
    * so the next stale read in each is made linearizable.
    */
-  #hearsay = 0;
+  #effectsHeard = 0;
 
   constructor(
     readonly connection: Connection,
@@ -123,13 +123,13 @@ export class Driver {
     addressQuery(query);
     const [wanted, byWorker] = [query.consistency, query.kind.case === "awaitStep"];
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
-      const [lane, hearsay] = [this.#lane(query.slot), this.#hearsay];
-      query.consistency = wanted === Consistency.STALE && lane.confirmed < hearsay ? Consistency.LINEARIZABLE : wanted;
+      const [lane, heard] = [this.#lane(query.slot), this.#effectsHeard];
+      query.consistency = wanted === Consistency.STALE && lane.effectsCovered < heard ? Consistency.LINEARIZABLE : wanted;
       if (wanted !== Consistency.LINEARIZABLE) [query.partition, query.minIndex] = [lane.partition, lane.index];
       try {
         const reply = await this.#settle({ call: callOf(query), lane, waitMs: query.waitMs, byWorker, doubt: false }, signal);
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
-          lane.confirmed = Math.max(lane.confirmed, hearsay);
+          lane.effectsCovered = Math.max(lane.effectsCovered, heard);
         }
         return reply;
       } catch (error) {
@@ -185,7 +185,7 @@ export class Driver {
   #learn({ call, lane }: Request, reply: Reply, partition: number, index: bigint): void {
     const answerer = this.#laneOf(partition);
     if (index > answerer.index) answerer.index = index;
-    if (reply.kind.case === "step" && reply.kind.value.event?.effects.length) this.#hearsay++;
+    if (reply.kind.case === "step" && reply.kind.value.event?.effects.length) this.#effectsHeard++;
     // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
     if (reply.error?.code === Code.UNAVAILABLE) this.connection.note(lane.partition, false);
     else if (reply.error?.code !== Code.OVERLOADED && call.kind !== "stale query") this.connection.note(lane.partition, true);

@@ -37,8 +37,8 @@ export class Lane {
   readonly waitingRoom = new Room(LANE_BYTES);
   /** The highest log index in any answer. */
   index = 0n;
-  /** How much of the driver's hearsay that index is known to cover. */
-  confirmed = 0;
+  /** How many of the effects that the driver has heard of are known to lie at or below that index. */
+  effectsCovered = 0;
   readonly #prefix: Uint8Array;
   readonly #shared: Session;
   readonly #spare: Session[] = [];

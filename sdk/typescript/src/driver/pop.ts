@@ -12,8 +12,8 @@ import { cut, isMoved, spanOf, type Span } from "./spans.js";
 const PARKED_POP_MS = 5000;
 /** How long a pop over many partitions spends on one that does not answer. */
 const PART_PATIENCE_MS = 2000;
-/** How long a lookout is kept for new callers after the last one came. */
-const IDLE_LOOKOUT_MS = 60_000;
+/** How long a finder is kept for new callers after the last one came. */
+const IDLE_FINDER_MS = 60_000;
 
 export interface PopRequest {
   queue: string;
@@ -36,7 +36,7 @@ export async function countJobs(driver: Driver, queue: string, part: Span, waitM
 /** Takes jobs from whichever partitions have them. */
 export class Popper {
   readonly #driver: Driver;
-  readonly #lookouts = new Map<string, { lookout: Lookout; expiry: NodeJS.Timeout }>();
+  readonly #finders = new Map<string, { finder: JobFinder; expiry: NodeJS.Timeout }>();
 
   constructor(driver: Driver) {
     this.#driver = driver;
@@ -54,8 +54,8 @@ export class Popper {
   }
 
   async #popAnywhere(request: PopRequest, signal?: AbortSignal): Promise<Popped | undefined> {
-    const lookout = this.#lookout(request.queue);
-    const part = await lookout.claim(request.limit, signal);
+    const finder = this.#finder(request.queue);
+    const part = await finder.claim(request.limit, signal);
     let popped: Popped | undefined;
     try {
       popped = await within(PART_PATIENCE_MS, signal, (limit) =>
@@ -65,7 +65,7 @@ export class Popper {
         }),
       );
     } finally {
-      lookout.popped(part, !!popped?.jobs.length);
+      finder.popped(part, !!popped?.jobs.length);
     }
     return popped;
   }
@@ -111,14 +111,14 @@ export class Popper {
     }
   }
 
-  #lookout(queue: string): Lookout {
-    let kept = this.#lookouts.get(queue);
+  #finder(queue: string): JobFinder {
+    let kept = this.#finders.get(queue);
     if (!kept) {
-      const expiry = setTimeout(() => this.#lookouts.delete(queue), IDLE_LOOKOUT_MS).unref();
-      this.#lookouts.set(queue, (kept = { lookout: new Lookout(this.#driver, queue), expiry }));
+      const expiry = setTimeout(() => this.#finders.delete(queue), IDLE_FINDER_MS).unref();
+      this.#finders.set(queue, (kept = { finder: new JobFinder(this.#driver, queue), expiry }));
     }
     kept.expiry.refresh();
-    return kept.lookout;
+    return kept.finder;
   }
 }
 
@@ -140,7 +140,7 @@ interface Caller {
  * Knows where one queue has ready jobs. Parking a pop at every partition would lease a job from each when one was wanted, and
  * use up their attempts. So what is parked is a count, which takes nothing and is shared by all callers.
  */
-class Lookout {
+class JobFinder {
   readonly #callers = new Set<Caller>();
   #layout?: Layout;
   /** In the order of their turns. */

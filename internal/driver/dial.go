@@ -1,0 +1,182 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// dialStagger is how long a node that does not answer delays the try of the next.
+const dialStagger = 200 * time.Millisecond
+
+// candidates lists every known address in random order, so that a dead node's clients spread out.
+// Those that are lost or on their way out come after the others, and the one that has just failed last.
+func (d *Driver) candidates(failed string) []string {
+	routes := d.routes.Load()
+	doubtful := map[string]bool{}
+	for _, addr := range d.opts.Addrs {
+		doubtful[addr] = slices.Contains(routes.removed, addr)
+	}
+	for _, node := range routes.layout.Nodes {
+		doubtful[node.Addr] = node.Lost || node.Duty == api.Duty_DUTY_REMOVE
+	}
+	delete(doubtful, failed)
+	addrs := slices.Collect(maps.Keys(doubtful))
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	var first, last []string
+	for _, addr := range addrs {
+		if doubtful[addr] {
+			last = append(last, addr)
+		} else {
+			first = append(first, addr)
+		}
+	}
+	return slices.Concat(first, last, []string{failed})
+}
+
+// dial goes through addrs again and again, until one answers, ctx ends, or the token is refused, which
+// nothing can mend. Only the first dialing also ends when all have refused for any other lasting
+// reason: later, a service should outlast a mistake with certificates.
+func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
+	var pause Backoff
+	reason := ctx.Err()
+	for ctx.Err() == nil {
+		l, errs := d.dialEach(ctx, addrs)
+		if l != nil {
+			d.dialRefusal.Store(nil)
+			return l, nil
+		}
+		if i := slices.IndexFunc(errs, isBadToken); i >= 0 {
+			d.dialRefusal.Store(Refusal(errs[i]))
+			return nil, errs[i]
+		}
+		err := errors.Join(errs[len(errs)-1], ctx.Err())
+		if i := slices.IndexFunc(errs, isLasting); i >= 0 {
+			d.dialRefusal.Store(Refusal(errs[i]))
+		}
+		mayPass := slices.ContainsFunc(errs, func(err error) bool { return !isLasting(err) })
+		if d.link.Load() == nil && !mayPass {
+			return nil, err
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		_ = pause.Wait(ctx) // the loop looks at ctx
+	}
+	return nil, reason
+}
+
+// dialEach tries each address once, and does not wait for a slow one to fail before it tries the next. It
+// takes the word of two nodes that the token is bad. One might have a wrong clock, and think it expired.
+func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, errs []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		link *link
+		err  error
+	}
+	results := make(chan result)
+	for running := 0; running > 0 || len(addrs) > 0 && ctx.Err() == nil; {
+		var next <-chan time.Time
+		if len(addrs) > 0 && ctx.Err() == nil {
+			go func(addr string) {
+				l, err := d.open(ctx, addr)
+				results <- result{l, err}
+			}(addrs[0])
+			running++
+			addrs = addrs[1:]
+			next = time.After(dialStagger)
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			running--
+			switch {
+			case r.err != nil:
+				if isBadToken(r.err) && slices.ContainsFunc(errs, isBadToken) {
+					cancel()
+				}
+				errs = append(errs, r.err)
+			case winner == nil:
+				winner = r.link
+				cancel()
+			default:
+				_ = r.link.conn.Close()
+			}
+		}
+	}
+	if len(errs) == 0 {
+		errs = append(errs, ctx.Err())
+	}
+	return winner, errs
+}
+
+// open connects to one node, and reads its greeting.
+func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
+	conn, err := d.opts.Dial(ctx, addr)
+	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Status == http.StatusUnauthorized {
+		err = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "%s", refusal.Message)
+	}
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	messages, err := conn.Receive()
+	if !stop() {
+		err = ctx.Err()
+	}
+	var greeting api.Answer
+	if err == nil {
+		err = greeting.UnmarshalVT(messages[0])
+	}
+	if err == nil {
+		err = d.checkLayout(greeting.Layout)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+	}
+	return &link{
+		addr: addr, conn: conn, greeting: &greeting, early: messages[1:],
+		used: make(chan struct{}, 1), broken: make(chan struct{}), replaced: make(chan struct{}),
+	}, nil
+}
+
+// checkLayout refuses a node whose layout shows that it cannot serve this Driver.
+func (d *Driver) checkLayout(layout *api.Layout) error {
+	if layout.Owner(api.Slots-1) == nil {
+		return errors.New("the node belongs to no cluster yet")
+	}
+	if ours := d.Layout(); ours != nil && ours.ClusterId != layout.ClusterId {
+		return fmt.Errorf("the node belongs to cluster %s, not %s", layout.ClusterId, ours.ClusterId)
+	}
+	if layout.Version < d.Layout().GetRecovered() {
+		return errors.New("the node has not heard that the cluster was recovered, and may be one that was given up")
+	}
+	return nil
+}
+
+// ParseAddrs splits a list of addresses at commas and spaces.
+func ParseAddrs(list string) []string {
+	return strings.Fields(strings.ReplaceAll(list, ",", " "))
+}
+
+// CheckAddrs refuses addresses that no amount of trying could reach.
+func CheckAddrs(addrs []string) error {
+	for _, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
+			return api.Errorf(api.Code_CODE_INVALID, "the address %q must be a HOST:PORT, such as %s", addr, api.DefaultAddr)
+		}
+	}
+	return nil
+}

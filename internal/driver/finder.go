@@ -1,0 +1,150 @@
+package driver
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// idleFinder is how long a jobFinder is kept for new callers after the last one came.
+const idleFinder = time.Minute
+
+// jobFinder knows where one queue has ready jobs, for all of a Driver's pops.
+//
+// Parking a pop at every partition would lease a job from each when one was wanted, and use up their
+// attempts. So what is parked is a count, which takes nothing and is shared by all callers. Each
+// part of the queue is in one of three states: being counted, holding jobs that no caller has
+// claimed yet, or being popped from. When the last two are over it is counted again.
+type jobFinder struct {
+	namespace, queue string
+	changed          chan struct{} // wakes one caller, who wakes the next if there is more to do
+	usedAt           time.Time     // guarded by jobFinders.mu
+
+	mu       sync.Mutex
+	layout   *api.Layout // that parts were cut by
+	parts    []*queuePart
+	nextPart int
+}
+
+// queuePart is one partition's share of the queue.
+type queuePart struct {
+	span      span
+	counting  bool
+	unclaimed uint64
+	popping   int
+}
+
+func (f *jobFinder) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
+	timeout := time.NewTimer(wait)
+	defer timeout.Stop()
+	defer f.nudge()
+	for {
+		if p := f.claim(d, uint64(max(pop.Limit, 1))); p != nil {
+			f.nudge()
+			if jobs, err := f.popFrom(ctx, d, p, pop); len(jobs) > 0 || err != nil {
+				return jobs, err
+			}
+		}
+		select {
+		case <-f.changed:
+		case <-timeout.C:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, giveUp(ctx.Err(), nil, false)
+		case <-d.life.Done():
+			return nil, giveUp(d.Err(), nil, false)
+		}
+	}
+}
+
+// claim picks the next part in turn that has unclaimed jobs, and has all idle parts counted.
+func (f *jobFinder) claim(d *Driver, jobs uint64) (picked *queuePart) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if layout := d.Layout(); layout != f.layout {
+		f.layout, f.parts = layout, nil
+		for _, s := range d.partsOf(spanOf(f.namespace, "")) {
+			f.parts = append(f.parts, &queuePart{span: s})
+		}
+	}
+	first := f.nextPart
+	for i := range f.parts {
+		at := (first + i) % len(f.parts)
+		switch p := f.parts[at]; {
+		case p.unclaimed > 0 && picked == nil:
+			p.unclaimed -= min(p.unclaimed, jobs)
+			p.popping++
+			picked, f.nextPart = p, at+1
+		case p.unclaimed == 0 && p.popping == 0 && !p.counting:
+			p.counting = true
+			go f.count(d, p)
+		}
+	}
+	return picked
+}
+
+func (f *jobFinder) count(d *Driver, p *queuePart) {
+	info, err := d.countJobs(d.life, f.namespace, f.queue, p.span, longWaitMs)
+	if err != nil {
+		_ = (&Backoff{bound: maxBackoff}).Wait(d.life) // callers notice Close for themselves
+	}
+	f.mu.Lock()
+	p.counting, p.unclaimed = false, info.GetReady()
+	f.mu.Unlock()
+	f.nudge()
+}
+
+func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *api.Pop) ([]*api.Job, error) {
+	trying, cancel := context.WithTimeout(ctx, partPatience)
+	defer cancel()
+	jobs, err := d.popLive(trying, f.namespace, p.span.slot, pop, 0)
+	if trying.Err() != nil && ctx.Err() == nil {
+		err = nil
+	}
+	f.mu.Lock()
+	p.popping--
+	if len(jobs) == 0 {
+		p.unclaimed = 0
+	}
+	f.mu.Unlock()
+	f.nudge()
+	return jobs, err
+}
+
+func (f *jobFinder) nudge() {
+	select {
+	case f.changed <- struct{}{}:
+	default:
+	}
+}
+
+type queueName struct{ namespace, queue string }
+
+// jobFinders are those of the queues that were popped lately.
+type jobFinders struct {
+	mu  sync.Mutex
+	all map[queueName]*jobFinder
+}
+
+func (fs *jobFinders) get(namespace, queue string) *jobFinder {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	name := queueName{namespace, queue}
+	f := fs.all[name]
+	if f == nil {
+		f = &jobFinder{namespace: namespace, queue: queue, changed: make(chan struct{}, 1), nextPart: rand.N(api.Slots)}
+		fs.all[name] = f
+	}
+	f.usedAt = time.Now()
+	return f
+}
+
+func (fs *jobFinders) sweep() {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	maps.DeleteFunc(fs.all, func(_ queueName, f *jobFinder) bool { return time.Since(f.usedAt) > idleFinder })
+}

@@ -1,0 +1,178 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// DescribeQueue adds up the counts of all partitions.
+func (d *Driver) DescribeQueue(ctx context.Context, namespace, queue string) (*api.QueueInfo, error) {
+	parts, err := eachPart(ctx, d, spanOf(namespace, ""), func(ctx context.Context, s span) (*api.QueueInfo, error) {
+		var pause Backoff
+		for {
+			info, err := d.countJobs(ctx, namespace, queue, s, 0)
+			if !info.GetOvercounted() { // as it is for a moment after a split
+				return info, err
+			}
+			_ = pause.Wait(ctx) // the next attempt looks at ctx
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	sum := new(api.QueueInfo)
+	for _, part := range parts {
+		addJobs(sum, part)
+	}
+	return sum, nil
+}
+
+func addJobs(sum, part *api.QueueInfo) {
+	sum.Ready += part.GetReady()
+	sum.Waiting += part.GetWaiting()
+	sum.Held += part.GetHeld()
+	sum.Leased += part.GetLeased()
+	sum.Dead += part.GetDead()
+	sum.Overcounted = sum.Overcounted || part.GetOvercounted()
+}
+
+// Redrive revives one dead letter, or up to a limit of them, or with neither all. It is one command
+// for each partition and page, so the result counts what was done even along with an error.
+func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) (*api.RedriveResult, error) {
+	total := new(api.RedriveResult)
+	if r.JobId != "" {
+		return total, d.redrive(ctx, namespace, 0, r, total)
+	}
+	err := d.redriveMany(ctx, namespace, r.Queue, cmp.Or(r.Limit, math.MaxUint32), total)
+	if err != nil && total.Jobs > 0 {
+		Refusal(err).OutcomeUnknown = true // "not applied" would not be true of the whole
+	}
+	return total, err
+}
+
+// redriveMany counts the dead letters first. That sets an end, even if they die again as fast as they are revived.
+func (d *Driver) redriveMany(ctx context.Context, namespace, queue string, limit uint32, total *api.RedriveResult) error {
+	counts, err := d.countDead(ctx, namespace, queue, spanOf(namespace, ""))
+	if err != nil {
+		return err
+	}
+	for len(counts) > 0 {
+		if total.Jobs == limit {
+			total.More = true
+			break
+		}
+		first, before := &counts[0], total.Jobs
+		page := &api.Redrive{Queue: queue, Limit: min(first.dead, limit-total.Jobs, api.MaxPage)}
+		if err := d.redrive(ctx, namespace, first.slot, page, total); err != nil {
+			return err
+		}
+		revived := total.Jobs - before
+		first.dead -= revived
+		if first.dead > 0 && revived > 0 {
+			continue
+		}
+		counts = counts[1:]
+		if first.dead > 0 { // The rest may have gone in a split.
+			parts, err := d.countDead(ctx, namespace, queue, first.span)
+			if err != nil {
+				return err
+			}
+			counts = append(counts, slices.DeleteFunc(parts, func(part deadCount) bool { return part.slot == first.slot })...)
+		}
+	}
+	return nil
+}
+
+// deadCount is how many dead letters a span has.
+type deadCount struct {
+	span
+	dead uint32
+}
+
+func (d *Driver) countDead(ctx context.Context, namespace, queue string, s span) ([]deadCount, error) {
+	all, err := eachPart(ctx, d, s, func(ctx context.Context, s span) (deadCount, error) {
+		info, err := d.countJobs(ctx, namespace, queue, s, 0)
+		return deadCount{s, uint32(min(info.GetDead(), math.MaxUint32))}, err
+	})
+	return slices.DeleteFunc(all, func(b deadCount) bool { return b.dead == 0 }), err
+}
+
+func (d *Driver) redrive(ctx context.Context, namespace string, slot uint32, r *api.Redrive, total *api.RedriveResult) error {
+	reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Slot: slot, Effects: []*api.Effect{{Kind: &api.Effect_Redrive{Redrive: r}}}})
+	if err == nil {
+		total.Jobs += reply.Results[0].GetRedrive().GetJobs()
+	}
+	return err
+}
+
+func (d *Driver) countJobs(ctx context.Context, namespace, queue string, s span, waitMs uint32) (*api.QueueInfo, error) {
+	q := &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: queue}}}
+	if waitMs > 0 {
+		q.Consistency = api.Consistency_CONSISTENCY_HINT // the pop will tell
+	}
+	reply, err := d.askSpan(ctx, namespace, s, q)
+	return reply.GetQueue(), err
+}
+
+type queueEntry = *api.ListQueuesResult_Entry
+
+// ListQueues is one page of the queues that have jobs, in name order.
+func (d *Driver) ListQueues(ctx context.Context, namespace string, list *api.ListQueues) (*api.ListQueuesResult, error) {
+	p, err := d.queues(namespace, list).first(ctx, d)
+	return &api.ListQueuesResult{Queues: p.items, More: p.more, After: p.next.GetQueue()}, err
+}
+
+// Queues is ListQueues, page after page.
+func (d *Driver) Queues(ctx context.Context, namespace string, list *api.ListQueues) iter.Seq2[*api.ListQueuesResult_Entry, error] {
+	return d.queues(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) queues(namespace string, list *api.ListQueues) lister[queueEntry] {
+	l := byName(spanOf(namespace, ""), list.After, list.Limit, queueEntry.GetQueue,
+		func(ctx context.Context, s span, after string, limit uint32) ([]queueEntry, nameEnd, error) {
+			q := &api.Query_ListQueues{ListQueues: &api.ListQueues{Prefix: list.Prefix, After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListQueues().GetQueues(), reply.GetListQueues(), err
+		})
+	l.add = func(sum, share queueEntry) {
+		addJobs(sum.Jobs, share.Jobs)
+		if at := share.OldestPushedAtMs; at != 0 {
+			sum.OldestPushedAtMs = min(cmp.Or(sum.OldestPushedAtMs, at), at)
+		}
+	}
+	return l
+}
+
+// ListDead is one page of a queue's dead letters, by number.
+func (d *Driver) ListDead(ctx context.Context, namespace string, list *api.ListDead) (*api.ListDeadResult, error) {
+	p, err := d.deadLetters(namespace, list).first(ctx, d)
+	return &api.ListDeadResult{Jobs: p.items, More: p.more, After: p.next.GetId()}, err
+}
+
+// DeadLetters is ListDead, page after page.
+func (d *Driver) DeadLetters(ctx context.Context, namespace string, list *api.ListDead) iter.Seq2[*api.Job, error] {
+	return d.deadLetters(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.Job] {
+	number := func(job *api.Job) uint64 {
+		n, _, _ := api.ParseJobID(job.Id)
+		return n
+	}
+	return lister[*api.Job]{
+		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
+		compare: func(a, b *api.Job) int { return cmp.Compare(number(a), number(b)) },
+		fetch: func(ctx context.Context, s span, last *api.Job, limit uint32) (page[*api.Job], error) {
+			return firstItems(cmp.Or(last.GetId(), list.After), func(after string) ([]*api.Job, pageEnd[string], error) {
+				part := &api.ListDead{Queue: list.Queue, After: after, Limit: limit}
+				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
+				return reply.GetListDead().GetJobs(), reply.GetListDead(), err
+			})
+		},
+	}
+}

@@ -1,0 +1,131 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+)
+
+// AwaitRun waits until a run has ended, even one that has not started yet.
+func (d *Driver) AwaitRun(ctx context.Context, namespace, runID string) (*api.RunInfo, error) {
+	q := &api.Query{Namespace: namespace, WaitMs: longWaitMs, Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: runID}}}
+	for {
+		reply, err := d.Ask(ctx, q)
+		failed := err != nil && Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND
+		if failed || reply.GetRun().GetStatus().Ended() {
+			return reply.GetRun(), err
+		}
+	}
+}
+
+// ListRuns is one page of runs, newest first. Its page token is the time that it has come back to.
+func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
+	var after *api.RunInfo
+	if len(list.Page) > 0 {
+		ms, n := binary.Varint(list.Page)
+		if n != len(list.Page) {
+			return nil, api.Errorf(api.Code_CODE_INVALID, "the page token is not from a list of runs")
+		}
+		after = &api.RunInfo{CreatedAtMs: ms}
+	}
+	p, err := d.runs(namespace, list).page(ctx, d, after)
+	result := &api.ListRunsResult{Runs: p.items}
+	if p.more {
+		result.NextPage = binary.AppendVarint(nil, p.next.CreatedAtMs)
+		result.ReachedMs = p.next.CreatedAtMs
+	}
+	return result, err
+}
+
+// Runs is ListRuns, page after page.
+func (d *Driver) Runs(ctx context.Context, namespace string, list *api.ListRuns) iter.Seq2[*api.RunInfo, error] {
+	return d.runs(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo] {
+	return lister[*api.RunInfo]{
+		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit), mayEndShort: true,
+		compare: func(a, b *api.RunInfo) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) },
+		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {
+			part := proto.CloneOf(list)
+			part.Page = nil
+			part.Limit = limit + 1
+			part.CreatedBeforeMs = cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)
+			return d.runsOf(ctx, namespace, s, part)
+		},
+	}
+}
+
+// runsOf follows one partition's page tokens until it has passed at least one whole millisecond,
+// and leaves out the runs of the last, which may be incomplete.
+func (d *Driver) runsOf(ctx context.Context, namespace string, s span, list *api.ListRuns) (page[*api.RunInfo], error) {
+	var runs []*api.RunInfo
+	for newest := cmp.Or(list.CreatedBeforeMs, math.MaxInt64) - 1; ; {
+		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListRuns{ListRuns: list}})
+		got := reply.GetListRuns()
+		runs = append(runs, got.GetRuns()...)
+		list.Page = got.GetNextPage()
+		if len(list.Page) == 0 {
+			return pageOf(runs, false), err
+		}
+		if got.ReachedMs < newest {
+			runs = slices.DeleteFunc(runs, func(r *api.RunInfo) bool { return r.CreatedAtMs == got.ReachedMs })
+			return page[*api.RunInfo]{runs, true, &api.RunInfo{CreatedAtMs: got.ReachedMs + 1}}, nil
+		}
+	}
+}
+
+type workflowEntry = *api.CountRunsResult_Entry
+
+// CountRuns is one page of the workflows that have runs which have not ended, in name order.
+func (d *Driver) CountRuns(ctx context.Context, namespace string, count *api.CountRuns) (*api.CountRunsResult, error) {
+	l := byName(spanOf(namespace, ""), count.After, count.Limit, workflowEntry.GetWorkflow,
+		func(ctx context.Context, s span, after string, limit uint32) ([]workflowEntry, nameEnd, error) {
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_CountRuns{CountRuns: &api.CountRuns{After: after, Limit: limit}}})
+			return reply.GetCountRuns().GetWorkflows(), reply.GetCountRuns(), err
+		})
+	l.add = func(sum, share workflowEntry) {
+		sum.Ready += share.Ready
+		sum.Running += share.Running
+		sum.Waiting += share.Waiting
+		sum.Paused += share.Paused
+		sum.Failing += share.Failing
+		sum.Stuck += share.Stuck
+		sum.Served = sum.Served || share.Served
+		sum.Overcounted = sum.Overcounted || share.Overcounted
+	}
+	p, err := l.first(ctx, d)
+	return &api.CountRunsResult{Workflows: p.items, More: p.more, After: p.next.GetWorkflow()}, err
+}
+
+type scheduleEntry = *api.ListSchedulesResult_Entry
+
+// ListSchedules is one page of schedules, in name order.
+func (d *Driver) ListSchedules(ctx context.Context, namespace string, list *api.ListSchedules) (*api.ListSchedulesResult, error) {
+	p, err := d.schedules(namespace, list).first(ctx, d)
+	return &api.ListSchedulesResult{Schedules: p.items, More: p.more}, err
+}
+
+// Schedules is ListSchedules, page after page.
+func (d *Driver) Schedules(ctx context.Context, namespace string, list *api.ListSchedules) iter.Seq2[*api.ListSchedulesResult_Entry, error] {
+	return d.schedules(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[scheduleEntry] {
+	return lister[scheduleEntry]{
+		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
+		compare: func(a, b scheduleEntry) int { return cmp.Compare(a.Schedule.Name, b.Schedule.Name) },
+		fetch: func(ctx context.Context, s span, after scheduleEntry, limit uint32) (page[scheduleEntry], error) {
+			part := &api.ListSchedules{After: cmp.Or(after.GetSchedule().GetName(), list.After), Limit: limit}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListSchedules{ListSchedules: part}})
+			return pageOf(reply.GetListSchedules().GetSchedules(), reply.GetListSchedules().GetMore()), err
+		},
+	}
+}

@@ -1,0 +1,74 @@
+package driver
+
+import (
+	"context"
+	"iter"
+
+	"keelson.dev/keelson/api"
+)
+
+// Records yields a stream's records a page at a time, until it has reached the end, or with follow
+// until ctx ends. An error is the last thing yielded.
+func (d *Driver) Records(ctx context.Context, namespace string, consistency api.Consistency, from *api.Read, follow bool) iter.Seq2[*api.ReadResult, error] {
+	return func(yield func(*api.ReadResult, error) bool) {
+		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit}
+		q := &api.Query{Namespace: namespace, Consistency: consistency, Kind: &api.Query_Read{Read: read}}
+		if follow {
+			q.WaitMs = longWaitMs
+		}
+		for {
+			reply, err := d.Ask(ctx, q)
+			page := reply.GetRead()
+			if !yield(page, err) || err != nil {
+				return
+			}
+			if !follow && page.NextOffset >= page.End {
+				return
+			}
+			// A time that is still to come has no offset yet.
+			if len(page.Records) > 0 || read.GetTimeMs() == 0 {
+				read.From = &api.Read_Offset{Offset: page.NextOffset}
+			}
+		}
+	}
+}
+
+// ListStreams is one page of streams, in name order.
+func (d *Driver) ListStreams(ctx context.Context, namespace string, list *api.ListStreams) (*api.ListStreamsResult, error) {
+	p, err := d.streams(namespace, list).first(ctx, d)
+	return &api.ListStreamsResult{Streams: p.items, More: p.more, After: p.next.GetStream()}, err
+}
+
+// Streams is ListStreams, page after page.
+func (d *Driver) Streams(ctx context.Context, namespace string, list *api.ListStreams) iter.Seq2[*api.StreamInfo, error] {
+	return d.streams(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) streams(namespace string, list *api.ListStreams) lister[*api.StreamInfo] {
+	return byName(spanOf(namespace, list.Prefix), list.After, list.Limit, (*api.StreamInfo).GetStream,
+		func(ctx context.Context, s span, after string, limit uint32) ([]*api.StreamInfo, nameEnd, error) {
+			q := &api.Query_ListStreams{ListStreams: &api.ListStreams{Prefix: list.Prefix, After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListStreams().GetStreams(), reply.GetListStreams(), err
+		})
+}
+
+// ListGroups is one page of consumer groups, in name order.
+func (d *Driver) ListGroups(ctx context.Context, namespace string, list *api.ListGroups) (*api.ListGroupsResult, error) {
+	p, err := d.groups(namespace, list).first(ctx, d)
+	return &api.ListGroupsResult{Groups: p.items, More: p.more, After: p.next.GetGroup()}, err
+}
+
+// Groups is ListGroups, page after page.
+func (d *Driver) Groups(ctx context.Context, namespace string, list *api.ListGroups) iter.Seq2[*api.GroupInfo, error] {
+	return d.groups(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) groups(namespace string, list *api.ListGroups) lister[*api.GroupInfo] {
+	return byName(spanOf(namespace, list.Prefix), list.After, list.Limit, (*api.GroupInfo).GetGroup,
+		func(ctx context.Context, s span, after string, limit uint32) ([]*api.GroupInfo, nameEnd, error) {
+			q := &api.Query_ListGroups{ListGroups: &api.ListGroups{Prefix: list.Prefix, After: after, Limit: limit, Stream: list.Stream}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListGroups().GetGroups(), reply.GetListGroups(), err
+		})
+}
