@@ -99,6 +99,9 @@ func TestADozeKeepsNoRunWithADeadWorker(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
+			// The term must be an old one, or the grace that a new leader gives would keep every lease alive.
+			c.pass(0)
+			c.pass(2 * shortLease)
 			run, leftMs := story(c, c.worker(home, shortLease))
 			c.pass(leftMs)
 			c.wantStatus(run.id(), running)
