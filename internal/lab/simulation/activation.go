@@ -82,12 +82,12 @@ func (a *activation) take(t *task, s *step, place *api.Place) *api.Event {
 	if t.c.Chance(a.run.restless) {
 		a.handBack(t)
 	}
-	if s.kind == parallel {
+	if s.kind == inParallel {
 		a.fork(t, s, place)
 	}
 	live := &liveStep{task: t, activation: a, step: s, place: place}
 	i := slices.IndexFunc(a.OpenSteps, func(o *api.OpenStep) bool { return proto.Equal(o.Place, place) })
-	return live.persist(i >= 0 && (a.OpenSteps[i].WakeAtMs != 0 || a.OpenSteps[i].Kind == api.StepKind_STEP_KIND_WAIT))
+	return live.complete(i >= 0 && (a.OpenSteps[i].WakeAtMs != 0 || a.OpenSteps[i].Kind == api.StepKind_STEP_KIND_WAIT))
 }
 
 func (a *activation) fork(t *task, s *step, place *api.Place) {
@@ -95,7 +95,8 @@ func (a *activation) fork(t *task, s *step, place *api.Place) {
 	for i, arm := range s.arms {
 		t.spawn(func(branch *task) {
 			a.take(branch, arm, &api.Place{Branch: fmt.Sprintf("%d.%d/", place.Number, i)})
-			if running--; running == 0 {
+			running--
+			if running == 0 {
 				t.After(0, t.wake)
 			}
 		})

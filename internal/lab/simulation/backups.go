@@ -57,7 +57,7 @@ func (t *task) backUp() {
 	c.backups.cuts = append(c.backups.cuts, indexes)
 }
 
-// order gives nil unless every leader has obeyed.
+// order sends each partition its CutOrder, and gives nil unless every leader has obeyed.
 func (t *task) order(layout *api.Layout, of func(i int) *api.CutOrder) []*api.Answer {
 	partitions := layout.DataPartitions()
 	answers, left := make([]*api.Answer, len(partitions)), len(partitions)
@@ -67,13 +67,15 @@ func (t *task) order(layout *api.Layout, of func(i int) *api.CutOrder) []*api.An
 				if answer.GetPartition() == p.Id && replyOf(answer).Error == nil {
 					answers[i] = answer
 				}
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					t.wake()
 				}
 			})
 		})
 	}
-	if t.block(); slices.Contains(answers, nil) {
+	t.block()
+	if slices.Contains(answers, nil) {
 		return nil
 	}
 	return answers

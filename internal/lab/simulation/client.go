@@ -2,11 +2,8 @@ package simulation
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"iter"
 	"math"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -29,8 +26,8 @@ type client struct {
 	// duty has been begun for each of the known partitions.
 	duty  func(*api.Partition)
 	known map[uint32]bool
-	// newest is the highest version of each key, and the end of each stream, that it has heard of.
-	newest map[string]uint64
+	// highest is the version of each key, and the end of each stream, that it has heard of.
+	highest map[string]uint64
 }
 
 type session struct {
@@ -43,7 +40,7 @@ func (c *cluster) startClient(id uint32) *client {
 	c.Node(id).Start(func(p *virtual.Process) virtual.Program {
 		cl := &client{
 			Process: p, c: c, id: id, known: map[uint32]bool{},
-			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, newest: map[string]uint64{},
+			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, highest: map[string]uint64{},
 		}
 		cl.link, c.clients[id] = newLink(c, id, p, c.layout, cl.beginDuties), cl
 		return cl
@@ -79,73 +76,16 @@ func (cl *client) Stop() {
 	}
 }
 
-// task is a coroutine of a client. It reads as blocking code, and only ever runs in the world's place.
-type task struct {
-	*client
-	resume func() (struct{}, bool)
-	yield  func(struct{}) bool
-	stop   func()
-}
-
-var errStopped = errors.New("the task's process has died")
-
-func (cl *client) spawn(code func(*task)) {
-	t := &task{client: cl}
-	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			cl.tasks = slices.DeleteFunc(cl.tasks, func(other *task) bool { return other == t })
-			if cause := recover(); cause != nil && cause != any(errStopped) {
-				if _, ok := cause.(Violation); !ok {
-					cause = fmt.Sprintf("%v\n%s", cause, debug.Stack())
-				}
-				panic(cause)
-			}
-		}()
-		t.yield = yield
-		code(t)
-	})
-	cl.tasks = append(cl.tasks, t)
-	cl.After(0, t.wake)
-}
-
-// work spawns a task that the run waits for.
-func (cl *client) work(code func(*task)) {
-	cl.c.busy++
-	cl.spawn(func(t *task) {
-		code(t)
-		cl.c.busy--
-	})
-}
-
-// repeat does something again and again, with pauses of about gap, until the run winds down.
-func (cl *client) repeat(gap time.Duration, code func(*task)) {
-	cl.work(func(t *task) {
-		for !t.c.winding {
-			code(t)
-			t.sleep(t.c.upTo(5 * gap))
-		}
-	})
-}
-
-func (t *task) wake() { t.resume() }
-
-func (t *task) block() {
-	if !t.yield(struct{}{}) {
-		panic(errStopped)
-	}
-}
-
-func (t *task) sleep(d time.Duration) {
-	t.After(d, t.wake)
-	t.block()
-}
-
 // exchange sends a call until it gets a reply other than "try again", or gives nil after that many copies.
 func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.Reply {
 	for n := range copies {
 		var answer *api.Answer
-		t.link.attempt(call(), time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) { answer = a; t.wake() })
-		if t.block(); answer != nil && !answer.Behind {
+		t.link.attempt(call(), time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) {
+			answer = a
+			t.wake()
+		})
+		t.block()
+		if answer != nil && !answer.Behind {
 			if reply := replyOf(answer); !reply.Error.GetCode().Retryable() {
 				t.seen[answer.Partition] = max(t.seen[answer.Partition], answer.Index)
 				return reply
@@ -198,6 +138,7 @@ func (t *task) ask(q *api.Query, expected ...api.Code) *api.Reply {
 	}, q.WaitMs, math.MaxInt), expected)
 }
 
+// heard logs a reply, and fails the run for a refusal that was not expected.
 func (t *task) heard(request proto.Message, reply *api.Reply, expected []api.Code) *api.Reply {
 	if t.c.verbose {
 		t.c.note("    client %d: %s => %s", t.id, brief(request), brief(reply))

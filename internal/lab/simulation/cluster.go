@@ -1,15 +1,3 @@
-// Package simulation runs a whole cluster in a virtual.World: the real partition, replica, view, store
-// and log code, under clients, workers and faults that one seed decides. The clients write down all
-// that they send and hear, and are held to the six promises:
-//
-//  1. An acknowledged write survives any minority of crashes.
-//  2. Keys are linearizable, and stale reads never go back.
-//  3. Every reader sees a stream in the same order, with no gaps.
-//  4. A recorded step never runs again, and its effects apply once, with its result.
-//  5. A job has one live lease holder, and never reappears after its ack.
-//  6. An old or empty disk catches up before it votes or answers.
-//
-// journal/simulator.md says what it covers, and what it cannot see.
 package simulation
 
 import (
@@ -17,7 +5,6 @@ import (
 	"hash"
 	"hash/fnv"
 	"io"
-	"runtime/debug"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -32,23 +19,6 @@ const (
 	patience = 2 * time.Minute
 	// The nodes above the servers are clients: some users, some workers, and the auditor.
 	userNodes, workerNodes = 2, 3
-)
-
-// The checks, by the names under which they fail.
-const (
-	durability   = "promise 1, durability"
-	linearity    = "promise 2, keys"
-	streamOrder  = "promise 3, streams"
-	stepsOnce    = "promise 4, steps"
-	oneHolder    = "promise 5, jobs"
-	oldDisks     = "promise 6, old disks"
-	requestsOnce = "requests apply once"
-	timers       = "no early timers"
-	oneInstant   = "backups are of one instant"
-	bounds       = "limits hold"
-	agreement    = "replicas agree"
-	progress     = "progress"
-	protocol     = "expected answers"
 )
 
 // shape is drawn once for a run.
@@ -211,42 +181,4 @@ func (c *cluster) upTo(limit time.Duration) time.Duration {
 
 func (c *cluster) note(format string, args ...any) {
 	fmt.Fprintf(c.log, "%12v %s\n", c.Now(), fmt.Sprintf(format, args...))
-}
-
-// Violation is a check that failed.
-type Violation struct{ Check, Detail string }
-
-func (v Violation) Error() string { return v.Check + ": " + v.Detail }
-
-// require ends the run unless ok.
-func (c *cluster) require(ok bool, check, format string, args ...any) {
-	if !ok {
-		panic(Violation{check, fmt.Sprintf("at %v, %s", c.Now(), fmt.Sprintf(format, args...))})
-	}
-}
-
-// await lets time pass until there is nothing left that missing names.
-func (c *cluster) await(missing func() string) {
-	for deadline := c.Now() + patience; missing() != ""; c.Run(replica.TickInterval) {
-		c.require(c.Now() < deadline, progress, "still waiting for %s after %v", missing(), patience)
-	}
-}
-
-// play runs a scenario, and returns the first check that fails.
-func (c *cluster) play(scenario func()) (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case Violation:
-			err = cause
-		default:
-			err = Violation{"no panics", fmt.Sprintf("%v\n%s", cause, debug.Stack())}
-		}
-		if err != nil {
-			c.describe()
-		}
-		c.stopAll()
-	}()
-	scenario()
-	return nil
 }

@@ -82,7 +82,8 @@ func (t *task) popJobs(p *api.Partition) {
 func (t *task) holdJob(j *job, lease *jobLease, proof string, length time.Duration) {
 	const lost = api.Code_CODE_LEASE_LOST
 	c := t.c
-	if t.sleep(c.upTo(length)); c.Chance(0.3) {
+	t.sleep(c.upTo(length))
+	if c.Chance(0.3) {
 		sent, extend := c.Now(), &api.Extend{Lease: proof, LeaseMs: length.Milliseconds()}
 		if t.do(command(&api.Effect{Kind: &api.Effect_Extend{Extend: extend}}), lost).Error == nil {
 			lease.until = max(lease.until, sent+length)

@@ -20,8 +20,7 @@ const (
 type keys struct {
 	history map[string][]porcupine.Operation
 	// values is what any answer has said of a version.
-	values map[keyVersion]string
-	// watches are the versions that each watch has delivered.
+	values  map[keyVersion]string
 	watches []*watch
 }
 
@@ -32,7 +31,8 @@ type keyVersion struct {
 
 type watch struct {
 	key      string
-	versions []uint64
+	position uint64
+	versions []uint64 // that it has delivered
 }
 
 func newKeys() keys {
@@ -92,7 +92,7 @@ func (k *keys) add(key string, began, ended uint64, a access) {
 func get(key string) *api.Query_Get { return &api.Query_Get{Get: &api.Get{Key: key}} }
 
 func (t *task) getKey(key string, consistency api.Consistency) *api.KeyValue {
-	c, began, floor := t.c, t.c.next(), t.newest[key]
+	c, began, floor := t.c, t.c.next(), t.highest[key]
 	kv := t.ask(&api.Query{Consistency: consistency, Kind: get(key)}).GetKey()
 	if consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
 		c.keys.add(key, began, c.next(), access{found: new(string(kv.Value))})
@@ -131,31 +131,35 @@ func (t *task) sawKey(key string, version uint64, value string) {
 	}
 	earlier, seen := t.c.keys.values[keyVersion{key, version}]
 	t.c.require(!seen || earlier == value, linearity, "version %d of %s was %q, and is %q", version, key, earlier, value)
-	t.c.keys.values[keyVersion{key, version}], t.newest[key] = value, max(t.newest[key], version)
+	t.c.keys.values[keyVersion{key, version}], t.highest[key] = value, max(t.highest[key], version)
 }
 
-// watchKey gives a function that takes a new watch one page further, and tells whether it got any.
-func (c *cluster) watchKey(key string) func(t *task, consistency api.Consistency, waitMs uint32) bool {
-	w, position := &watch{key: key}, uint64(0)
+func (c *cluster) newWatch(key string) *watch {
+	w := &watch{key: key}
 	c.keys.watches = append(c.keys.watches, w)
-	return func(t *task, consistency api.Consistency, waitMs uint32) bool {
-		changes := &api.Changes{Key: key, After: new(position), Limit: 1 + c.Rand.Uint32N(100)}
-		page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}}).GetChanges()
-		for _, change := range page.Changes {
-			w.versions = append(w.versions, change.Key.Version)
-			t.sawKey(key, change.Key.Version, string(change.Key.Value))
-		}
-		position = page.Position
-		return len(page.Changes) > 0
+	return w
+}
+
+// readWatch takes a watch one page further, and tells whether that had any changes.
+func (t *task) readWatch(w *watch, consistency api.Consistency, waitMs uint32) bool {
+	changes := &api.Changes{Key: w.key, After: new(w.position), Limit: 1 + t.c.Rand.Uint32N(100)}
+	page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}}).GetChanges()
+	for _, change := range page.Changes {
+		w.versions = append(w.versions, change.Key.Version)
+		t.sawKey(w.key, change.Key.Version, string(change.Key.Value))
 	}
+	w.position = page.Position
+	return len(page.Changes) > 0
 }
 
 func (t *task) auditKeys() {
 	for _, key := range t.c.registers() {
-		for more := t.c.watchKey(key); more(t, api.Consistency_CONSISTENCY_LINEARIZABLE, 0); {
+		whole := t.c.newWatch(key)
+		for more := true; more; {
+			more = t.readWatch(whole, api.Consistency_CONSISTENCY_LINEARIZABLE, 0)
 		}
 		t.getKey(key, api.Consistency_CONSISTENCY_LINEARIZABLE)
-		t.c.judgeKey(key, t.c.keys.watches[len(t.c.keys.watches)-1].versions)
+		t.c.judgeKey(key, whole.versions)
 	}
 }
 

@@ -64,11 +64,14 @@ func (c *cluster) crowded() bool {
 func (t *task) setLimit(l *api.Limit) {
 	version := t.do(command(&api.Effect{Kind: &api.Effect_SetLimit{SetLimit: l}})).Results[0].GetSetLimit().Version
 	list := &api.Query_ListLimits{ListLimits: &api.ListLimits{MinVersion: version}}
-	for t.ask(&api.Query{Slot: api.Slots - 1, SlotEnd: api.Slots, WaitMs: 1000, Kind: list}).GetListLimits().Version < version {
+	for inForce := false; !inForce; {
+		reply := t.ask(&api.Query{Slot: api.Slots - 1, SlotEnd: api.Slots, WaitMs: 1000, Kind: list})
+		inForce = reply.GetListLimits().Version >= version
 	}
 	t.c.counts["limits set"]++
 }
 
+// squeezeLimit lowers one limit's concurrency for a while.
 func (t *task) squeezeLimit() {
 	if ceilings := t.c.limits.ceilings; len(ceilings) > 0 {
 		ceiling := pick(t.c, ceilings)
@@ -95,7 +98,8 @@ func (t *task) auditLimits() {
 			}
 		}
 		for _, key := range sortedKeys(byKey) {
-			c.auditLimit(l, byKey[key])
+			c.auditConcurrency(l, byKey[key])
+			c.auditRate(l, byKey[key])
 		}
 	}
 	for _, p := range c.layout.DataPartitions() {
@@ -104,8 +108,8 @@ func (t *task) auditLimits() {
 	}
 }
 
-// auditLimit takes stints in the order of their from.
-func (c *cluster) auditLimit(l *api.Limit, stints []*stint) {
+// auditConcurrency takes stints in the order of their from.
+func (c *cluster) auditConcurrency(l *api.Limit, stints []*stint) {
 	for i, last := range stints {
 		var atOnce uint32
 		for _, s := range stints[:i+1] {
@@ -118,6 +122,10 @@ func (c *cluster) auditLimit(l *api.Limit, stints []*stint) {
 			c.counts["limits reached"]++
 		}
 	}
+}
+
+// auditRate takes stints in the same order.
+func (c *cluster) auditRate(l *api.Limit, stints []*stint) {
 	for i, first := range stints {
 		var within float64
 		for _, s := range stints[i:] {

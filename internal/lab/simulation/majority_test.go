@@ -24,12 +24,12 @@ func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 		s := shape{nodes: 3 + 3*int(seed%2), partitions: 2, replicas: 3, sizes: []int{3}, flushBytes: 128 << 10}
 		c := newCluster(newWorld(seed), s, io.Discard)
 		err := c.play(func() {
-			c.await(c.unwell)
+			c.runWhile(c.unwell)
 			c.startLoad()
 			n := newNemesis(c)
 			n.loseMajority(c.layout.Partition(1).Nodes)
-			n.control()
-			n.mend()
+			n.runController()
+			n.awaitWishes()
 			c.Run(time.Second)
 			c.windDown()
 			c.audit()
@@ -50,8 +50,11 @@ func (n *nemesis) loseMajority(nodes []uint32) {
 	n.Run(time.Second)
 	for _, p := range stricken {
 		before := n.groups[p.Id].committed
-		n.await(func() string {
-			return map[bool]string{true: fmt.Sprint("a commit in partition ", p.Id)}[n.groups[p.Id].committed == before]
+		n.runWhile(func() string {
+			if n.groups[p.Id].committed == before {
+				return fmt.Sprint("a commit in partition ", p.Id)
+			}
+			return ""
 		})
 	}
 	n.Run(n.upTo(time.Second))
@@ -69,11 +72,14 @@ func (n *nemesis) loseMajority(nodes []uint32) {
 		}
 	}, "nodes %d and %d are given up", first, second)
 	for _, p := range stricken {
-		n.await(func() string {
+		n.runWhile(func() string {
 			over := false
 			n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1) })
-			return map[bool]string{false: fmt.Sprint("the heir of partition ", p.Id)}[over]
+			if !over {
+				return fmt.Sprint("the heir of partition ", p.Id)
+			}
+			return ""
 		})
-		n.place(n.layout.Partition(p.Id), append(without(n.wanted(), heir)[:2], heir))
+		n.place(n.layout.Partition(p.Id), append(without(n.candidates(), heir)[:2], heir))
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -32,8 +31,8 @@ func (c *cluster) publish(edit func(*api.Layout), format string, args ...any) {
 
 func (c *cluster) directoryIsUp() bool { return c.Now() >= c.directoryBack }
 
-// wanted are the nodes that may be given replicas, in a random order.
-func (n *nemesis) wanted() []uint32 {
+// candidates are the nodes that may be given replicas, in a random order.
+func (n *nemesis) candidates() []uint32 {
 	ids := slices.DeleteFunc(n.serverIDs(), func(id uint32) bool { return n.retiring[id] })
 	n.Rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return ids
@@ -43,6 +42,7 @@ func without(ids []uint32, unwanted ...uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return slices.Contains(unwanted, id) })
 }
 
+// place moves a partition to the nodes.
 func (n *nemesis) place(p *api.Partition, nodes []uint32) {
 	n.publish(func(l *api.Layout) {
 		q := l.Partition(p.Id)
@@ -57,7 +57,9 @@ func isSplitting(p *api.Partition) bool { return p.Splitting || p.OtherHalf != 0
 func (n *nemesis) reshape(size func(*api.Partition) int) {
 	p := pick(n.cluster, n.layout.DataPartitions())
 	kept := slices.DeleteFunc(slices.Clone(p.Nodes), func(id uint32) bool { return n.retiring[id] || n.Chance(0.4) })
-	if nodes, want := append(kept, without(n.wanted(), kept...)...), size(p); !isSplitting(p) && len(nodes) >= want {
+	nodes := append(kept, without(n.candidates(), kept...)...)
+	want := size(p)
+	if !isSplitting(p) && len(nodes) >= want {
 		n.place(p, nodes[:want])
 	}
 }
@@ -106,10 +108,10 @@ func (n *nemesis) retire(id uint32) bool {
 	for _, p := range n.layout.DataPartitions() {
 		needed = max(needed, len(p.Nodes))
 	}
-	if len(n.wanted()) <= needed {
+	if len(n.candidates()) <= needed {
 		n.join()
 	}
-	if !slices.Contains(n.wanted(), id) || len(n.wanted()) <= needed {
+	if !slices.Contains(n.candidates(), id) || len(n.candidates()) <= needed {
 		return false
 	}
 	n.note("node %d is to be removed", id)
@@ -127,20 +129,21 @@ func (n *nemesis) destroy() {
 	if id := n.someFrail(); n.retire(id) {
 		n.note("node %d dies", id)
 		n.down[id] = true
-		if n.Node(id).PowerCut(); n.Chance(0.5) {
+		n.Node(id).PowerCut()
+		if n.Chance(0.5) {
 			n.Node(id).SwapDisk(nil)
 		}
 	}
 }
 
-// control does the controller's part until the run ends.
-func (n *nemesis) control() {
-	n.After(n.upTo(time.Second)+10*time.Millisecond, n.control)
+// runController does the controller's part until the run ends.
+func (n *nemesis) runController() {
+	n.After(n.upTo(time.Second)+10*time.Millisecond, n.runController)
 	if !n.directoryIsUp() {
 		return
 	}
 	for _, p := range n.layout.DataPartitions() {
-		n.tend(n.layout.Partition(p.Id))
+		n.advanceChange(n.layout.Partition(p.Id))
 	}
 	for _, id := range n.serverIDs() {
 		if n.retiring[id] && !slices.ContainsFunc(n.layout.DataPartitions(), func(p *api.Partition) bool { return slices.Contains(p.Hosts(), id) }) {
@@ -149,7 +152,8 @@ func (n *nemesis) control() {
 	}
 }
 
-func (n *nemesis) tend(p *api.Partition) {
+// advanceChange replaces a node that retires, or ends a move or a split that has come about.
+func (n *nemesis) advanceChange(p *api.Partition) {
 	arrived := func(id uint32) bool {
 		h := n.replica(id, p.Id)
 		return h != nil && h.partition.Status().Placed >= p.Placed
@@ -160,7 +164,7 @@ func (n *nemesis) tend(p *api.Partition) {
 	}
 	switch going := slices.IndexFunc(p.Nodes, goes); {
 	case going >= 0:
-		n.place(p, append(without(p.Nodes, p.Nodes[going]), without(n.wanted(), p.Nodes...)[0]))
+		n.place(p, append(without(p.Nodes, p.Nodes[going]), without(n.candidates(), p.Nodes...)[0]))
 	case isMoving(p) && slices.ContainsFunc(p.Nodes, arrived):
 		n.counts["moves"]++
 		n.publish(func(l *api.Layout) { l.Partition(p.Id).Arriving, l.Partition(p.Id).Leaving = nil, nil }, "partition %d has arrived", p.Id)
@@ -174,7 +178,8 @@ func (n *nemesis) dismiss(id uint32) {
 	n.publish(func(l *api.Layout) {
 		l.Nodes = slices.DeleteFunc(l.Nodes, func(node *api.Node) bool { return node.Id == id })
 	}, "node %d is removed", id)
-	if n.counts["removals"]++; n.down[id] {
+	n.counts["removals"]++
+	if n.down[id] {
 		n.counts["dead nodes replaced"]++
 	}
 	delete(n.retiring, id)
@@ -182,12 +187,12 @@ func (n *nemesis) dismiss(id uint32) {
 	n.Node(id).Kill()
 }
 
-// mend waits until all wishes have come true. A dead node comes back only if a group can have no
+// awaitWishes waits until all wishes have come true. A dead node comes back only if a group can have no
 // leader without its word on an unproven disk: the promises let such a group wait.
-func (n *nemesis) mend() {
-	n.await(func() string {
+func (n *nemesis) awaitWishes() {
+	n.runWhile(func() string {
 		for _, id := range n.serverIDs() {
-			if n.down[id] && slices.ContainsFunc(n.layout.DataPartitions(), func(p *api.Partition) bool { return n.needs(p, id) }) {
+			if n.down[id] && slices.ContainsFunc(n.layout.DataPartitions(), func(p *api.Partition) bool { return n.needsDeadNode(p, id) }) {
 				n.note("node %d is needed, and is repaired", id)
 				n.counts["dead nodes needed"]++
 				delete(n.down, id)
@@ -201,9 +206,9 @@ func (n *nemesis) mend() {
 	})
 }
 
-// needs reports whether the partition has no leader long after the last fault, has an unproven
+// needsDeadNode reports whether the partition has no leader long after the last fault, has an unproven
 // replica, and cannot do without it: in some replica's table, too few voters are alive and proven.
-func (n *nemesis) needs(p *api.Partition, dead uint32) bool {
+func (n *nemesis) needsDeadNode(p *api.Partition, dead uint32) bool {
 	if n.Now() < n.undoneBy+10*time.Second || n.leader(p.Id) != nil || !slices.Contains(p.Hosts(), dead) {
 		return false
 	}
@@ -238,28 +243,4 @@ func hasQuorum(table []replica.Member, votes func(replica.Member) bool) bool {
 		}
 	}
 	return oldLead > 0 && newLead > 0
-}
-
-// withholdLayouts leaves a node to act on an old one.
-func (n *nemesis) withholdLayouts(id uint32) {
-	n.deaf[id] = true
-	n.later(func() { delete(n.deaf, id) })
-}
-
-func (n *nemesis) stopDirectory(uint32) {
-	n.directoryBack = n.Now() + longestFault
-	n.later(func() { n.directoryBack = 0 })
-}
-
-// crashAtFork strikes as the next replica has applied one, and is making its child's folder.
-func (n *nemesis) crashAtFork(uint32) {
-	n.onFork = func(id uint32) {
-		n.note("node %d crashes at a fork", id)
-		pick(n.cluster, []func(uint32){n.kill, n.cutPower, n.cutAllPower})(id)
-	}
-}
-
-func (n *nemesis) handOverTo(id uint32) {
-	heir := pick(n.cluster, n.serverIDs())
-	n.onReplicas(id, func(p *partition.Partition) { p.HandOverTo(heir) })
 }

@@ -82,7 +82,8 @@ func (s *server) settle() {
 	}
 	for _, p := range layout.DataPartitions() {
 		parent := s.find(p.Parent)
-		if awaitsFork := parent != nil && (parent.partition == nil || parent.partition.WillFork(p.Slot)); !awaitsFork && !s.unwanted(layout, p.Id) {
+		awaitsFork := parent != nil && (parent.partition == nil || parent.partition.WillFork(p.Slot))
+		if !awaitsFork && !s.unwanted(layout, p.Id) {
 			s.host(p.Id)
 		}
 	}

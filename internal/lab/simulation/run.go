@@ -4,11 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -29,10 +25,10 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	c := newCluster(w, drawShape(w), log)
 	c.verbose = verbose
 	err := c.play(func() {
-		c.await(c.unwell)
+		c.runWhile(c.unwell)
 		c.asAuditor((*task).setLimits)
 		c.startLoad()
-		newNemesis(c).rage()
+		newNemesis(c).strikeMany()
 		c.windDown()
 		c.audit()
 	})
@@ -45,8 +41,9 @@ func drawShape(w *virtual.World) shape {
 	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas)
 	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
 	s.sizes = []int{s.replicas}
-	if other := of(1, 3, 3, 3, 5); w.Chance(0.5) {
-		s.sizes = append(s.sizes, other)
+	otherSize := of(1, 3, 3, 3, 5)
+	if w.Chance(0.5) {
+		s.sizes = append(s.sizes, otherSize)
 	}
 	s.changeable = float64(of(0, 20, 50, 50)) / 100
 	s.wander = float64(of(2, 2, 40)) / 100
@@ -72,8 +69,8 @@ func (c *cluster) startLoad() {
 		user.repeat(backupGap, (*task).backUp)
 		user.repeat(runGap, (*task).useWorkflows)
 		user.forEachPartition(func(p *api.Partition) { user.repeat(jobGap, func(t *task) { t.popJobs(p) }) })
-		watch := c.watchKey(pick(c, c.registers()))
-		user.repeat(keyGap, func(t *task) { watch(t, t.someConsistency(), 500) })
+		watch := c.newWatch(pick(c, c.registers()))
+		user.repeat(keyGap, func(t *task) { t.readWatch(watch, t.someConsistency(), 500) })
 		stream, from := streamOf(pick(c, c.routes)), uint64(0)
 		user.repeat(streamGap, func(t *task) { from = t.readStream(stream, from, t.someConsistency(), 500).NextOffset })
 	}
@@ -90,7 +87,7 @@ func (c *cluster) asAuditor(code func(*task)) {
 		auditor = c.startClient(auditorID)
 	}
 	auditor.work(code)
-	c.await(c.unfinished)
+	c.runWhile(c.unfinished)
 }
 
 func (c *cluster) unfinished() string {
@@ -103,86 +100,13 @@ func (c *cluster) unfinished() string {
 // windDown demands that a healthy cluster gets all of its work done, and falls silent.
 func (c *cluster) windDown() {
 	c.winding = true
-	c.await(c.unfinished)
+	c.runWhile(c.unfinished)
 	c.Run(virtual.StraggleTime) // for requests that were given up
 	c.asAuditor((*task).awaitRuns)
 	c.asAuditor((*task).drainJobs)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {
 		c.Node(id).Kill()
 	}
-	c.await(c.unwell)
-	c.await(c.uncompared)
+	c.runWhile(c.unwell)
+	c.runWhile(c.uncompared)
 }
-
-// audit cuts the power of all servers, and then compares what they hold with the record.
-func (c *cluster) audit() {
-	c.await(c.relaying())
-	c.note("cut all power, and audit")
-	for _, id := range c.serverIDs() {
-		c.Node(id).PowerCut()
-	}
-	batches := c.counts["relay batches"]
-	c.start(c.serverIDs()...)
-	c.await(c.unwell)
-	c.asAuditor((*task).auditRuns)
-	c.asAuditor((*task).auditKeys)
-	c.auditJobs()
-	c.auditBackups()
-	c.asAuditor((*task).auditLimits)
-	c.asAuditor((*task).auditStreams)
-	c.asAuditor((*task).auditReplicas)
-	// A new leader would have sent whatever its outbox held.
-	c.require(c.counts["relay batches"] == batches, progress, "an outbox has not drained")
-}
-
-// relaying gives a function that is content once no batch has been sent for longer than a courier waits.
-func (c *cluster) relaying() func() string {
-	const quiet = 4 * time.Second
-	batches, since := 0, c.Now()
-	return func() string {
-		if n := c.counts["relay batches"]; n != batches {
-			batches, since = n, c.Now()
-		}
-		if c.Now() < since+quiet {
-			return "the relay to fall silent"
-		}
-		return ""
-	}
-}
-
-// auditReplicas reads each replica's own rows. Digests say only that the same writes were made.
-func (t *task) auditReplicas() {
-	for _, p := range t.c.layout.DataPartitions() {
-		t.c.require(t.jobsLeft(p, runQueue)+t.jobsLeft(p, api.UndeliveredQueue) == 0, progress, "partition %d has jobs left", p.Id)
-		t.compareReplicas(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_Scan{Scan: &api.Scan{Limit: api.MaxPage}}})
-	}
-	for _, route := range t.c.routes {
-		t.compareReplicas(&api.Query{Kind: &api.Query_Read{Read: &api.Read{Stream: streamOf(route), Limit: api.MaxPage}}})
-	}
-	for _, r := range t.c.runs.all {
-		t.compareReplicas(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: r.id}}})
-	}
-}
-
-func (t *task) compareReplicas(q *api.Query) {
-	q.Namespace, q.Consistency = namespace, api.Consistency_CONSISTENCY_STALE
-	q.Address()
-	p := t.c.layout.Owner(q.Slot)
-	q.MinIndex = t.seen[p.Id]
-	var first *api.Reply
-	for _, node := range p.Nodes {
-		var answer *api.Answer
-		for answer.GetIndex() == 0 {
-			t.link.attemptAt(node, p.Id, &api.Call{Slot: q.Slot, Query: api.Encode(q), Stale: true}, 0, func(a *api.Answer) { answer = a; t.wake() })
-			t.block()
-		}
-		reply := replyOf(answer)
-		if run := reply.GetHistory().GetRun(); run != nil {
-			run.Served = false // The workers' last leases may be running out.
-		}
-		first = cmp.Or(first, reply)
-		t.c.require(proto.Equal(reply, first), agreement, "nodes %d and %d differ on %v", p.Nodes[0], node, q)
-	}
-}
-
-func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }

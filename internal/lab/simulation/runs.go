@@ -55,7 +55,7 @@ const (
 	awaitSignal
 	startChild
 	awaitChild
-	parallel
+	inParallel
 )
 
 type step struct {
@@ -116,7 +116,7 @@ func (c *cluster) planRun(depth int) *run {
 			child := c.planRun(depth + 1)
 			r.steps = append(r.steps, &step{kind: startChild, child: child}, reservation(), &step{kind: awaitChild, child: child})
 		case n == 5:
-			r.steps = append(r.steps, &step{kind: parallel, arms: []*step{reservation(), reservation()}})
+			r.steps = append(r.steps, &step{kind: inParallel, arms: []*step{reservation(), reservation()}})
 		default:
 			r.steps = append(r.steps, reservation())
 		}
@@ -153,13 +153,15 @@ func (t *task) useWorkflow() {
 	for range 2 {
 		t.work(func(t *task) { t.signal(r) })
 	}
-	if r.key = pick(c, fairnessKeys); c.Chance(0.5) {
+	r.key = pick(c, fairnessKeys)
+	if c.Chance(0.5) {
 		r.queue = runQueue
 		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: r.input(), FairnessKey: r.key}}}))
 	} else {
 		c.require(t.do(command(r.start())).Results[0].GetStart().Created, requestsOnce, "the start of %s met itself", r.id)
 	}
-	if r.started = true; c.Chance(0.4) {
+	r.started = true
+	if c.Chance(0.4) {
 		t.work(func(t *task) { t.meddle(r) })
 	}
 }

@@ -45,7 +45,8 @@ func (t *task) auditRuns() {
 			if s.event == nil {
 				continue
 			}
-			if recorded++; s.event.Failure == nil && s.kind == reserve {
+			recorded++
+			if s.event.Failure == nil && s.kind == reserve {
 				reserved[s.site]++
 			}
 		}
@@ -68,7 +69,8 @@ func (c *cluster) auditStep(r *run, s *step) {
 		c.require(!won || i == len(s.attempts)-1, stepsOnce, "%s recorded %s, which began at %v, and ran the step again at %v as %s",
 			r.id, attempt.token, attempt.at, last.at, last.token)
 		for _, f := range attempt.fates {
-			if f.refused(); won {
+			f.refused()
+			if won {
 				f.applied()
 			}
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"testing/cryptotest"
 	"time"
+
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 var (
@@ -61,24 +64,12 @@ func playApart(t *testing.T, seed uint64) (result Result, err error) {
 
 // eachSeed calls play on every core, until the seeds run out or it returns false.
 func eachSeed(n int, play func(seed uint64) bool) {
-	var mu sync.Mutex
-	var players sync.WaitGroup
-	next, end := *first, *first+uint64(n)
-	take := func(goOn bool) (uint64, bool) {
-		mu.Lock()
-		defer mu.Unlock()
-		if next++; !goOn {
-			end = 0
+	_ = parallel.Count(n, runtime.GOMAXPROCS(0), func(i int) error {
+		if !play(*first + uint64(i)) {
+			return errors.New("stop")
 		}
-		return next - 1, next <= end
-	}
-	for range runtime.GOMAXPROCS(0) {
-		players.Go(func() {
-			for seed, ok := take(true); ok; seed, ok = take(play(seed)) {
-			}
-		})
-	}
-	players.Wait()
+		return nil
+	})
 }
 
 func TestSeeds(t *testing.T) {

@@ -29,9 +29,11 @@ func TestALeaderDiesAtEveryStageOfAStepBetweenPartitions(t *testing.T) {
 		for _, way := range []way{relayed, contested, visiting} {
 			t.Run(fmt.Sprintf("%s, %s", victim, way), func(t *testing.T) {
 				stage := 0
-				for ; strikeAt(t, victim, way, stage); stage++ {
+				for strikeAt(t, victim, way, stage) {
+					stage++
 				}
-				if t.Logf("%d stages", stage); stage < 10 {
+				t.Logf("%d stages", stage)
+				if stage < 10 {
 					t.Error("the step has hardly begun")
 				}
 			})
@@ -54,7 +56,7 @@ func strikeAt(t *testing.T, victim string, way way, stage int) (struck bool) {
 			took := [2]int{len(s.attempts), c.counts["attempts at the site"]}
 			c.require(took == attemptsOf[way], protocol, "undisturbed, the step took %d attempts, %d of them at its site", took[0], took[1])
 		}
-		c.await(c.unfinished)
+		c.runWhile(c.unfinished)
 		c.require(s.event.Failure == nil, stepsOnce, "the step failed: %v", s.event.Failure)
 		c.start(leader.id)
 		c.windDown()
@@ -77,7 +79,7 @@ func (c *cluster) beginRemoteStep(way way) *step {
 		}
 	}
 	r := c.newRun(home, s)
-	c.await(c.unwell)
+	c.runWhile(c.unwell)
 	c.startWorker(firstWorkerID)
 	c.Run(time.Second)
 	c.startClient(auditorID).work(func(t *task) {

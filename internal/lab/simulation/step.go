@@ -19,14 +19,17 @@ type liveStep struct {
 	busy bool
 }
 
-// persist sends attempts until one is recorded. It begins by waiting if the step is already open.
-func (s *liveStep) persist(open bool) *api.Event {
+// complete sends attempts until one is recorded. It begins by waiting if the step is already open.
+func (s *liveStep) complete(open bool) *api.Event {
 	var outcome *api.StepOutcome
 	if open {
 		outcome = s.await()
 	}
 	for !s.left && outcome.GetEvent() == nil {
-		if s.left = !s.checkLease(s.lease) || s.left; !s.left {
+		if !s.checkLease(s.lease) {
+			s.left = true
+		}
+		if !s.left {
 			outcome = s.send(s.attempt())
 			s.lost = outcome.GetRefusal() != nil
 		}
@@ -47,7 +50,8 @@ func (s *liveStep) attempt() *api.Command {
 		s.reserve(cmd)
 	case call:
 		step.Kind, step.Result = api.StepKind_STEP_KIND_CALL, []byte(s.execute().token)
-		if s.sleep(c.upTo(300 * time.Millisecond)); c.Chance(0.5) {
+		s.sleep(c.upTo(300 * time.Millisecond))
+		if c.Chance(0.5) {
 			step.Result, step.Retry = nil, &api.Retry{Error: "try again", AfterMs: c.upTo(time.Second).Milliseconds()}
 		} else if s.ending != nil && s.place.Branch == "" {
 			step.Finish = s.ending
@@ -61,7 +65,7 @@ func (s *liveStep) attempt() *api.Command {
 		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.child.start()}
 	case awaitChild:
 		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id}
-	case parallel:
+	case inParallel:
 		step.Kind = api.StepKind_STEP_KIND_JOIN
 	}
 	step.Yield = (step.Wait != nil || step.Retry != nil) && c.Chance(0.5)
@@ -88,18 +92,21 @@ func (s *liveStep) atHome() bool {
 	return s.owner(api.RouteSlot(namespace, s.site)) == s.owner(api.NameSlot(namespace, s.run.id))
 }
 
+// reserve reads the site's counter, and fills in the command that raises it.
 func (s *liveStep) reserve(cmd *api.Command) {
 	c, e := s.c, s.execute()
 	read := &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get(counterOf(s.site))}
 	read.Turn = api.Turn_TURN_NOT_YET
 	if s.atSite || s.atHome() {
-		if read.Turn = api.Turn_TURN_IF_BUSY; s.lost {
+		read.Turn = api.Turn_TURN_IF_BUSY
+		if s.lost {
 			read.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
 	}
 	reply := s.ask(read)
 	s.busy = reply.Busy && read.Turn == api.Turn_TURN_NOT_YET
-	if cmd.EndsTurn = reply.Turn; reply.Turn != 0 {
+	cmd.EndsTurn = reply.Turn
+	if reply.Turn != 0 {
 		c.counts["turns"]++
 	}
 	if s.meanwhile != nil && len(s.attempts) == 1 {
@@ -120,7 +127,8 @@ func (s *liveStep) send(cmd *api.Command) *api.StepOutcome {
 	if !s.atSite && (s.busy || s.bulky && !s.atHome()) {
 		s.c.counts["visits asked for"]++
 		opening := &api.Step{Hold: s.Hold, Place: s.place, Name: cmd.Step.Name, Kind: cmd.Step.Kind, Compensating: cmd.Step.Compensating, OpenAt: s.site}
-		if outcome := s.sendHome(&api.Command{Step: opening}); !s.atSite || s.busy {
+		outcome := s.sendHome(&api.Command{Step: opening})
+		if !s.atSite || s.busy {
 			return outcome
 		}
 	}
@@ -152,7 +160,8 @@ func (s *liveStep) sendToSite(cmd *api.Command) *api.StepOutcome {
 		return outcome
 	}
 	outcome = s.await()
-	if s.atSite = false; outcome.GetEvent() == nil {
+	s.atSite = false
+	if outcome.GetEvent() == nil {
 		return nil
 	}
 	return outcome
@@ -193,6 +202,7 @@ func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
 	return reply.GetStep()
 }
 
+// decided takes in an outcome, and tells whether there is no need to wait for another.
 func (s *liveStep) decided(outcome *api.StepOutcome) bool {
 	if outcome.Event != nil {
 		s.sawEvent(s.run, outcome.Event)

@@ -52,7 +52,7 @@ func (c *cluster) mark(route, token, check string) (*api.Effect, *fate) {
 func (t *task) useStream() {
 	c, route := t.c, pick(t.c, t.c.routes)
 	if c.Chance(0.3) {
-		t.readStream(streamOf(route), c.Rand.Uint64N(t.newest[streamOf(route)]+1), t.someConsistency(), 0)
+		t.readStream(streamOf(route), c.Rand.Uint64N(t.highest[streamOf(route)]+1), t.someConsistency(), 0)
 		return
 	}
 	token := c.token("record")
@@ -74,7 +74,7 @@ func (t *task) useStream() {
 }
 
 func (t *task) readStream(stream string, from uint64, consistency api.Consistency, waitMs uint32) *api.ReadResult {
-	c, floor := t.c, t.newest[stream]
+	c, floor := t.c, t.highest[stream]
 	if consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
 		floor = c.streams.ends[stream]
 	}
@@ -97,7 +97,7 @@ func (t *task) sawRecord(stream string, offset uint64, token string) {
 	earlier, seen := s.records[streamOffset{stream, offset}]
 	t.c.require(!seen || earlier == token, streamOrder, "offset %d of %s was %q, and is %q", offset, stream, earlier, token)
 	s.records[streamOffset{stream, offset}] = token
-	s.ends[stream], t.newest[stream] = max(s.ends[stream], offset+1), max(t.newest[stream], offset+1)
+	s.ends[stream], t.highest[stream] = max(s.ends[stream], offset+1), max(t.highest[stream], offset+1)
 }
 
 // auditStreams comes after the audits that settle the fates of their own tokens.

@@ -50,18 +50,22 @@ func (c *cluster) startWorker(id uint32) {
 	})
 }
 
-// holdLease returns when the next is needed.
+// holdLease opens a lease, and leaves tasks behind that claim runs and renew it. It returns when
+// another lease is needed.
 func (t *task) holdLease(l *lease) {
-	if t.renew(l); l.ended {
+	t.renew(l)
+	if l.ended {
 		return
 	}
 	t.spawn(func(t *task) { t.claim(l) })
 	t.spawn(func(t *task) {
-		for t.awaitRenewal(l); !l.ended && l.users > 0; t.awaitRenewal(l) {
+		t.awaitRenewal(l)
+		for !l.ended && l.users > 0 {
 			t.renew(l)
+			t.awaitRenewal(l)
 		}
 		l.ended = true
-		t.tellAll(l, &api.Renew{Lease: l.id, GiveUp: true})
+		t.sendRenew(l, &api.Renew{Lease: l.id, GiveUp: true})
 	})
 	for !l.ended && !l.split {
 		t.sleep(20 * time.Millisecond)
@@ -93,7 +97,9 @@ func (t *task) claim(l *lease) {
 			return
 		}
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
-			if l.users, l.dozing = l.users+1, false; claimed.First {
+			l.users++
+			l.dozing = false
+			if claimed.First {
 				t.c.sawBegin(t.c.runs.byID[claimed.Hold.RunId], asked)
 			}
 			t.spawn(func(t *task) {
@@ -105,9 +111,9 @@ func (t *task) claim(l *lease) {
 	l.users--
 }
 
-// tellAll sends a Renew to each partition that has some of the lease's slots. It gives nil if one refuses.
-func (t *task) tellAll(l *lease, renew *api.Renew) *api.RenewResult {
-	for slot := l.slot; ; l.split, renew.Spare = true, false {
+// sendRenew sends a Renew to each partition that has some of the lease's slots. It gives nil if one refuses.
+func (t *task) sendRenew(l *lease, renew *api.Renew) *api.RenewResult {
+	for slot := l.slot; ; {
 		cmd := command(&api.Effect{Kind: &api.Effect_Renew{Renew: renew}})
 		cmd.Slot = slot
 		reply := t.do(cmd, leaseLost)
@@ -115,12 +121,14 @@ func (t *task) tellAll(l *lease, renew *api.Renew) *api.RenewResult {
 			return nil
 		}
 		result := reply.Results[0].GetRenew()
-		if slot = result.GetSlotEnd(); slot >= l.slotEnd || renew.Spare && result.Lease == 0 {
+		slot = result.GetSlotEnd()
+		if slot >= l.slotEnd || renew.Spare && result.Lease == 0 {
 			return result
 		}
 		if l.users > 1 {
 			t.c.counts["leases held across a split"]++
 		}
+		l.split, renew.Spare = true, false
 	}
 }
 
@@ -128,15 +136,17 @@ func (t *task) renew(l *lease) {
 	sent := t.Mono()
 	renew := &api.Renew{Lease: l.id, LeaseMs: leaseTime.Milliseconds(), Workflows: []string{workflow}}
 	renew.Spare = !l.split && t.c.Chance(0.5) // also while it holds runs, as it may without knowing
-	if l.dozing = l.users == 1 && !l.split && t.c.Chance(0.5); l.dozing {
+	l.dozing = l.users == 1 && !l.split && t.c.Chance(0.5)
+	if l.dozing {
 		renew.DozeMs = dozeTime.Milliseconds()
 	}
-	result := t.tellAll(l, renew)
+	result := t.sendRenew(l, renew)
 	if result.GetLease() == 0 {
 		l.ended = true
 		return
 	}
-	if l.good = sent + leaseTime; l.id == 0 {
+	l.good = sent + leaseTime
+	if l.id == 0 {
 		l.id, l.slot, l.slotEnd = result.Lease, result.Slot, result.SlotEnd
 	}
 }

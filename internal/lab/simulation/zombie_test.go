@@ -30,7 +30,7 @@ func TestADeposedLeaderDoesNotRepeatAnOldRefusal(t *testing.T) {
 				}
 				return to == zombie.id && from <= maxServers
 			}
-			c.await(c.unfinished)
+			c.runWhile(c.unfinished)
 			c.Net.Drop = nil
 			zombie.Resume()
 			c.start(site)

@@ -21,7 +21,8 @@ var (
 	echo    = keelson.NewWorkflow[string, string]("echo")
 )
 
-func name(route string) string { return "{" + route + "}" }
+// nameIn is a name that lives in the partition of a route.
+func nameIn(route string) string { return "{" + route + "}" }
 
 // useAll uses keys, streams, queues and workflows in every partition at once, and leaves something of each behind.
 func (r *run) useAll(ctx context.Context) (err error) {
@@ -34,17 +35,18 @@ func (r *run) useAll(ctx context.Context) (err error) {
 	began := time.Now()
 	worker := keelson.NewWorker(r.client, keelson.WorkerOptions{})
 	echo.Handle(worker, func(run *keelson.Run, route string) (string, error) {
-		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) { return keys.Get(tx, name(route)) })
+		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) { return keys.Get(tx, nameIn(route)) })
 	})
 	working, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		_ = worker.Run(working) // If it ends early, so does no run.
+		_ = worker.Run(working) // if it fails, the runs do not end
 	}()
 	err = r.eachPartition(func(route string) error { return r.use(ctx, route) })
 	stop()
-	if <-stopped; err != nil {
+	<-stopped
+	if err != nil {
 		return err
 	}
 	r.say("One connection used keys, streams, queues and workflows in each of %d partitions, in %.1f s.", len(r.routes), time.Since(began).Seconds())
@@ -82,9 +84,9 @@ func (r *run) eachPartition(do func(route string) error) error {
 func (r *run) use(ctx context.Context, route string) error {
 	direct, routed := r.client.With(ctx), keelson.PushOptions{Route: route}
 	err := errors.Join(
-		keys.Put(direct, name(route), route), streams.Append(direct, name(route), 0).Err(),
+		keys.Put(direct, nameIn(route), route), streams.Append(direct, nameIn(route), 0).Err(),
 		jobs.Push(direct, "first", routed).Err(), jobs.Push(direct, "second", routed).Err(),
-		echo.Start(direct, name(route), route, keelson.StartOptions{}).Err(),
+		echo.Start(direct, nameIn(route), route, keelson.StartOptions{}).Err(),
 	)
 	if err != nil {
 		return err
@@ -95,14 +97,14 @@ func (r *run) use(ctx context.Context, route string) error {
 // verify expects the key, the run's result, records that count up from 0, and a job, which it acknowledges.
 func (r *run) verify(ctx context.Context, route string, records int, payload string) error {
 	direct := r.client.With(ctx)
-	if value, err := keys.Get(direct, name(route)); err != nil || value != route {
+	if value, err := keys.Get(direct, nameIn(route)); err != nil || value != route {
 		return errors.Join(fmt.Errorf("the key holds %q", value), err)
 	}
-	if result, err := echo.Await(ctx, r.client, name(route)); err != nil || result != route {
+	if result, err := echo.Await(ctx, r.client, nameIn(route)); err != nil || result != route {
 		return errors.Join(fmt.Errorf("the run gave %q", result), err)
 	}
 	var got, want []int
-	for record, err := range streams.Read(ctx, r.client, name(route), keelson.ReadOptions{Offset: new(uint64(0))}) {
+	for record, err := range streams.Read(ctx, r.client, nameIn(route), keelson.ReadOptions{Offset: new(uint64(0))}) {
 		if err != nil {
 			return err
 		}

@@ -73,8 +73,9 @@ func (r *run) killLeaders(ctx context.Context) error {
 func (r *run) writeThrough(ctx context.Context, route string, struck *atomic.Bool) (records int, err error) {
 	for records = 1; err == nil; err = sleep(ctx, writeEvery) {
 		last := struck.Load()
-		err = streams.Append(r.client.With(ctx), name(route), records).Err()
-		if records++; last || err != nil {
+		err = streams.Append(r.client.With(ctx), nameIn(route), records).Err()
+		records++
+		if last || err != nil {
 			break
 		}
 	}

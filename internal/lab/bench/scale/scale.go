@@ -14,10 +14,11 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/bench"
 	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 	"keelson.dev/keelson/workloads"
 )
 
-// Options say how large the cluster is, and how long each part of the showing.
+// Options say how large the cluster is, and how long each stage of the run.
 type Options struct {
 	Nodes, Partitions int
 	// Port is the first node's. The others follow it.
@@ -67,7 +68,7 @@ func (r *Result) Misses() error {
 	return errors.Join(misses...)
 }
 
-// giveUp ends a part of the showing that is stuck.
+// giveUp ends a stage that is stuck.
 const giveUp = 3 * time.Minute
 
 type run struct {
@@ -96,10 +97,11 @@ func Run(ctx context.Context, opts Options) (_ *Result, err error) {
 			err = os.RemoveAll(dir)
 		}
 	}()
-	for _, part := range []func(context.Context) error{r.start, r.watchFresh, r.useAll, r.book, r.watchUsed, r.watchWorkers, r.killLeaders} {
+	for _, stage := range []func(context.Context) error{r.start, r.watchFresh, r.useAll, r.book, r.watchUsed, r.watchWorkers, r.killLeaders} {
 		ctx, cancel := context.WithTimeout(ctx, giveUp+opts.Settle+opts.Watch+opts.Bookings)
-		err := part(ctx)
-		if cancel(); err != nil {
+		err := stage(ctx)
+		cancel()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -118,16 +120,6 @@ func (r *run) start(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) watchFresh(ctx context.Context) (err error) {
-	r.Fresh, err = r.watchIdle(ctx)
-	return err
-}
-
-func (r *run) watchUsed(ctx context.Context) (err error) {
-	r.Used, err = r.watchIdle(ctx)
-	return err
-}
-
 func (r *run) book(ctx context.Context) error {
 	w, err := workload.Parse(workloads.Smoke)
 	if err != nil {
@@ -143,7 +135,7 @@ func (r *run) book(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("run bookings: %w", err)
 	}
-	if result.Audit != "ok" {
+	if !result.Passed() {
 		return fmt.Errorf("the bookings failed their audit: %s", result.Audit)
 	}
 	r.say("%d bookings passed their audit. Time to reserve was %.1f ms at p50, and %.1f at p99.",
@@ -152,10 +144,6 @@ func (r *run) book(ctx context.Context) error {
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	wait.For(ctx, d)
+	return ctx.Err()
 }

@@ -57,7 +57,7 @@ func (r *run) watchWorkers(ctx context.Context) (err error) {
 func (r *run) timeFirstRuns(ctx context.Context) error {
 	var times []time.Duration
 	for _, route := range r.routes {
-		id, began := name(route)+"/first", time.Now()
+		id, began := nameIn(route)+"/first", time.Now()
 		if err := nothing.Start(r.client.With(ctx), id, "", keelson.StartOptions{}).Err(); err != nil {
 			return fmt.Errorf("start %s: %w", id, err)
 		}

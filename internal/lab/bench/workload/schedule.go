@@ -78,8 +78,8 @@ func (s *Schedule) ArrivedBy(t time.Duration) int {
 	return n
 }
 
-// PhaseOf is the phase in which a booking arrives.
-func (s *Schedule) PhaseOf(booking int) (phase int) {
+// phaseOf is the phase in which a booking arrives.
+func (s *Schedule) phaseOf(booking int) (phase int) {
 	for booking >= s.phases[phase].end {
 		phase++
 	}
@@ -99,7 +99,7 @@ func (w *Workload) PhaseAt(t time.Duration) (phase int) {
 
 // Booking draws one booking.
 func (s *Schedule) Booking(booking int) Booking {
-	d, phase := s.dice(forBooking, booking), s.PhaseOf(booking)
+	d, phase := s.dice(forBooking, booking), s.phaseOf(booking)
 	from, shift := s.phases[phase], s.Phases[phase].HotShift
 	b := Booking{Arrival: s.arrivals[booking], legs: 1}
 	b.trucks[0] = from.trucks.draw(&d, shift)

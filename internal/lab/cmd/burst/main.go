@@ -38,10 +38,10 @@ var (
 	asRuns   = flag.Bool("runs", false, "turn the jobs into runs, and limit their workflow")
 	faults   = flag.Bool("faults", false, "kill each partition's leader in turn, and split each partition")
 
-	concurrency    = flag.Uint("concurrency", 0, "the limit for all shippers together")
-	rate           = flag.Float64("rate", 0, "likewise")
-	keyConcurrency = flag.Uint("key-concurrency", 0, "the limit for each shipper")
-	keyRate        = flag.Float64("key-rate", 0, "likewise")
+	concurrency    = flag.Uint("concurrency", 0, "the limit on jobs at once, for all shippers together")
+	rate           = flag.Float64("rate", 0, "the limit on jobs a second, for all shippers together")
+	keyConcurrency = flag.Uint("key-concurrency", 0, "the limit on jobs at once, for each shipper")
+	keyRate        = flag.Float64("key-rate", 0, "the limit on jobs a second, for each shipper")
 	late           = flag.Bool("late", false, "set the limits only once the burst has been pushed")
 
 	orders = keelson.NewQueue[order]("orders")
@@ -75,6 +75,10 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, nodes.Close()) }()
+	return play(ctx, nodes)
+}
+
+func play(ctx context.Context, nodes *cluster.Cluster) (err error) {
 	// Each has a connection of its own, as it would have a process.
 	var operator, bursting, trickling, working *keelson.Client
 	for _, c := range []**keelson.Client{&operator, &bursting, &trickling, &working} {

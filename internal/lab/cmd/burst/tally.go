@@ -34,7 +34,8 @@ func (t *tally) work(o order) {
 	time.Sleep(*workTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.all.active--; o.Shipper == burster {
+	t.all.active--
+	if o.Shipper == burster {
 		t.bursts.active--
 	}
 }
@@ -42,15 +43,20 @@ func (t *tally) work(o order) {
 func (t *tally) begin(o order) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.all.begin(); o.Shipper == burster {
+	t.all.begin()
+	if o.Shipper == burster {
 		t.bursts.begin()
 	}
 	if t.seen[o.Number] {
 		return
 	}
-	if t.seen[o.Number] = true; o.Shipper != burster {
+	t.seen[o.Number] = true
+	if o.Shipper != burster {
 		t.othersWaited = append(t.othersWaited, time.Since(o.Due))
-	} else if t.burstLeft--; t.burstLeft == 0 {
+		return
+	}
+	t.burstLeft--
+	if t.burstLeft == 0 {
 		close(t.burstDone)
 	}
 }

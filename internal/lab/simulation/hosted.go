@@ -1,0 +1,180 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+// hosted keeps one replica running, and is its partition.Host.
+type hosted struct {
+	virtual.Host
+	s *server
+	// partition is nil while the replica is closed.
+	partition *partition.Partition
+	stopped   bool // for good
+
+	touched bool // it needs an Advance
+	wakeAt  time.Duration
+	working int // Go's works that have not finished
+	leading bool
+	// answered is set by its first reply since it was opened.
+	answered bool
+}
+
+func newHosted(s *server, partition uint32) *hosted {
+	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s}
+	h.open()
+	h.After(s.c.Draw(virtual.Span{Max: replica.TickInterval}), h.tick)
+	return h
+}
+
+// tick leaves a resting replica alone, as a node does, so that only its own waits can wake it.
+func (h *hosted) tick() {
+	if h.partition != nil && h.partition.Rest() > 0 {
+		h.s.c.counts["ticks at rest"]++
+	} else {
+		h.touch((*partition.Partition).Tick)
+	}
+	if !h.stopped {
+		h.After(replica.TickInterval, h.tick)
+	}
+}
+
+func (h *hosted) open() {
+	if h.stopped {
+		return
+	}
+	cfg := h.s.configure(h.Group)
+	cfg.Logger = slog.New(tracer{h})
+	p, err := partition.Open(cfg, h, h.s.link.layout)
+	h.partition, h.answered = p, false
+	if err != nil {
+		h.note("cannot open: %v", err)
+		h.After(reopenDelay, h.open)
+	}
+}
+
+func (h *hosted) close() {
+	if h.partition != nil {
+		_ = h.partition.Close() // a failed disk may fail again
+		h.partition = nil
+	}
+}
+
+// touch calls the partition, if there is one.
+func (h *hosted) touch(call func(*partition.Partition)) {
+	if h != nil && h.partition != nil {
+		h.touched = true
+		call(h.partition)
+	}
+}
+
+func (h *hosted) advance() {
+	if !h.touched || h.partition == nil {
+		return
+	}
+	h.touched = false
+	wait, err := h.partition.Advance()
+	if err != nil && h.working == 0 {
+		h.close()
+		h.After(reopenDelay, h.open)
+		return
+	}
+	if c, strike := h.s.c, h.s.c.onFork; strike != nil && h.partition.Forking() {
+		c.onFork = nil
+		c.After(c.upTo(5*time.Millisecond), func() { strike(h.s.id) })
+	}
+	now, wait := h.s.c.Now(), max(wait, turnTime)
+	if err == nil && wait < max(replica.TickInterval, h.partition.Rest()) && (h.wakeAt <= now || now+wait < h.wakeAt) {
+		h.wakeAt = now + wait
+		h.After(wait, func() { h.touched = true })
+	}
+}
+
+func (h *hosted) Go(work, done func()) {
+	h.working++
+	h.Host.Go(func() {
+		if !h.stopped {
+			work()
+		}
+	}, func() {
+		h.working--
+		h.s.events++
+		h.touched = true
+		done()
+	})
+}
+
+func (h *hosted) Send(to uint32, m *replicapb.Message) {
+	if m.Digest != nil {
+		h.checkDigest(m.Digest)
+	}
+	h.Host.Send(to, m)
+}
+
+func (h *hosted) Leading(leading bool) {
+	h.leading = leading
+	if leading {
+		h.checkNewLeader()
+	}
+}
+
+// Relay says nothing of a batch that is lost, which leaves it to the courier's own time-out.
+func (h *hosted) Relay(slot uint32, batch []byte, done func(*api.Error)) {
+	h.s.c.counts["relay batches"]++
+	life := h.partition
+	h.s.link.attempt(&api.Call{Slot: slot, Relay: batch}, 0, func(answer *api.Answer) {
+		if h.partition != life || answer == nil && h.s.c.Chance(0.1) {
+			return
+		}
+		err := api.Errorf(api.Code_CODE_UNAVAILABLE, "no answer")
+		if answer != nil {
+			err = replyOf(answer).Error
+		}
+		h.touched = true
+		done(err)
+	})
+}
+
+func (h *hosted) note(format string, args ...any) {
+	h.s.c.note("  node %d, partition %d: %s", h.s.id, h.Group, fmt.Sprintf(format, args...))
+}
+
+// caller is one node's connection to a replica.
+type caller struct {
+	h    *hosted
+	node uint32
+}
+
+func (to caller) Answer(answers []*api.Answer) {
+	for _, answer := range answers {
+		to.h.checkAnswer(answer)
+		to.h.Process.Send(to.node, answer)
+	}
+}
+
+// tracer writes a replica's log to the run's.
+type tracer struct{ h *hosted }
+
+func (tracer) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+
+func (t tracer) WithAttrs([]slog.Attr) slog.Handler { return t }
+
+func (t tracer) WithGroup(string) slog.Handler { return t }
+
+func (t tracer) Handle(_ context.Context, r slog.Record) error {
+	line := r.Message
+	for attr := range r.Attrs {
+		line += " " + attr.String()
+	}
+	t.h.note("%s", line)
+	return nil
+}
