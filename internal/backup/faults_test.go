@@ -22,6 +22,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -257,6 +258,43 @@ func TestARestoreThatIsInterruptedAtAnyCallCanBeRepeated(t *testing.T) {
 	if _, err := blobs.Get(empty.connect().With(t.Context()), "parcel0"); !errors.Is(err, keelson.ErrNotFound) {
 		t.Fatalf("the running cluster has gone back: %v", err)
 	}
+}
+
+// dyingDisk, once it is armed, deletes one table of a folder in place of all of it.
+type dyingDisk struct {
+	vfs.FS
+	armed *atomic.Bool
+}
+
+func (d dyingDisk) RemoveAll(dir string) error {
+	if d.armed.Swap(false) {
+		return errors.Join(syscall.EIO, os.Remove(largest(dir, "*", "*")))
+	}
+	return d.FS.RemoveAll(dir)
+}
+
+func TestCopiesThatWereHalfDiscardedAreSentAgain(t *testing.T) {
+	t.Parallel()
+	dir := start(t, nodetest.Options{}).putParcels().take()
+	disk := dyingDisk{vfs.Default, new(atomic.Bool)}
+	s := start(t, nodetest.Options{Empty: true, Configure: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	var wishes atomic.Int64
+	_, err := s.meddledJob(dir, func(c call) error {
+		if c.method == "Restore" && wishes.Add(1) > 1 { // All is staged, and nothing founded.
+			return syscall.ECONNRESET
+		}
+		return nil
+	}).Restore(t.Context(), nil, 0)
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatal(err)
+	}
+	disk.armed.Store(true)
+	another := &api.Copy{Backup: 1, Partition: 1}
+	if _, err := apiconnect.NewBackupsClient(s.Client.HTTP(0), "http://"+s.Addrs[0]).StageCopy(t.Context(), another); err == nil {
+		t.Fatal("the copies were discarded undisturbed")
+	}
+	s.Restart(0)
+	s.restore(dir).requireParcels()
 }
 
 func TestAChunkThatIsSpoiledOnItsWayFoundsNothing(t *testing.T) {

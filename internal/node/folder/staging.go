@@ -82,13 +82,19 @@ func (f Folder) RestoreStaged(identity *nodepb.Identity) error {
 	return f.dropStaged(0)
 }
 
-// dropStaged deletes the copies of all backups but one.
+// dropStaged deletes the copies of all backups but one. They go to the trash first, or half of one could pass for whole.
 func (f Folder) dropStaged(except uint64) error {
 	names, err := f.FS.List(f.Dir)
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
 		if strings.HasPrefix(name, stagingPrefix) && f.path(name) != f.staging(except).Dir {
-			err = errors.Join(err, f.FS.RemoveAll(f.path(name)))
+			// Copies are staged side by side, so another call may have been first.
+			if err := f.FS.Rename(f.path(name), f.path(trashPrefix+name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
-	return err
+	return f.EmptyTrash()
 }
