@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 	largeJobs = 512
 
 	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
-	postHead = "POST /keelson.v1.Keys/%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
-		"\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+	postHead = "POST /keelson.v1.%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
+		"\r\nContent-Type: application/%s\r\nContent-Length: %d\r\n\r\n"
 	getBody = `{"key":"` + large + `"}`
 )
 
@@ -34,17 +35,25 @@ const (
 type behavior func(context.Context, *flood) error
 
 var (
-	getLarge = fmt.Sprintf(postHead, "Get", len(getBody)) + getBody
+	getLarge = fmt.Sprintf(postHead, "Keys/Get", "json", len(getBody)) + getBody
 	// mostOfACommand is the body of a request that never ends.
 	mostOfACommand = strings.Repeat(" ", api.MaxCommandBytes*3/4)
 
+	// emptyRecords are about as many as a request may have: 2 bytes each on the wire, and far more once decoded.
+	emptyRecords    = slices.Repeat([]*api.Effect{{Kind: &api.Effect_Append{Append: emptyAppend}}}, 15)
+	emptyAppend     = &api.Append{Stream: "records", Records: make([][]byte, api.MaxAppendRecords)}
+	recordsBody     = api.Encode(&api.Transaction{Effects: emptyRecords})
+	transactRecords = fmt.Sprintf(postHead, "Transactions/Commit", "proto", len(recordsBody)) + string(recordsBody)
+
 	kinds = map[string]behavior{
 		"idle":         dripping(upgrade, "\x00"),
-		"idle-http":    dripping(fmt.Sprintf(postHead, "Get", 2)+"{}", ""),
+		"idle-http":    dripping(fmt.Sprintf(postHead, "Keys/Get", "json", 2)+"{}", ""),
 		"trickle":      dripping(upgrade+string(binary.AppendUvarint(nil, api.MaxCommandBytes))+mostOfACommand, " "),
-		"trickle-http": dripping(fmt.Sprintf(postHead, "Put", api.MaxCommandBytes)+mostOfACommand, " "),
+		"trickle-http": dripping(fmt.Sprintf(postHead, "Keys/Put", "json", api.MaxCommandBytes)+mostOfACommand, " "),
 		"deaf-http":    dripping(strings.Repeat(getLarge, 32), "\r\n"),
-		"reads-http":   readOverHTTP,
+		"reads-http":   posting(getLarge),
+		"records-http": posting(transactRecords),
+		"records":      calling(4, true, appendRecords),
 		"deaf":         calling(32, false, get),
 		"reads":        calling(32, true, get),
 		"pops":         calling(32, true, pop),
@@ -101,22 +110,25 @@ func dripping(first, drop string) behavior {
 	}
 }
 
-func readOverHTTP(ctx context.Context, f *flood) error {
-	return f.withSocket(ctx, func(socket net.Conn) error {
-		for in := bufio.NewReader(socket); ; {
-			if _, err := io.WriteString(socket, getLarge); err != nil {
-				return err
+// posting sends one request again and again.
+func posting(request string) behavior {
+	return func(ctx context.Context, f *flood) error {
+		return f.withSocket(ctx, func(socket net.Conn) error {
+			for in := bufio.NewReader(socket); ; {
+				if _, err := io.WriteString(socket, request); err != nil {
+					return err
+				}
+				response, err := http.ReadResponse(in, nil)
+				if err != nil {
+					return err
+				}
+				f.count(response.Status)
+				if err := response.Body.Close(); err != nil {
+					return err
+				}
 			}
-			response, err := http.ReadResponse(in, nil)
-			if err != nil {
-				return err
-			}
-			f.count(response.Status)
-			if err := response.Body.Close(); err != nil {
-				return err
-			}
-		}
-	})
+		})
+	}
 }
 
 // calling keeps a number of calls under way, and follows a refusal with another call at once.
@@ -169,8 +181,8 @@ func query(key string) *api.Query {
 	return &api.Query{Namespace: namespace, Kind: &api.Query_Get{Get: &api.Get{Key: key}}}
 }
 
-func command(effect *api.Effect) *api.Command {
-	return &api.Command{Namespace: namespace, Effects: []*api.Effect{effect}}
+func command(effects ...*api.Effect) *api.Command {
+	return &api.Command{Namespace: namespace, Effects: effects}
 }
 
 func asking(q *api.Query) *api.Call {
@@ -178,8 +190,8 @@ func asking(q *api.Query) *api.Call {
 	return &api.Call{Slot: q.Slot, Query: api.Encode(q)}
 }
 
-func doing(id *api.RequestId, effect *api.Effect) *api.Call {
-	cmd := command(effect)
+func doing(id *api.RequestId, effects ...*api.Effect) *api.Call {
+	cmd := command(effects...)
 	cmd.Id = id
 	_ = cmd.Address(nil) // the node would refuse it, which is counted
 	return &api.Call{Slot: cmd.Slot, Command: api.Encode(cmd)}
@@ -199,3 +211,5 @@ func pop(id *api.RequestId) *api.Call {
 func put(id *api.RequestId) *api.Call {
 	return doing(id, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("{small}", id.Number%1000), Value: id.Session}}})
 }
+
+func appendRecords(id *api.RequestId) *api.Call { return doing(id, emptyRecords...) }
