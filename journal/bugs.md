@@ -569,3 +569,22 @@ that. In a small program the sending thread went on 98 times in 100. So the work
 **Fix.** The interceptor looks first, and says `unavailable`, not applied. If the context ends between the two looks, it says that the outcome is unknown.
 
 **Test.** `TestACallThatIsOverBeforeItBeginsSaysThatItWasNotApplied`.
+
+## A pop said "empty" after a split, while jobs were ready
+
+**Found by** reading, and listed as a limit of splits until it was fixed.
+
+**Cause.** A command names one slot, which the lower half keeps. So a pop that was meant for a whole partition was never told that half of it had gone. That
+struck a client of a cluster with one partition, which pops without counting first, and any client whose count came before the fork and its pop after.
+
+**Fix.** A pop that has found nothing, and will not try again, asks for the count of the slots that it meant, and looks in both halves if they have moved.
+That costs an empty pop one read. Lists, scans, counts and watches name all their slots already. The TypeScript SDK has only pops that wait, and those try again.
+
+**Test.** `TestAPopThatDoesNotWaitFindsTheUpperHalfOfASplitThatItHasNotHeardOf`.
+
+## Half-deleted copies of a backup passed for whole
+
+**Found by** reading. A node that was sent one backup and then another deletes the first one's copies. If it was killed meanwhile, a folder with files missing still
+had the name of a whole copy. A later restore of that backup sent nothing, and its founding failed every time.
+
+**Fix.** They are renamed into the trash first, as a replica's folder is. `TestCopiesThatWereHalfDiscardedAreSentAgain`.

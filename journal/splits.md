@@ -89,7 +89,6 @@ of more than a few hundred megabytes. A sweep takes about 170,000 rows a second 
 
 ## Limits
 
-- A pop that does not wait, from a client that has yet to hear of the split, looks only in the lower half.
 - A claim whose answer is lost, and whose retry comes after the fork, may [cost its worker the lease](bugs.md#five-holes-around-a-split).
 - The first pop after a split walks over however many of the other half's jobs stand in front of its own.
 - Partitions are never merged.

@@ -30,9 +30,12 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 	until := time.Now().Add(wait)
 	for pop.Route != "" || d.inOnePartition(all) {
 		jobs, err := d.popParked(ctx, namespace, all.slot, pop, wait)
-		wait = time.Until(until)
-		if len(jobs) > 0 || err != nil || wait < time.Millisecond {
+		if len(jobs) > 0 || err != nil {
 			return jobs, err
+		}
+		wait = time.Until(until)
+		if wait < time.Millisecond {
+			return d.popIfSplit(ctx, namespace, all, pop)
 		}
 	}
 	// Nothing is sent until a job is ready, and a mistake should show before that.
@@ -118,12 +121,28 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	for _, i := range rand.Perm(len(counts)) {
 		failure = cmp.Or(failure, counts[i].err)
 		if counts[i].info.GetReady() > 0 {
-			if jobs, err := d.popLive(ctx, namespace, counts[i].span.slot, pop, 0); len(jobs) > 0 || err != nil {
+			jobs, err := d.popLive(ctx, namespace, counts[i].span.slot, pop, 0)
+			if len(jobs) == 0 && err == nil {
+				jobs, err = d.popIfSplit(ctx, namespace, counts[i].span, pop)
+			}
+			if len(jobs) > 0 || err != nil {
 				return jobs, err
 			}
 		}
 	}
 	return nil, failure
+}
+
+// popIfSplit follows a pop that found nothing in s. A command names only one slot, so after a split
+// that we have not heard of, it looked only in the lower half. A query names all of s, and is told.
+func (d *Driver) popIfSplit(ctx context.Context, namespace string, s span, pop *api.Pop) ([]*api.Job, error) {
+	if pop.Route != "" || s.end == s.slot+1 {
+		return nil, nil
+	}
+	if _, err := d.countJobs(ctx, namespace, pop.Queue, s, 0); !isMoved(err) || ctx.Err() != nil {
+		return nil, err
+	}
+	return d.popNow(ctx, namespace, s, pop)
 }
 
 func poppedJobs(reply *api.Reply) []*api.Job {

@@ -45,6 +45,42 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 	}
 }
 
+// The client hears of the split only when it is told that its slots have moved.
+func TestAPopThatDoesNotWaitFindsTheUpperHalfOfASplitThatItHasNotHeardOf(t *testing.T) {
+	for name, partitions := range map[string]int{"before the pop": 1, "between its count and its pop": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := nodetest.Start(t, nodetest.Options{Partitions: partitions})
+			p := &tap{}
+			c, informed := connect(t, p, cluster.Addrs...), connect(t, nil, cluster.Addrs...)
+			old, route := c.Layout().Partition(1), 0
+			for slot := uint32(0); slot < old.SlotEnd*9/10 || slot >= old.SlotEnd; slot = api.RouteSlot(api.DefaultNamespace, strconv.Itoa(route)) {
+				route++
+			}
+			c.do(push(&api.Push{Queue: "q", Route: strconv.Itoa(route)}))
+			p.locked(func() {
+				p.deaf = true
+				p.onCall = func(r *request) *api.Error {
+					if len(r.command.Effects) > 0 && informed.Layout().Partition(1).SlotEnd == old.SlotEnd {
+						cluster.Split(1)
+						must(informed.DescribeQueue(c.ctx, "", "q"))(t)
+					}
+					return nil
+				}
+				p.onAnswer = func(r *request, a *api.Answer) bool {
+					if reply := new(api.Reply); reply.UnmarshalVT(a.Reply) == nil && reply.Error.GetCode() == api.Code_CODE_MOVED {
+						r.tell(&api.Answer{Layout: informed.Layout()})
+					}
+					return true
+				}
+			})
+			if jobs := must(c.Pop(c.ctx, "", &api.Pop{Queue: "q"}, 0))(t); len(jobs) != 1 {
+				t.Fatalf("the pop gave %v", jobs)
+			}
+		})
+	}
+}
+
 func TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{Partitions: 2})

@@ -31,6 +31,8 @@ type tap struct {
 	onCall func(r *request) *api.Error
 	// onAnswer may change an answer, or return false to lose it.
 	onAnswer func(r *request, a *api.Answer) bool
+	// deaf loses the layouts that nodes announce.
+	deaf bool
 
 	mu sync.Mutex
 }
@@ -57,6 +59,9 @@ func (p *tap) dial(ctx context.Context, addr string) (*transport.Conn, error) {
 		_ = node.Send(call)
 	})
 	go relay(p, node, hangUp, func(a *api.Answer) {
+		if a.Tag == 0 && p.deaf {
+			return
+		}
 		if a.Tag == 0 || p.onAnswer == nil || p.onAnswer(requests[a.Tag], a) {
 			tell(a)
 		}
