@@ -25,6 +25,7 @@ Each says what it was measured on. Most of those machines were busy, so trust th
 [metrics, readiness and logs](monitoring.md) ·
 [the console, and finding a run](console.md) ·
 [many partitions](many-partitions.md) ·
+[idle workers](idle-workers.md) ·
 [10,000 nodes](ten-thousand-nodes.md), on paper
 
 **The views**

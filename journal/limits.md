@@ -74,3 +74,18 @@ With jobs that take no time, two runs each:
 | a concurrency that is never reached | 33,600, 29,000 | 132, 148 |
 | such a rate | 31,000, 26,300 | 146, 168 |
 
+
+## A second look
+
+Somebody who had not written it read it all, and added dead workers, dead letters, cancels and continuing as new to the views' random test. That found no limit passed and no
+permit lost. Reading found [one way for a gate to stay shut](bugs.md#a-limit-that-was-set-again-after-a-recovery-could-stay-shut). `burst` was run again on the same kind of machine, once for each row but the last:
+
+| flags | the others' p99 | the most at once; in a second |
+|---|---|---|
+| none; `-fair=false`; `-faults` | 44 ms; 20.3 s; 117 ms | |
+| `-workers 1000 -concurrency 100 -key-concurrency 80 -faults` | 40 ms | 100, and 80 of the burst |
+| `-workers 1000 -runs -concurrency 100 -rate 3000 -faults` | 45 ms | 100; 3,289 |
+| `-late -concurrency 100 -work 5ms` | 842 and 1,040 ms | |
+
+**The last row is a weakness that we left.** A limit that is set on a backlog gives its places to the first jobs that ask. Those then stand behind the rest of their key's backlog, and
+nobody gets a place until all of that has been held back too. A second turn for work that has its permits would cure it, but would give a key two turns, and break its order, once the limit is lifted.

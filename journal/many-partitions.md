@@ -60,8 +60,8 @@ and the p99 stays level until the machine is full. An overload of 20 partitions 
 
 - **A fixed load over more partitions costs more**, up to ten times, since each command comes to have an entry of its own. That is bounded, and not cured: use
   as few partitions as the load needs. One log write for all of a node's groups would be the cure.
-- **A worker keeps groups from [resting](idle-groups.md).** With 8 workers and almost no bookings, 40 partitions on 120 nodes took 2.1 cores of the VM. A lease
-  without runs could be far longer, if the worker could tell how late its waiting claim was granted. That changes the rule that fencing stands on, and slows recovery when all three die.
+- **A worker kept groups from [resting](idle-groups.md).** With 8 workers and almost no bookings, 40 partitions on 120 nodes took 2.1 cores of the VM.
+  Since then, [idle leases doze](idle-workers.md).
 
 ## Wrong guesses
 
