@@ -588,3 +588,12 @@ That costs an empty pop one read. Lists, scans, counts and watches name all thei
 had the name of a whole copy. A later restore of that backup sent nothing, and its founding failed every time.
 
 **Fix.** They are renamed into the trash first, as a replica's folder is. `TestCopiesThatWereHalfDiscardedAreSentAgain`.
+
+## A replica that knew of its damage counted as healthy
+
+**Found by** `make verify`, which had flipped bits in a table's file. A compaction met them, and `keelson cluster wait` went on succeeding for 4.5 s, so the next fault came too soon.
+No answer was wrong.
+
+**Cause.** The store's failure reached the replica only with its next flush, and an idle replica has none.
+
+**Fix.** Each tick looks. **Test.** `TestDamageFoundAwayFromTheLoopStopsAnIdleReplica`.

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,19 @@ import (
 
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/store"
 )
+
+// damageRows flips a bit in the Machine's rows. Only they make files this large, and nothing else reads them.
+func (g *group) damageRows(id uint32) {
+	files := slices.DeleteFunc(g.files(id, ".sst"), func(file string) bool {
+		info, err := g.Node(id).Disk().Stat(file)
+		return err != nil || info.Size() < 8<<10
+	})
+	if err := g.Node(id).FlipBit(files[0], 0); err != nil {
+		g.t.Fatal(err)
+	}
+}
 
 func TestGroupOfOneRefusesAnEmptyOrDamagedDisk(t *testing.T) {
 	g := newGroup(t, 1, 1)
@@ -63,6 +76,30 @@ func TestDamagedDiskIsKeptUntilItIsRebuilt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A compaction finds damage away from the loop, and an idle replica has no flush that would tell it.
+func TestDamageFoundAwayFromTheLoopStopsAnIdleReplica(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog, repeatable)
+	g.leaveBehind(300)
+	g.start(3)
+	g.settle()
+	g.kill(2)
+	g.damageRows(2)
+	g.start(2)
+	g.Run(time.Minute)
+	g.requireFounder(2)
+	readUnheeded := func() (err error) {
+		defer func() { err = store.Recovered(recover()) }()
+		for range g.procs[2].store.Scan([]byte{2}, []byte{3}) {
+		}
+		return nil
+	}
+	if err := readUnheeded(); !store.IsDamage(err) {
+		t.Fatalf("the story needs the store to find damage, and got %v", err)
+	}
+	g.await("node 2 to be rebuilt", func() bool { return g.status(2).Role == replica.RoleJoining })
+	g.settle()
 }
 
 func TestOddOneOutStopsAndIsRebuilt(t *testing.T) {

@@ -107,6 +107,10 @@ func (r *Replica) Tick() {
 	if r.err != nil || r.Rest() > 0 {
 		return
 	}
+	if err := r.store.Err(); err != nil {
+		r.Fail(err)
+		return
+	}
 	defer r.catch()
 	r.finishRest()
 	r.ticks++

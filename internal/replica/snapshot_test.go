@@ -301,14 +301,7 @@ func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 func TestDamagedStateIsNeverOffered(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog, repeatable)
 	g.leaveBehind(300)
-	// Only the Machine's rows make files this large, and nothing else reads them.
-	files := slices.DeleteFunc(g.files(1, ".sst"), func(file string) bool {
-		info, err := g.Node(1).Disk().Stat(file)
-		return err != nil || info.Size() < 8<<10
-	})
-	if err := g.Node(1).FlipBit(files[0], 0); err != nil {
-		t.Fatal(err)
-	}
+	g.damageRows(1)
 	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
 		if m.Offer != nil && from == 1 && g.isFounder(1) {
 			t.Fatal("node 1 offered its damaged state")

@@ -82,6 +82,9 @@ func (s *Store) Close() error {
 	return s.disk.close()
 }
 
+// Err is the store's lasting failure, which a compaction may have met in the background.
+func (s *Store) Err() error { return s.disk.guard.err() }
+
 // Bytes is the size of what has been flushed, as of the last flush.
 func (s *Store) Bytes() uint64 { return s.disk.bytes.Load() }
 
