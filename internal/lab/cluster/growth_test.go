@@ -58,7 +58,7 @@ func TestPartitionsServeAndLayoutsSpreadWhileTheDirectoryIsDown(t *testing.T) {
 	defer cancel()
 	directory, others := l.Hosts(0), l.Hosts(2)
 	if slices.ContainsFunc(directory, func(n *cluster.Node) bool { return slices.Contains(others, n) }) {
-		t.Fatal("partition 2 parts nodes with the directory")
+		t.Fatal("partition 2 shares nodes with the directory")
 	}
 	name := 0
 	for l.Layout.Owner(api.NameSlot(api.DefaultNamespace, fmt.Sprint(name))).Id != 2 {

@@ -148,7 +148,8 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	t.keelson("help") // It may have to be built, and the bookings will not wait for that.
 	b := &business{trial: t, Schedule: w.Schedule(), start: time.Now().Truncate(time.Millisecond)}
 
-	// An order that the backup lacks is placed anew, with new keys. So the old cluster may charge only for those that it surely has.
+	// An order that the backup lacks is placed anew, with new keys.
+	// So the old cluster may charge only for those that it surely has.
 	var early sync.Map
 	var placed atomic.Int64
 	half := int64(b.Len() / 2)

@@ -81,7 +81,8 @@ func TestALeaderDiesWithFortyThousandStepsUnanswered(tt *testing.T) {
 	t.checkReservations(observer, holds, replies)
 }
 
-// claimRuns starts and claims the runs. There is room and a job for each twice over, so that a step that applied twice would show.
+// claimRuns starts and claims the runs. There is room and a job for each twice over,
+// so that a step that applied twice would show.
 func (t *trial) claimRuns(d *driver.Driver) (holds []*api.Hold) {
 	do := func(effects ...*api.Effect) ([]*api.Result, error) {
 		reply, err := d.Do(t.ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: effects})

@@ -28,7 +28,8 @@ func (r *Result) PrintPhases(w io.Writer) {
 	fmt.Fprintln(w)
 }
 
-// PrintHeadlines writes tables of the faults and waves, and then one figure on each line, with the one that matters most last.
+// PrintHeadlines writes tables of the faults and waves, and then one figure on each line,
+// with the one that matters most last.
 func (r *Result) PrintHeadlines(w io.Writer) {
 	f := r.Figures
 	line := func(name string, value float64) { fmt.Fprintln(w, name, strconv.FormatFloat(value, 'f', -1, 64)) }

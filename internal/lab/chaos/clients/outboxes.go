@@ -15,7 +15,8 @@ import (
 // lettersPerRun are posted before a courier's rest, and as many after it.
 const lettersPerRun = 3
 
-// delivery is the input of a courier, a workflow that posts letters, and sleeps or waits for long enough to leave its worker.
+// delivery is the input of a courier, a workflow that posts letters, and sleeps
+// or waits for long enough to leave its worker.
 type delivery struct {
 	Token, Post string
 	Nap         time.Duration

@@ -180,7 +180,8 @@ func (s *strike) loseDiskWithoutWitness() error {
 	return s.cluster.AwaitHealthy(s.ctx)
 }
 
-// powerOffAndLoseMinority cuts the power everywhere, and as many nodes as a group can spare come back with an old or empty disk.
+// powerOffAndLoseMinority cuts the power everywhere, and as many nodes as a group can spare
+// come back with an old or empty disk.
 func (s *strike) powerOffAndLoseMinority() error {
 	if err := s.cluster.AwaitHealthy(s.ctx); err != nil {
 		return err

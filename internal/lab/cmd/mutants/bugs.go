@@ -140,11 +140,10 @@ var bugs = []bug{
 	}},
 }
 
-// A story is a pointed test.
-type story struct{ pkg, test string }
+type pointedTest struct{ pkg, name string }
 
-// stories must catch the bugs that no seed is known to, or only one in hundreds.
-var stories = map[string]story{
+// pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
+var pointedTests = map[string]pointedTest{
 	"move-turns-back":              {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"fork-is-not-resumed":          {"./internal/replica", "TestACrashAtAnyStepOfAForkLeavesItToBeFinished"},
 	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},

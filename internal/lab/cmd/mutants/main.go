@@ -76,8 +76,8 @@ var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
 
 // hunt looks for a seed that fails with the bug, and passes with the sound program.
 func hunt(dir string, b bug, sound string) (verdict string, err error) {
-	if story, told := stories[b.name]; told {
-		return huntWithTest(dir, b, story)
+	if test, ok := pointedTests[b.name]; ok {
+		return huntWithTest(dir, b, test)
 	}
 	mutant, err := build(dir, simulator, b)
 	if err != nil {
@@ -100,15 +100,15 @@ func hunt(dir string, b bug, sound string) (verdict string, err error) {
 }
 
 // huntWithTest is for a bug that only one chosen sequence of events shows.
-func huntWithTest(dir string, b bug, s story) (verdict string, err error) {
-	mutant, err := build(dir, s.pkg, b)
+func huntWithTest(dir string, b bug, test pointedTest) (verdict string, err error) {
+	mutant, err := build(dir, test.pkg, b)
 	if err != nil {
 		return "", err
 	}
-	if exec.Command(mutant, "-test.run=^"+s.test+"$").Run() == nil {
-		return "", fmt.Errorf("it survived %s", s.test)
+	if exec.Command(mutant, "-test.run=^"+test.name+"$").Run() == nil {
+		return "", fmt.Errorf("it survived %s", test.name)
 	}
-	return s.test, nil
+	return test.name, nil
 }
 
 // build makes a package's test program with a bug in it.
@@ -117,11 +117,7 @@ func build(dir, pkg string, b bug) (program string, err error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return "", err
 	}
-	var edits []overlay.Edit
-	for _, e := range b.edits {
-		edits = append(edits, overlay.Edit{File: e.file, Old: e.old, New: e.new})
-	}
-	edited, err := overlay.Write(dir, ".", edits)
+	edited, err := b.plant(dir, ".")
 	if err != nil {
 		return "", err
 	}
@@ -130,4 +126,13 @@ func build(dir, pkg string, b bug) (program string, err error) {
 		return "", fmt.Errorf("build: %w\n%s", err, out)
 	}
 	return program, nil
+}
+
+// plant writes the bug into an overlay of the source at root.
+func (b bug) plant(dir, root string) (overlayFile string, err error) {
+	var edits []overlay.Edit
+	for _, e := range b.edits {
+		edits = append(edits, overlay.Edit{File: e.file, Old: e.old, New: e.new})
+	}
+	return overlay.Write(dir, root, edits)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 )
 
@@ -34,19 +35,28 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/replica/config.go", "chunkBytes", "2 << 10"},
 }
 
-// playTight runs the simulator's tests with tight limits.
-func playTight(dir string, flags []string) error {
+// tighten gives the edits that set tightLimits in the source at root.
+func tighten(root string) (bug, error) {
 	tight := bug{name: "tight-limits"}
 	for _, limit := range tightLimits {
-		source, err := os.ReadFile(limit.file)
+		source, err := os.ReadFile(filepath.Join(root, limit.file))
 		if err != nil {
-			return err
+			return tight, err
 		}
 		declaration := regexp.MustCompile(`\b` + limit.name + ` += .*`).Find(source)
 		if declaration == nil {
-			return fmt.Errorf("%s does not declare %s: bring tight.go up to date", limit.file, limit.name)
+			return tight, fmt.Errorf("%s does not declare %s: bring tight.go up to date", limit.file, limit.name)
 		}
 		tight.edits = append(tight.edits, edit{limit.file, string(declaration), limit.name + " = " + limit.value})
+	}
+	return tight, nil
+}
+
+// playTight runs the simulator's tests with tight limits.
+func playTight(dir string, flags []string) error {
+	tight, err := tighten(".")
+	if err != nil {
+		return err
 	}
 	program, err := build(dir, simulator, tight)
 	if err != nil {
