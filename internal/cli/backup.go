@@ -73,7 +73,8 @@ func (g *globals) restoreCommand() *cobra.Command {
 				return err
 			}
 			restoration, err := job.Restore(s.ctx, nodes, replicas)
-			switch client, _ := s.reach(); { // backupJob has seen its error
+			client, _ := s.reach() // backupJob has seen its error
+			switch {
 			case errors.Is(err, archive.ErrDamaged):
 				return fmt.Errorf("%w\nNothing was written to any node", err)
 			case err != nil && client.Token != "":

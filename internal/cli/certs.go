@@ -66,7 +66,8 @@ func (f *certsFlags) issue(s *session, open func(dir string) (*trust.Authority, 
 		if err != nil {
 			return err
 		}
-		holder, until := choose(h.Role == trust.Node, "the node "+strings.Join(h.Names, ", "), "an operator"), time.Now().Add(f.lifetime).Format(time.DateOnly)
+		holder := choose(h.Role == trust.Node, "the node "+strings.Join(h.Names, ", "), "an operator")
+		until := time.Now().Add(f.lifetime).Format(time.DateOnly)
 		issued := &structpb.Struct{Fields: map[string]*structpb.Value{"dir": structpb.NewStringValue(dir), "until": structpb.NewStringValue(until)}}
 		if err := s.print(issued, "%s: for %s, until %s", dir, holder, until); err != nil {
 			return err

@@ -55,7 +55,7 @@ func (g *globals) putVerb(use, short, example string, guard func(*session, *api.
 		return s.print(result.GetPut(), "version %d", result.GetPut().GetVersion())
 	})
 	cmd.Flags().DurationVar(&ttl, "ttl", 0, "remove the key after this long")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) kvPut() *cobra.Command {
@@ -74,7 +74,8 @@ func (g *globals) kvSwap() *cobra.Command {
 	cmd := g.putVerb("cas KEY VALUE", "Set a key only if it has a given version or value", `  keelson kv cas greeting hi --if-value hello
   keelson kv cas greeting hey --if-version 7`,
 		func(s *session, put *api.Put) {
-			if put.IfVersion = given(s, "if-version", version); s.cmd.Flags().Changed("if-value") {
+			put.IfVersion = given(s, "if-version", version)
+			if s.cmd.Flags().Changed("if-value") {
 				put.IfValue = []byte(old)
 			}
 		})
@@ -102,7 +103,7 @@ func (g *globals) kvAdd() *cobra.Command {
 		})
 	cmd.Flags().Int64Var(&least, "min", 0, "fail if the sum would be below this")
 	cmd.Flags().Int64Var(&most, "max", 0, "fail if the sum would be above this")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) kvRemove() *cobra.Command {
@@ -116,7 +117,7 @@ func (g *globals) kvRemove() *cobra.Command {
 	})
 	cmd.Aliases = []string{"delete", "del"}
 	cmd.Flags().Uint64Var(&version, "if-version", 0, "the version that the key must have")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) kvList() *cobra.Command {
@@ -154,8 +155,9 @@ func (g *globals) kvWatch() *cobra.Command {
 					kv := change.Key
 					err = s.print(change, "%s\t%s\t%d\t%s", choose(change.Deleted, "delete", "put"), kv.Key, kv.Version, printable(kv.Value))
 				}
-				if limit--; err != nil || limit == 0 {
-					return s.interrupted(err)
+				limit--
+				if err != nil || limit == 0 {
+					return s.unlessInterrupted(err)
 				}
 			}
 			return nil

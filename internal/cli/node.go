@@ -49,33 +49,12 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 			if cfg.Logger, err = logs.New(os.Stderr, format, level); err != nil {
 				return err
 			}
-			defer func() {
-				if err != nil && format == "json" { // The line that says why must not be the one that a collector cannot read.
-					cfg.Logger.Error("the node has failed", "error", err)
-					err = errLogged
-				}
-			}()
-			view.OnBug = func(cause any, stack []byte) {
-				cfg.Logger.Error("a request met a bug in a view, and was refused", "error", cause, "stack", string(stack))
+			err = runNode(cmd.Context(), cfg, listen, certs, adjust)
+			if err != nil && format == "json" { // The line that says why must not be the one that a log collector cannot read.
+				cfg.Logger.Error("the node has failed", "error", err)
+				return errLogged
 			}
-			if certs != "" {
-				if cfg.Certs, err = trust.Load(certs, cfg.Logger); err != nil {
-					return err
-				}
-			}
-			if cfg.Listener, err = listenFor(&cfg, listen); err != nil {
-				return err
-			}
-			if err := adjust(&cfg); err != nil {
-				return err
-			}
-			go collector.Run(cmd.Context())
-			n, err := node.Start(cfg)
-			if err != nil {
-				return err
-			}
-			cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil)
-			return run(cmd.Context(), n, cfg.Logger)
+			return err
 		},
 	}
 	flags := cmd.Flags()
@@ -93,8 +72,32 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	return cmd
 }
 
-// run closes the node when ctx ends, or when it cannot go on. To be removed is no failure.
-func run(ctx context.Context, n *node.Node, logger *slog.Logger) error {
+func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust func(*node.Config) error) (err error) {
+	view.OnBug = func(cause any, stack []byte) {
+		cfg.Logger.Error("a request met a bug in a view, and was refused", "error", cause, "stack", string(stack))
+	}
+	if certs != "" {
+		if cfg.Certs, err = trust.Load(certs, cfg.Logger); err != nil {
+			return err
+		}
+	}
+	if cfg.Listener, err = listenFor(&cfg, listen); err != nil {
+		return err
+	}
+	if err := adjust(&cfg); err != nil {
+		return err
+	}
+	go collector.Run(ctx)
+	n, err := node.Start(cfg)
+	if err != nil {
+		return err
+	}
+	cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil)
+	return awaitEnd(ctx, n, cfg.Logger)
+}
+
+// awaitEnd closes the node when ctx ends, or when it cannot go on. To be removed is no failure.
+func awaitEnd(ctx context.Context, n *node.Node, logger *slog.Logger) error {
 	select {
 	case <-ctx.Done():
 		return n.Stop()
@@ -120,6 +123,7 @@ func readEnvironment(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
+// listenFor opens the port, and sets the address to advertise if there is none.
 func listenFor(cfg *node.Config, addr string) (net.Listener, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a node needs a data folder: give --dir, or try `keelson dev`")
@@ -128,7 +132,8 @@ func listenFor(cfg *node.Config, addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if everywhere := host == "" || net.ParseIP(host).IsUnspecified(); everywhere && cfg.Certs != nil {
+	everywhere := host == "" || net.ParseIP(host).IsUnspecified()
+	if everywhere && cfg.Certs != nil {
 		host = cfg.Certs.Own().Subject.CommonName
 	} else if everywhere && cfg.Advertise == "" {
 		return nil, fmt.Errorf("others cannot reach a node at %s: give --advertise as well", addr)

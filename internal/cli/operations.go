@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,16 +11,13 @@ import (
 	"keelson.dev/keelson/internal/directory/placement"
 )
 
-// followEvery is how often a verb looks at the operation that it has begun.
-const followEvery = 500 * time.Millisecond
-
 const operationHelp = `
 
 The cluster does this by itself once it has been asked. The command only shows the progress, so it
 can be interrupted at no cost, and "keelson cluster status" shows the same.`
 
-// operation makes a verb that begins a long operation.
-func (g *globals) operation(use, short, long, example string, run func(s *session, arg string) error) *cobra.Command {
+// operationVerb makes a verb that begins a long operation.
+func (g *globals) operationVerb(use, short, long, example string, run func(s *session, arg string) error) *cobra.Command {
 	cmd := g.bareVerb(use, cobra.ExactArgs(1), short, example, func(s *session, args []string) error { return run(s, args[0]) })
 	cmd.Long = long + operationHelp
 	cmd.Flags().Bool("no-wait", false, "return as soon as the cluster has taken it on")
@@ -30,20 +25,21 @@ func (g *globals) operation(use, short, long, example string, run func(s *sessio
 }
 
 func (g *globals) clusterDrain() *cobra.Command {
-	return g.emptying("drain", api.Duty_DUTY_DRAIN, "Move every replica off a node",
+	return g.emptyingVerb("drain", api.Duty_DUTY_DRAIN, "Move every replica off a node",
 		`Move every replica off a node, named by its id or its address. It gets none until "undrain", and still serves clients.`,
 		"node %d is drained")
 }
 
 func (g *globals) clusterRemove() *cobra.Command {
-	return g.emptying("remove", api.Duty_DUTY_REMOVE, "Drain a node, and take it out of the cluster",
+	return g.emptyingVerb("remove", api.Duty_DUTY_REMOVE, "Drain a node, and take it out of the cluster",
 		"Drain a node, named by its id or its address, and take it out of the cluster. Its process then ends. It may be dead already.",
 		"node %d is removed")
 }
 
-func (g *globals) emptying(verb string, duty api.Duty, short, long, done string) *cobra.Command {
+// emptyingVerb is drain and remove, which differ in the duty that they give a node.
+func (g *globals) emptyingVerb(verb string, duty api.Duty, short, long, done string) *cobra.Command {
 	wish := &api.SetDuty{Duty: duty}
-	cmd := g.operation(verb+" NODE", short, long, fmt.Sprintf("  keelson cluster %s 4\n  keelson cluster %[1]s db4:7420 --no-wait", verb),
+	cmd := g.operationVerb(verb+" NODE", short, long, fmt.Sprintf("  keelson cluster %s 4\n  keelson cluster %[1]s db4:7420 --no-wait", verb),
 		func(s *session, name string) error {
 			layout, err := s.setDuty(name, wish)
 			if err != nil {
@@ -71,29 +67,37 @@ func (g *globals) clusterUndrain() *cobra.Command {
 
 // setDuty fills in the node that name stands for.
 func (s *session) setDuty(name string, wish *api.SetDuty) (_ *api.Layout, err error) {
-	if wish.Node, err = number("node", name); err != nil {
-		layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
-		if err != nil {
-			return nil, err
-		}
-		i := slices.IndexFunc(layout.Nodes, func(n *api.Node) bool { return n.Addr == name })
-		if i < 0 {
-			return nil, fmt.Errorf("no node has the id or the address %q: see `keelson cluster status`", name)
-		}
-		wish.Node = layout.Nodes[i].Id
+	if wish.Node, err = s.findNode(name); err != nil {
+		return nil, err
 	}
 	return administer(s, apiconnect.ClusterClient.SetDuty, wish)
 }
 
+// findNode takes an id or an address.
+func (s *session) findNode(name string) (uint32, error) {
+	if id, err := parseNumber("node", name); err == nil {
+		return id, nil
+	}
+	layout, err := s.fetchLayout()
+	if err != nil {
+		return 0, err
+	}
+	node := layout.NodeAt(name)
+	if node == nil {
+		return 0, fmt.Errorf("no node has the id or the address %q: see `keelson cluster status`", name)
+	}
+	return node.Id, nil
+}
+
 func (g *globals) clusterSplit() *cobra.Command {
 	var wish api.Split
-	cmd := g.operation("split PARTITION", "Split a partition in two", "Split a partition in two while it serves. The upper slots become a new partition, on the same nodes at first.",
+	cmd := g.operationVerb("split PARTITION", "Split a partition in two", "Split a partition in two while it serves. The upper slots become a new partition, on the same nodes at first.",
 		"  keelson cluster split 2\n  keelson cluster split 2 --at 9000",
 		func(s *session, name string) (err error) {
-			if wish.Partition, err = number("partition", name); err != nil {
+			if wish.Partition, err = parseNumber("partition", name); err != nil {
 				return err
 			}
-			layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
+			layout, err := s.fetchLayout()
 			if err != nil {
 				return err
 			}
@@ -110,14 +114,14 @@ func (g *globals) clusterSplit() *cobra.Command {
 
 func (g *globals) clusterReplicas() *cobra.Command {
 	var force bool
-	cmd := g.operation("replicas COUNT", "Raise or lower the number of replicas", "Give every partition 1, 3 or 5 replicas.",
+	cmd := g.operationVerb("replicas COUNT", "Raise or lower the number of replicas", "Give every partition 1, 3 or 5 replicas.",
 		"  keelson cluster replicas 3",
 		func(s *session, arg string) error {
-			count, err := number("number of replicas", arg)
+			count, err := parseNumber("number of replicas", arg)
 			if err != nil {
 				return err
 			}
-			layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
+			layout, err := s.fetchLayout()
 			if err != nil {
 				return err
 			}
@@ -135,83 +139,4 @@ func (g *globals) clusterReplicas() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&force, "force", false, "confirm a lower number")
 	return cmd
-}
-
-func number(what, text string) (uint32, error) {
-	n, err := strconv.ParseUint(text, 10, 32)
-	if err != nil {
-		return 0, fmt.Errorf("the %s must be a number, not %q", what, text)
-	}
-	return uint32(n), nil
-}
-
-// follow prints each change in the progress of an operation that began with layout, until it is no
-// longer listed. stands tells from the layout at that time that it ended by being done.
-func (s *session) follow(layout *api.Layout, kind string, subject uint32, done string, stands func(*api.Layout) bool) error {
-	if noWait, _ := s.cmd.Flags().GetBool("no-wait"); noWait {
-		return s.print(&api.Operation{Kind: kind, Subject: subject, Progress: "begun"}, "begun: `keelson cluster status` shows the progress")
-	}
-	// The node that was asked may be the one to go, so the others are asked after it.
-	f := follower{session: s, addrs: []string{s.addr}}
-	for _, n := range layout.Nodes {
-		f.addrs = append(f.addrs, n.Addr)
-	}
-	for shown := ""; ; {
-		operations, end, err := f.look(layout.Version)
-		if err != nil {
-			return err
-		}
-		i := slices.IndexFunc(operations, func(op *api.Operation) bool { return op.Kind == kind && op.Subject == subject })
-		if i < 0 && !stands(end) {
-			return fmt.Errorf("%s %d was called off by another command", kind, subject)
-		} else if i < 0 {
-			return s.print(&api.Operation{Kind: kind, Subject: subject, Progress: "done"}, "%s", done)
-		}
-		if line := operations[i].Progress + "; waiting for " + operations[i].Waiting; line != shown {
-			if err := s.print(operations[i], "%s", line); err != nil {
-				return err
-			}
-			shown = line
-		}
-	}
-}
-
-// follower asks one node for as long as that answers, and then the next.
-type follower struct {
-	*session
-	addrs []string
-	turn  int
-}
-
-// look gives the operations, and a layout that is no older, as of version or later.
-func (f *follower) look(version uint64) ([]*api.Operation, *api.Layout, error) {
-	for silentSince := time.Now(); ; f.turn++ {
-		select {
-		case <-time.After(followEvery):
-		case <-f.ctx.Done():
-			return nil, nil, goesOn("interrupted")
-		}
-		f.addr = f.addrs[f.turn%len(f.addrs)]
-		list, err := administer(f.session, apiconnect.ClusterClient.ListOperations, &api.Empty{})
-		if err == nil && list.LayoutVersion >= version {
-			if layout, err := administer(f.session, apiconnect.ClusterClient.GetLayout, &api.Empty{}); err == nil {
-				return list.Operations, layout, nil
-			}
-		}
-		if time.Since(silentSince) > 2*f.timeout {
-			return nil, nil, goesOn("no node answers")
-		}
-	}
-}
-
-// goesOn is why an operation was not followed to its end.
-type goesOn string
-
-func (why goesOn) Error() string {
-	return string(why) + ", but the operation goes on: see `keelson cluster status`"
-}
-
-// Unwrap keeps a script from taking the operation for one that was not applied.
-func (goesOn) Unwrap() error {
-	return &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true}
 }

@@ -53,7 +53,10 @@ type field struct {
 // unlessZero makes a field of a zero value empty.
 func unlessZero[T comparable](value T) any {
 	var zero T
-	return choose[any](value == zero, "", value)
+	if value == zero {
+		return ""
+	}
+	return value
 }
 
 // printFields writes m for scripts, or for people a label and a value on each line, without the empty ones.
@@ -81,15 +84,19 @@ func printList[T proto.Message](s *session, items iter.Seq2[T, error], limit int
 		if err != nil {
 			return err
 		}
-		if rows++; limit > 0 && rows > limit {
+		rows++
+		if limit > 0 && rows > limit {
 			_ = t.Flush() // the note belongs below the table
 			s.cmd.PrintErrf("There are more than these %d: raise --limit, or set it to 0 for all.\n", limit)
 			break
 		}
 		if s.json {
 			err = printJSON(s.out, item)
-		} else if t.row(cells(item)...); rows%alignedRows == 0 {
-			err = t.Flush()
+		} else {
+			t.row(cells(item)...)
+			if rows%alignedRows == 0 {
+				err = t.Flush()
+			}
 		}
 		if err != nil {
 			return err
@@ -161,4 +168,18 @@ func stamp(ms int64) string {
 		return ""
 	}
 	return time.UnixMilli(ms).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func counted(n int, noun string) string { return fmt.Sprint(n, " ", noun, choose(n == 1, "", "s")) }
+
+func enumName(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}
+
+// choose is for picking between two wordings. Both are worked out, whichever is picked.
+func choose[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
 }

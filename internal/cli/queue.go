@@ -40,7 +40,7 @@ func (g *globals) queuePush() *cobra.Command {
 	flags.StringVar(&push.FairnessKey, "fairness-key", "", "ready jobs take turns by this key")
 	flags.Uint32Var(&push.MaxAttempts, "max-attempts", api.DefaultAttempts, "leases before the job is a dead letter")
 	flags.StringVar(&push.RunId, "run-id", "", "the run that the job becomes, if a worker starts workflows from the queue")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) queuePop() *cobra.Command {
@@ -69,7 +69,7 @@ func (g *globals) queuePop() *cobra.Command {
 }
 
 func (g *globals) queueAck() *cobra.Command {
-	return writer(g.verb("ack LEASE", cobra.ExactArgs(1), "End a leased job for good", `  keelson queue ack "$LEASE"`,
+	return withIdempotencyKey(g.verb("ack LEASE", cobra.ExactArgs(1), "End a leased job for good", `  keelson queue ack "$LEASE"`,
 		func(s *session, args []string) error {
 			return s.perform(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: args[0]}}})
 		}))
@@ -95,7 +95,7 @@ func (g *globals) queueRelease() *cobra.Command {
 		})
 	cmd.Flags().DurationVar(&delay, "delay", 0, "when the job is ready again (default: doubles with each attempt)")
 	cmd.Flags().StringVar(&cause, "error", "", "why, for the next holder and the list of dead letters")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) queueList() *cobra.Command {
@@ -125,7 +125,8 @@ func (g *globals) queueInfo() *cobra.Command {
 }
 
 func (g *globals) queueDead() *cobra.Command {
-	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts", "  keelson queue dead emails\n  keelson queue dead "+api.UndeliveredQueue+"   # writes that a step sent to another route, and that failed there",
+	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts",
+		"  keelson queue dead emails\n  keelson queue dead "+api.UndeliveredQueue+"   # writes that a step sent to another route, and that failed there",
 		func(s *session, args []string, limit int) error {
 			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit)})
 			return printList(s, jobs, limit, []any{"JOB", "PUSHED", "ATTEMPTS", "LAST ERROR", "PAYLOAD"}, func(job *api.Job) []any {

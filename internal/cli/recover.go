@@ -48,7 +48,7 @@ func (g *globals) clusterRecover() *cobra.Command {
 		"  keelson cluster recover\n  keelson cluster recover 2 3 --force",
 		func(s *session, args []string) error {
 			for _, arg := range args {
-				id, err := number("node", arg)
+				id, err := parseNumber("node", arg)
 				if err != nil {
 					return err
 				}
@@ -72,9 +72,10 @@ func (s *session) recover(wish *api.Recover) error {
 	if err := s.print(recovery, "%s", describeRecovery(recovery)); err != nil || !wish.Confirm {
 		return err
 	}
-	if err := s.awaitStatus("not every group has a leader yet", func(status *api.ClusterStatus) bool {
+	allLed := func(status *api.ClusterStatus) bool {
 		return !slices.ContainsFunc(recovery.Groups, func(g *api.StrickenGroup) bool { return leaderOf(status, g.Partition) == nil })
-	}); err != nil || s.json {
+	}
+	if err := s.awaitStatus("not every group has a leader yet", allLed); err != nil || s.json {
 		return err
 	}
 	return s.print(recovery, "Every group has a leader again. Each gets its other replicas back by itself, as soon as there are enough nodes.")
@@ -82,7 +83,7 @@ func (s *session) recover(wish *api.Recover) error {
 
 // requireSilence asks the nodes from here, since the one that is asked to recover may be the one that is cut off.
 func (s *session) requireSilence(nodes []uint32) error {
-	layout, err := administer(s, apiconnect.ClusterClient.GetLayout, &api.Empty{})
+	layout, err := s.fetchLayout()
 	if err != nil {
 		return err
 	}

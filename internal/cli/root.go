@@ -1,4 +1,13 @@
-// Package cli is the keelson command: a noun, then a verb. Each noun has a file.
+// Package cli is the keelson command: a noun, then a verb.
+//
+// Each noun has a file of its name. The verbs of cluster are also in status.go, settings.go, operations.go,
+// recover.go, upgrade.go and wait.go, and those of workflow in runs.go. All are built from the same parts:
+//
+//	verbs.go      the kinds of command
+//	session.go    one run of a verb, and its requests through a driver
+//	calls.go      an operator's calls to a node's services; follow.go watches what they have begun
+//	arguments.go  reading arguments and flags
+//	output.go     tables for people, and JSON for scripts
 package cli
 
 import (
@@ -122,11 +131,4 @@ func explainFlag(_ *cobra.Command, err error) error {
 		return fmt.Errorf("%s looks like a flag: put it last, after --, as in -- %[1]s", match[1])
 	}
 	return err
-}
-
-// noun groups verbs. A verb that it does not have is an error, and not a request for help.
-func noun(use, short string, verbs ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
-	cmd.AddCommand(verbs...)
-	return cmd
 }

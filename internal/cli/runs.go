@@ -21,19 +21,7 @@ func (g *globals) workflowDescribe() *cobra.Command {
 				return err
 			}
 			run := reply.GetRun()
-			fields := []field{{"run", run.RunId}, {"workflow", run.Workflow}, {"status", statusName(run.Status)}}
-			for _, step := range run.OpenSteps {
-				fields = append(fields, field{fmt.Sprintf("step %s %s", placeName(step.Place), step.Name), awaited(step)})
-			}
-			err = s.printFields(run, append(fields,
-				field{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
-				field{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
-				field{"held by", heldText(run)}, field{"fairness key", run.FairnessKey},
-				field{"error", failureText(run.Failure)}, field{"wakes", stamp(run.WakeAtMs)},
-				field{"cancel", choose(run.CancelRequested, "requested", "")}, field{"worker", run.Worker},
-				field{"steps done", run.Steps}, field{"generation", unlessZero(run.Generation)}, field{"parent", run.ParentRunId},
-				field{"trace", run.Trace.GetTraceparent()},
-				field{"created", stamp(run.CreatedAtMs)}, field{"ended", stamp(run.EndedAtMs)}, field{"result", brief(run.Result)})...)
+			err = s.printFields(run, runFields(run)...)
 			if err != nil || s.json || run.Failure.GetKind() != api.Failure_KIND_PANIC {
 				return err
 			}
@@ -41,6 +29,30 @@ func (g *globals) workflowDescribe() *cobra.Command {
 		})
 	cmd.Aliases = []string{"info"}
 	return cmd
+}
+
+func runFields(run *api.RunInfo) []field {
+	fields := []field{{"run", run.RunId}, {"workflow", run.Workflow}, {"status", statusName(run.Status)}}
+	for _, step := range run.OpenSteps {
+		fields = append(fields, field{fmt.Sprintf("step %s %s", placeName(step.Place), step.Name), awaited(step)})
+	}
+	return append(fields, []field{
+		{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
+		{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
+		{"held by", heldText(run)},
+		{"fairness key", run.FairnessKey},
+		{"error", failureText(run.Failure)},
+		{"wakes", stamp(run.WakeAtMs)},
+		{"cancel", choose(run.CancelRequested, "requested", "")},
+		{"worker", run.Worker},
+		{"steps done", run.Steps},
+		{"generation", unlessZero(run.Generation)},
+		{"parent", run.ParentRunId},
+		{"trace", run.Trace.GetTraceparent()},
+		{"created", stamp(run.CreatedAtMs)},
+		{"ended", stamp(run.EndedAtMs)},
+		{"result", brief(run.Result)},
+	}...)
 }
 
 // printStack writes the lines that failureText leaves out.
@@ -181,10 +193,6 @@ func failureText(f *api.Failure) string {
 }
 
 func placeName(p *api.Place) string { return fmt.Sprint(p.GetBranch(), p.GetNumber()) }
-
-func enumName(value fmt.Stringer, prefix string) string {
-	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
-}
 
 func statusName(status api.RunStatus) string { return enumName(status, "RUN_STATUS_") }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/api/apiconnect"
 )
 
 // statusRows bounds each table of the status. Of a longer one, only the rows that need attention are shown.
@@ -19,7 +18,7 @@ func (g *globals) clusterStatus() *cobra.Command {
 	cmd := g.bareVerb("status", cobra.NoArgs, "Show the nodes, the replicas and the operations, and what each waits for",
 		"  keelson cluster status\n  keelson cluster status --all\n  keelson cluster status --json",
 		func(s *session, _ []string) error {
-			status, err := administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
+			status, err := s.fetchStatus()
 			if err != nil {
 				return err
 			}
@@ -53,7 +52,8 @@ type listing struct {
 }
 
 func (l *listing) add(notable bool, cells ...any) {
-	if l.rows = append(l.rows, cells); notable {
+	l.rows = append(l.rows, cells)
+	if notable {
 		l.notable = append(l.notable, cells)
 	}
 }
@@ -81,14 +81,16 @@ func nodeListing(status *api.ClusterStatus) listing {
 	l := listing{of: "nodes", header: []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "BUILD", "PROBLEM"}}
 	replicas := map[uint32]int{}
 	for _, p := range status.Layout.Partitions {
-		for _, id := range slices.Concat(p.Nodes, p.Leaving) {
+		for _, id := range p.Hosts() {
 			replicas[id]++
 		}
 	}
 	for _, n := range status.Nodes {
 		leads := 0
 		for _, r := range n.Replicas {
-			leads += choose(r.Leads(), 1, 0)
+			if r.Leads() {
+				leads++
+			}
 		}
 		state := nodeState(n, replicas[n.Node.Id])
 		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), n.Error)
@@ -128,7 +130,7 @@ func replicaListing(status *api.ClusterStatus) listing {
 		if p.Slot == api.DirectorySlot {
 			name, slots = "directory", ""
 		}
-		for _, id := range slices.Sorted(slices.Values(slices.Concat(p.Nodes, p.Leaving))) {
+		for _, id := range slices.Sorted(slices.Values(p.Hosts())) {
 			r := &api.ReplicaStatus{Role: choose(nodes[id].Error == "", "absent", "unreachable")}
 			if i := slices.IndexFunc(nodes[id].Replicas, func(r *api.ReplicaStatus) bool { return r.Partition == p.Id }); i >= 0 {
 				r = nodes[id].Replicas[i]
@@ -154,4 +156,16 @@ func operationListing(status *api.ClusterStatus) listing {
 		l.add(true, op.Kind+" "+subject, op.Progress, op.Waiting)
 	}
 	return l
+}
+
+// leaderOf is nil if the partition has no leader.
+func leaderOf(status *api.ClusterStatus, partition uint32) *api.ReplicaStatus {
+	for _, n := range status.Nodes {
+		for _, r := range n.Replicas {
+			if r.Partition == partition && r.Leads() {
+				return r
+			}
+		}
+	}
+	return nil
 }

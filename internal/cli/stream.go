@@ -38,7 +38,7 @@ func (g *globals) streamAppend() *cobra.Command {
 			return s.print(result.GetAppend(), "first offset %d, end %d", result.GetAppend().GetFirstOffset(), result.GetAppend().GetEnd())
 		})
 	cmd.Flags().Uint64Var(&end, "if-end", 0, "the offset that the first record must get")
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }
 
 func (g *globals) streamRead() *cobra.Command {
@@ -52,9 +52,11 @@ func (g *globals) streamRead() *cobra.Command {
   keelson stream read events --since 5m --follow`,
 		func(s *session, args []string) error {
 			read := &api.Read{Stream: args[0], Limit: api.MaxPage}
-			if ms, err := parseTime(since); err != nil {
+			ms, err := parseTime(since)
+			if err != nil {
 				return err
-			} else if ms != 0 {
+			}
+			if ms != 0 {
 				read.From = &api.Read_TimeMs{TimeMs: ms}
 			} else if s.cmd.Flags().Changed("offset") {
 				read.From = &api.Read_Offset{Offset: offset}
@@ -75,12 +77,15 @@ func (g *globals) streamRead() *cobra.Command {
 
 func (s *session) printRecords(read *api.Read, stale, follow bool, limit int) error {
 	for page, err := range pace(s, s.Records(s.ctx, s.namespace, consistency(stale), read, follow)) {
-		if err != nil {
-			return choose(follow, s.interrupted(err), err)
+		if err != nil && follow {
+			return s.unlessInterrupted(err)
+		} else if err != nil {
+			return err
 		}
 		for _, record := range page.Records {
 			err := s.print(record, "%d\t%s\t%s", record.Offset, stamp(record.TimeMs), printable(record.Data))
-			if limit--; err != nil || limit == 0 {
+			limit--
+			if err != nil || limit == 0 {
 				return err
 			}
 		}
@@ -126,7 +131,8 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		if err := s.printConsumed(r); err != nil {
 			return err
 		}
-		if limit--; limit == 0 {
+		limit--
+		if limit == 0 {
 			stop()
 		}
 		return nil

@@ -90,9 +90,11 @@ func (g *globals) tokenRevoke() *cobra.Command {
 			if len(silent) == 0 {
 				return s.print(revocation, "revoked, and every node has confirmed it")
 			}
-			return errors.Join(s.print(revocation, ""), &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true, Message: fmt.Sprintf(
+			unconfirmed := api.Errorf(api.Code_CODE_UNAVAILABLE,
 				"revoked, but %s did not confirm it, and may accept the token until in touch with another node: %s. Repeat this to ask again",
-				counted(len(silent), "node"), strings.Join(silent, ", "))})
+				counted(len(silent), "node"), strings.Join(silent, ", "))
+			unconfirmed.OutcomeUnknown = true
+			return errors.Join(s.print(revocation, ""), unconfirmed)
 		})
 	cmd.Long = `End a token, and all of its connections, streams and waiting requests.
 The exit code is 0 once every node has confirmed that. It is 3 if some have not, and the command can then be repeated.`

@@ -35,5 +35,5 @@ func (g *globals) txCommand() *cobra.Command {
 
 The JSON is a Transaction of the HTTP API, so values are in base64. A JSON of - is read from standard
 input. All names must share a route: the part of a name that is in braces.`
-	return writer(cmd)
+	return withIdempotencyKey(cmd)
 }

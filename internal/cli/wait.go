@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -24,11 +23,10 @@ func (g *globals) clusterWait() *cobra.Command {
 			ctx, cancel := context.WithTimeout(s.ctx, atMost)
 			defer cancel()
 			s.ctx = ctx
-			err := directory.AwaitCaughtUp(ctx, func(context.Context) (*api.ClusterStatus, error) {
-				return administer(s, apiconnect.ClusterClient.Status, &api.Empty{})
-			}, s.waitTeller(time.Now))
-			if err != nil {
-				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %s", cmp.Or(driver.Refusal(err).GetMessage(), err.Error()))
+			look := func(context.Context) (*api.ClusterStatus, error) { return s.fetchStatus() }
+			if err := directory.AwaitCaughtUp(ctx, look, s.waitTeller(time.Now)); err != nil {
+				amiss := cmp.Or(driver.Refusal(err).GetMessage(), err.Error())
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %s", amiss)
 			}
 			return s.print(&api.Empty{}, "every replica has caught up")
 		})

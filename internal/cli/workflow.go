@@ -64,19 +64,15 @@ func (g *globals) workflowSignal() *cobra.Command {
 	return cmd
 }
 
-// valueIfAny is no bytes without an argument, which Go reads as struct{}.
-func (s *session) valueIfAny(args []string) ([]byte, error) {
-	if len(args) == 0 {
-		return nil, nil
-	}
-	return s.value(args[0])
-}
-
 func (g *globals) workflowAwait() *cobra.Command {
 	return g.verb("await RUN", cobra.ExactArgs(1), "Wait for a run to end, and print its result; fail unless it completed",
 		"  keelson workflow await b1\n  keelson workflow await b1 --timeout 1m",
 		func(s *session, args []string) error {
-			ctx, cancel := s.bounded(choose(s.cmd.Flags().Changed("timeout"), 0, api.MaxDuration))
+			wait := api.MaxDuration // The default time-out is for a request, and not for a run.
+			if s.cmd.Flags().Changed("timeout") {
+				wait = 0
+			}
+			ctx, cancel := s.bounded(wait)
 			defer cancel()
 			run, err := s.AwaitRun(ctx, s.namespace, args[0])
 			if errors.Is(err, context.DeadlineExceeded) {

@@ -78,29 +78,34 @@ func (ns *nodes) start() error {
 		probe.Close()
 		join = append(join, n.addr)
 	}
+	join = join[:min(seeds, len(join))]
 	for _, n := range ns.all {
-		log, err := os.OpenFile(n.dir+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		if err != nil {
-			return err
-		}
-		cmd := exec.Command(self, "node", "--dir", n.dir, "--listen", n.addr, "--join", strings.Join(join[:min(seeds, len(join))], ","))
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+		cmd := exec.Command(self, "node", "--dir", n.dir, "--listen", n.addr, "--join", strings.Join(join, ","))
 		cmd.Env = append(NodeEnvironment(len(ns.all)), "KEELSON_CERTS=", "KEELSON_INSECURE=false") // those are for another cluster
-		err = cmd.Start()
-		log.Close()
-		if err != nil {
-			return err
-		}
-		n.cmd = cmd
-		ns.running.Go(func() {
-			_ = cmd.Wait() // ProcessState tells how it went
-			ns.exited <- n
-		})
-		if err := os.WriteFile(n.dir+".pid", []byte(strconv.Itoa(cmd.Process.Pid)), 0o600); err != nil {
+		if err := ns.launch(n, cmd); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// launch starts a node's process, with its log and its pid in files beside its folder.
+func (ns *nodes) launch(n *node, cmd *exec.Cmd) error {
+	log, err := os.OpenFile(n.dir+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	n.cmd = cmd
+	ns.running.Go(func() {
+		_ = cmd.Wait() // ProcessState tells how it went
+		ns.exited <- n
+	})
+	return os.WriteFile(n.dir+".pid", []byte(strconv.Itoa(cmd.Process.Pid)), 0o600)
 }
 
 // await asks until check succeeds, a node exits or ctx ends.

@@ -6,9 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -170,30 +168,4 @@ func (r *Run) repeat(c *Caller, start time.Time, request func(*Caller) error) er
 		}
 		due = now
 	}
-}
-
-// bucketsPerDoubling makes a latency less than 1.1% too high.
-const bucketsPerDoubling = 64
-
-// histogram counts nanoseconds by their logarithm.
-type histogram [64 * bucketsPerDoubling]atomic.Uint64
-
-func (h *histogram) add(d time.Duration) {
-	h[int(math.Log2(float64(max(d, 1)))*bucketsPerDoubling)].Add(1)
-}
-
-func (h *histogram) report(elapsed time.Duration) (r Report) {
-	for i := range h {
-		r.Requests += h[i].Load()
-	}
-	quantile := func(q float64) float64 {
-		bucket := 0
-		for rank, seen := uint64(math.Ceil(q*float64(r.Requests))), uint64(0); seen < rank; bucket++ {
-			seen += h[bucket].Load()
-		}
-		return math.Round(math.Exp2(float64(bucket)/bucketsPerDoubling)/1e3) / 1e3
-	}
-	r.PerSecond = math.Round(float64(r.Requests) / elapsed.Seconds())
-	r.P50, r.P99, r.P999, r.Max = quantile(0.5), quantile(0.99), quantile(0.999), quantile(1)
-	return r
 }

@@ -73,11 +73,12 @@ func Append(_ context.Context, r *Run) (request, audit func(*Caller) error) {
 		kept = max(r.KeepBytes/uint64(r.Callers*r.ValueBytes), 1)
 	}
 	request = func(c *Caller) (err error) {
+		stagger := uint64(c.id) * rereadAfter * kept / uint64(r.Callers) // so that callers reread at different times
 		switch {
 		case kept == 0:
 		case c.done == 0:
 			err = streams.Retain(c.ctx, c.client, c.stream(), keelson.Retention{MaxBytes: kept * uint64(r.ValueBytes)})
-		case (c.done+uint64(c.id)*rereadAfter*kept/uint64(r.Callers))%(rereadAfter*kept) == 0:
+		case (c.done+stagger)%(rereadAfter*kept) == 0:
 			err = c.reread(kept)
 		}
 		if err != nil {

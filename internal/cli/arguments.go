@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// optional is args[i], or "" if there are fewer.
+func optional(args []string, i int) string {
+	if i >= len(args) {
+		return ""
+	}
+	return args[i]
+}
+
+// value is an argument's bytes, or those of standard input for "-".
+func (s *session) value(arg string) ([]byte, error) {
+	if arg != "-" {
+		return []byte(arg), nil
+	}
+	data, err := io.ReadAll(io.LimitReader(s.cmd.InOrStdin(), api.MaxCommandBytes+1))
+	if len(data) > api.MaxCommandBytes {
+		return nil, fmt.Errorf("standard input has more than the %d bytes that one request can hold", api.MaxCommandBytes)
+	}
+	return data, err
+}
+
+// valueIfAny is no bytes without an argument, which Go reads as struct{}.
+func (s *session) valueIfAny(args []string) ([]byte, error) {
+	if len(args) == 0 {
+		return nil, nil
+	}
+	return s.value(args[0])
+}
+
+// given is a flag's value, or nil if the user left the flag out.
+func given[T any](s *session, flag string, value T) *T {
+	if !s.cmd.Flags().Changed(flag) {
+		return nil
+	}
+	return &value
+}
+
+func consistency(stale bool) api.Consistency {
+	if stale {
+		return api.Consistency_CONSISTENCY_STALE
+	}
+	return api.Consistency_CONSISTENCY_LINEARIZABLE
+}
+
+// parseTime takes a time such as 2027-01-04T16:00:00Z, or a duration such as 10m for that long ago.
+func parseTime(text string) (ms int64, err error) {
+	if text == "" {
+		return 0, nil
+	}
+	if ago, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(-ago).UnixMilli(), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("%q is neither a time such as 2027-01-04T16:00:00Z nor an age such as 10m", text)
+	}
+	return at.UnixMilli(), nil
+}
+
+func parseNumber(what, text string) (uint32, error) {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("the %s must be a number, not %q", what, text)
+	}
+	return uint32(n), nil
+}
