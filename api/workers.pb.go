@@ -382,7 +382,9 @@ type Activation struct {
 	// That of its last step to have one, or else that of whatever started it.
 	Trace *Trace `protobuf:"bytes,12,opt,name=trace,proto3" json:"trace,omitempty"`
 	// With a trace: how many events of the history its earlier holders were there to see. The rest are this one's to report.
-	Seen          uint32 `protobuf:"varint,13,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen uint32 `protobuf:"varint,13,opt,name=seen,proto3" json:"seen,omitempty"`
+	// When its code was first due to run, if that was not at its creation: after a delayed start or a continue-as-new.
+	DueSinceMs    int64 `protobuf:"varint,14,opt,name=due_since_ms,json=dueSinceMs,proto3" json:"due_since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *Activation) GetTrace() *Trace {
 func (x *Activation) GetSeen() uint32 {
 	if x != nil {
 		return x.Seen
+	}
+	return 0
+}
+
+func (x *Activation) GetDueSinceMs() int64 {
+	if x != nil {
+		return x.DueSinceMs
 	}
 	return 0
 }
@@ -1455,7 +1464,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb6\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd8\x03\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1472,7 +1481,9 @@ const file_api_workers_proto_rawDesc = "" +
 	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
 	"\x05first\x18\v \x01(\bR\x05first\x12'\n" +
 	"\x05trace\x18\f \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x12\n" +
-	"\x04seen\x18\r \x01(\rR\x04seen\"\xea\x02\n" +
+	"\x04seen\x18\r \x01(\rR\x04seen\x12 \n" +
+	"\fdue_since_ms\x18\x0e \x01(\x03R\n" +
+	"dueSinceMs\"\xea\x02\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +

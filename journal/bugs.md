@@ -239,8 +239,8 @@ the retry anew, perhaps to another answer. Such a command has no effects, so not
 is no attempt, and is tiny. So 24 branches with a result of 512 KiB were each promised all the room there was, and filled the reserve too.
 Their join could not be recorded, and the run failed on the spot.
 
-**Fix.** That command says how much to keep free. `TestVisitsAtTheSameTimeLeaveRoomForCompensations`. A further attempt in a visit can still be
-larger than the first, and jobs that a step pops are not counted in advance.
+**Fix.** That command says how much to keep free. `TestVisitsAtTheSameTimeLeaveRoomForCompensations`. What that left open is
+[fixed too](#branches-that-ended-larger-than-they-had-said-overfilled-a-history).
 
 ## A call was recorded with another result than its code was given
 
@@ -307,7 +307,7 @@ These are all the runs that were made. A seed does not fix the faults' timing, a
 - Such a key still passes one write for each commit, which was 3 to 8 a second there. More needs versions that are known before the commit.
 - A step is put off by half as long as it has been due, and a run's first step counts from the run's creation, even after a continue-as-new
   or a delayed start. So the step that failed the run had been losing for 5 s, and was put off for 29, during which its key was nearly idle.
-  A worker is not told when a generation began.
+  That is [fixed](#a-first-step-was-put-off-by-the-age-of-its-run).
 - Losers on a stream's end take no seats.
 
 ## Small entries kept a large one out of the log
@@ -597,3 +597,27 @@ No answer was wrong.
 **Cause.** The store's failure reached the replica only with its next flush, and an idle replica has none.
 
 **Fix.** Each tick looks. **Test.** `TestDamageFoundAwayFromTheLoopStopsAnIdleReplica`.
+## Branches that ended larger than they had said overfilled a history
+
+**Found by** reading. In the test, twelve branches that each popped a job of 0.9 MiB in another partition left no room for their join. So did twelve visits whose
+attempts were larger than announced.
+
+**Cause.** Home kept room for what a step said of itself, but let its site use all the room there was.
+
+**Fix.** A branch's site may use only what is kept, which is 4 KiB more than the step says. If that is too little nothing is applied, and the site says by how much.
+The worker hears of a conflict, and home keeps enough for the next attempt, or refuses it as too large. The main line is out alone, and is as it was.
+Waits in parallel can still all end with large signals: such a run is paused if it grows too large to replay.
+
+**Test.** `TestBranchesThatAreOutTogetherAndEndLargeDoNotOverfillTheHistory`.
+
+## A first step was put off by the age of its run
+
+A step is put off by half as long as it has been due. The first one counted from the run's creation, so after a delayed start or a continue-as-new its very first
+postponement could be 30 s. An activation now says since when the run has been due, and both SDKs count from there.
+`TestAWorkerIsToldSinceWhenARunHasBeenDue`, `TestAFirstStepIsPutOffByHowLongItsRunHasBeenDueAndNotByItsAge`.
+
+## A dead worker's lease ended only after a wave of deadlines
+
+Leases stood on one agenda with timers, which is handled oldest first and at a [rationed pace](backlogs.md). So the runs of a worker that died during a wave were freed
+only when the wave had drained. Workers' leases now have an agenda of their own, with the same ration. Jobs' leases can be a wave themselves, and stay where they were.
+So does the end of a visit: a run whose worker died in the middle of one still waits for the wave. `TestADeadWorkersLeaseDoesNotWaitBehindAWaveOfDeadlines`.

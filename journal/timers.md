@@ -30,7 +30,7 @@ is from when it was 256 rows, and 8 more for each command in the entry. `Benchma
 | second | 391 | 7.1 | 1.4 ms | 7.6 ms |
 
 So the views turn the wave into ready runs in 0.6 to 0.7 s, and while they do, a command that shares an entry with it is about 1.4 ms
-slower. Workers' leases are on the same agenda, so one that ends just after a wave begins is noticed that much later.
+slower. Workers' leases were on the same agenda at first, and [now have their own](bugs.md#a-dead-workers-lease-ended-only-after-a-wave-of-deadlines).
 
 The first design had a claim take due timers straight from the agenda, which would save a write of the row. But then a
 timer would not be recorded until a worker came, a paused run's waits would not end, and a run that is held would need

@@ -72,7 +72,11 @@ func (m *Machine) NextDue() (deadline, chore int64) {
 	if m.tx.Sweeping() {
 		return 0, 0
 	}
-	return m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.Chores)
+	return m.nextDeadline(), m.tx.NextDue(state.Chores)
+}
+
+func (m *Machine) nextDeadline() int64 {
+	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))
 }
 
 // Sweeping tells whether rows of the other half of a split are left.
@@ -113,8 +117,10 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	m.sessions.Close(tx)
 	inserted := tx.Inserted()
-	tx.RunDue(state.Deadlines, cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry), handleDue)
-	out.Behind = tx.NextDue(state.Deadlines) <= tx.Now
+	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
+	tx.RunDue(state.LeaseEnds, ration, handleDue)
+	tx.RunDue(state.Deadlines, ration, handleDue)
+	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, handleDue)
 	for _, poll := range entry.Polls {
 		out.Polls = append(out.Polls, m.command(poll, true))

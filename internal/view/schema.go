@@ -18,6 +18,7 @@ func Schemas() state.Schemas {
 	all := state.Schemas{
 		state.Meta:            {Name: "meta", Parts: "n"},
 		state.Deadlines:       {Name: "deadlines", Parts: "uk"},
+		state.LeaseEnds:       {Name: "lease-ends", Parts: "uk"},
 		state.Chores:          {Name: "chores", Parts: "uk"},
 		state.Sessions:        {Name: "sessions", Parts: "ns", Value: new(viewpb.Session)},
 		state.Replies:         {Name: "replies", Parts: "nsu", Value: new(api.Reply)},

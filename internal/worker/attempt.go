@@ -180,7 +180,7 @@ func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 }
 
 func (s *step) postponed(why string) *api.Command {
-	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs)))
+	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 	cmd := s.command()
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
 	cmd.Step.Retry = &api.Retry{Error: storable(why), AfterMs: Millis(delay), Postponed: true}

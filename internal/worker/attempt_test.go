@@ -67,3 +67,14 @@ func TestALoserThatWaitsTooLongToTryAgainIsPutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstStepIsPutOffByHowLongItsRunHasBeenDueAndNotByItsAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Now()
+		old := &api.Activation{CreatedAtMs: now.Add(-time.Hour).UnixMilli(), DueSinceMs: now.Add(-4 * time.Second).UnixMilli()}
+		s := &step{Branch: &Branch{run: &run{Activation: old, worker: new(worker)}}}
+		if ms := s.postponed("why").Step.Retry.AfterMs; ms < 1000 || ms > 2000 {
+			t.Errorf("it is put off by %d ms", ms)
+		}
+	})
+}

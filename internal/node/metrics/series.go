@@ -80,7 +80,7 @@ func (s series) backlog(b *partition.Backlog) {
 	s.gauge("backlog_requests", float64(b.Queued), "Requests that wait for an entry.")
 	s.gauge("backlog_seconds", b.QueuedFor.Seconds(), "How long the first of them has waited.")
 	s.gauge("parked_requests", float64(b.Parked), "Pops, claims, watches and other requests that wait for something to happen.")
-	s.gauge("timers_overdue_seconds", b.Deadlines.Seconds(), "How late the next timer, delay or end of a lease is.")
+	s.gauge("timers_overdue_seconds", b.Deadlines.Seconds(), "How late the next timer, delay or end of a job's lease is.")
 	s.gauge("cleanup_overdue_seconds", b.Chores.Seconds(), "How late expiry and retention are.")
 	s.gauge("relay_messages", float64(b.Relay), "Messages on their way to other partitions, as far as they are in memory.")
 	s.gauge("relay_stalled_seconds", b.RelayFor.Seconds(), "How long those for one partition have waited with none arriving.")

@@ -3,14 +3,16 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 )
 
 // An agenda is an index of rows by the time at which they need attention. A deadline gets no log
 // entry of its own: every entry handles a capped share of whatever is due, so a great many at once
 // are a backlog between live commands and not a flood.
 //
-// There are two. Deadlines holds what somebody waits for: timers, delays and leases. Chores holds
-// clean-up, which may be late, and must never stand in front of a timer.
+// There are three. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
+// holds workers' leases, which must not wait behind a wave of those. Chores holds clean-up, which may
+// be late, and must never stand in front of a timer.
 
 // Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
 // Handling another row may have moved or removed it since, so the handler compares at with the
@@ -42,8 +44,11 @@ func (tx *Tx) agendaKey(agenda Table, at int64) Key {
 
 // floor is where an agenda's scan begins, so that it never walks over the rows it has deleted.
 func (tx *Tx) floor(agenda Table) *int64 {
-	if agenda == Deadlines {
+	switch agenda {
+	case Deadlines:
 		return &tx.head.DeadlinesFromMs
+	case LeaseEnds:
+		return &tx.head.LeaseEndsFromMs
 	}
 	return &tx.head.ChoresFromMs
 }
@@ -89,6 +94,9 @@ const (
 
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	horizon := tx.Now + max(min(tx.gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs, min(tx.gapMs*idleLookAheadGaps, idleLookAheadMs))
+	if agenda == LeaseEnds { // It has few rows, and so need not cost an idle partition any looks.
+		horizon = math.MaxInt64
+	}
 	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
 		if at := dueTime(key); at > tx.Now || len(due) == limit {
 			return due, at

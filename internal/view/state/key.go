@@ -19,6 +19,7 @@ const (
 	Outbox
 	Inbox
 	Census
+	LeaseEnds
 )
 
 // Each view numbers its own tables, from its base.

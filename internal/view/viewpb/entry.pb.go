@@ -352,6 +352,7 @@ type Head struct {
 	// Nothing on each agenda is due before this.
 	DeadlinesFromMs int64  `protobuf:"varint,2,opt,name=deadlines_from_ms,json=deadlinesFromMs,proto3" json:"deadlines_from_ms,omitempty"`
 	ChoresFromMs    int64  `protobuf:"varint,3,opt,name=chores_from_ms,json=choresFromMs,proto3" json:"chores_from_ms,omitempty"`
+	LeaseEndsFromMs int64  `protobuf:"varint,11,opt,name=lease_ends_from_ms,json=leaseEndsFromMs,proto3" json:"lease_ends_from_ms,omitempty"`
 	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// When the term's first entry was stamped, on the steady clock.
 	TermBeganMs int64 `protobuf:"varint,5,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
@@ -418,6 +419,13 @@ func (x *Head) GetDeadlinesFromMs() int64 {
 func (x *Head) GetChoresFromMs() int64 {
 	if x != nil {
 		return x.ChoresFromMs
+	}
+	return 0
+}
+
+func (x *Head) GetLeaseEndsFromMs() int64 {
+	if x != nil {
+		return x.LeaseEndsFromMs
 	}
 	return 0
 }
@@ -878,11 +886,12 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xe9\x02\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\x96\x03\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
-	"\x0echores_from_ms\x18\x03 \x01(\x03R\fchoresFromMs\x12\x12\n" +
+	"\x0echores_from_ms\x18\x03 \x01(\x03R\fchoresFromMs\x12+\n" +
+	"\x12lease_ends_from_ms\x18\v \x01(\x03R\x0fleaseEndsFromMs\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
 	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +

@@ -366,6 +366,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.LeaseEndsFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseEndsFromMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Limited {
 		i--
 		if m.Limited {
@@ -866,6 +871,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.Limited {
 		n += 2
+	}
+	if m.LeaseEndsFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseEndsFromMs))
 	}
 	if len(m.LeaptFrom) > 0 {
 		l = 0
@@ -1998,6 +2006,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEndsFromMs", wireType)
+			}
+			m.LeaseEndsFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEndsFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 0 {
 				var v uint64
@@ -3883,6 +3910,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Limited = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEndsFromMs", wireType)
+			}
+			m.LeaseEndsFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEndsFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 0 {
 				var v uint64

@@ -217,6 +217,7 @@ func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()
 		a.CancelRequested, a.News, a.Panics, a.CreatedAtMs, a.Trace = r.Cancel != nil, r.News, r.Panics, r.CreatedAtMs, r.Trace
+		a.DueSinceMs = r.DueSinceMs
 		// Unknown fields are encoded as they are, and the worker decodes these as the history.
 		if history := r.read(r.History); len(history) > 0 {
 			a.ProtoReflect().SetUnknown(history)

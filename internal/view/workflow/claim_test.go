@@ -205,3 +205,14 @@ func TestARenewedLeaseIsNotEndedAtItsOldTime(t *testing.T) {
 	c.pass(2 * second)
 	c.refused(h.try("1", call("c", "")), api.Code_CODE_LEASE_LOST)
 }
+
+func TestADeadWorkersLeaseDoesNotWaitBehindAWaveOfDeadlines(t *testing.T) {
+	c := newCluster(t)
+	h := c.worker(home, 2*second).begin("r")
+	for range 100 {
+		c.do(&api.Push{Queue: "wave", Route: routes[home], DelayMs: second})
+	}
+	c.advance(3 * second)
+	want(t, "deadlines are left", c.apply(home, &viewpb.Entry{DeadlineRows: 8}).Behind, true)
+	c.wantStatus(h.id(), api.RunStatus_RUN_STATUS_READY)
+}

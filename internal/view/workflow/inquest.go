@@ -54,7 +54,7 @@ func voidLeases(tx *state.Tx) {
 		var lease pb.Lease
 		tx.Load(key, &lease)
 		tx.Delete(key)
-		tx.Reschedule(state.Deadlines, key, lease.ScheduledMs, tx.After(lease.LengthMs))
+		tx.Reschedule(state.LeaseEnds, key, lease.ScheduledMs, tx.After(lease.LengthMs))
 	}
 }
 

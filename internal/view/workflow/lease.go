@@ -62,7 +62,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	switch {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
 		if lives {
-			tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, 0)
+			tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, 0)
 			endLease(tx, number)
 		}
 		return result, nil
@@ -92,7 +92,7 @@ func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 	moves := lease.ScheduledMs == 0 || lease.DozeMs != 0 || dozeMs != 0
 	if lease.EndsMs, lease.DozeMs = max(lease.EndsMs, tx.LeaseEnd(ms)), dozeMs; moves {
 		at := tx.FromSteady(lease.EndsMs + dozeMs)
-		tx.Reschedule(state.Deadlines, leaseKey(tx, number), lease.ScheduledMs, at)
+		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, at)
 		lease.ScheduledMs = at
 	}
 	tx.Save(leaseKey(tx, number), lease)
@@ -147,7 +147,7 @@ func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
 		return endLease(tx, number)
 	}
 	lease.ScheduledMs = tx.FromSteady(ends)
-	tx.Reschedule(state.Deadlines, key, 0, lease.ScheduledMs)
+	tx.Reschedule(state.LeaseEnds, key, 0, lease.ScheduledMs)
 	tx.Save(key, lease)
 	return 1
 }
@@ -169,7 +169,7 @@ func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 		r.save()
 	}
 	if len(keys) == state.StepRows {
-		tx.Reschedule(state.Deadlines, leaseKey(tx, number), 0, tx.Now+1)
+		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), 0, tx.Now+1)
 	}
 	return len(keys)
 }

@@ -33,6 +33,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.extend(r.Input, s.Input)
 	if s.DelayMs > 0 {
 		r.WakeAtMs, r.WakeDoubt = r.tx.Delay(s.DelayMs)
+		r.DueSinceMs = r.WakeAtMs
 	}
 }
 
@@ -117,6 +118,7 @@ func (r *run) continueAsNew() {
 	r.extend(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
+	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Ending, r.Steps, r.Next, r.Wanted = nil, 0, 0, true
 }

@@ -288,3 +288,14 @@ func TestOnlyOneRunCanCompensateAStep(t *testing.T) {
 	c.control(h.id(), api.Control_ACTION_TERMINATE)
 	c.refused(fork(h.id(), "refunds again", 1), api.Code_CODE_WRONG_STATUS)
 }
+
+func TestAWorkerIsToldSinceWhenARunHasBeenDue(t *testing.T) {
+	c := newCluster(t)
+	c.do(&api.Start{RunId: in(home, "r"), Workflow: flow, DelayMs: minute})
+	c.pass(minute + second)
+	w := c.worker(home, longLease)
+	h := w.take()
+	want(t, "seconds from its creation, after a delayed start", (h.DueSinceMs-h.CreatedAtMs)/second, 60)
+	h.continueAsNew("")
+	want(t, "after a continue-as-new", w.take().DueSinceMs, c.at.Now)
+}

@@ -55,7 +55,8 @@ func (r *run) hasRemoteStepWithin(place *api.Place) bool {
 func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
-	o.Step.Remote, o.Site, o.ReservedBytes = true, site, uint32(eventBytes(step)+api.RecordBytes(request.Effects))
+	o.Step.Remote, o.Site = true, site
+	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin, message.Trace, message.Kind = r.origin(step.Place), r.Trace, &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
@@ -65,6 +66,28 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	}
 	return outcome
 }
+
+// spareBytes are kept for a branch's event on top of what it seems to need.
+const spareBytes = 4 << 10
+
+// reserve keeps room in the history for a step that goes out. Home cannot know what a pop will take, or what
+// a later attempt in a visit will bring. The main line is out alone, and may use all that there is. Branches
+// are out side by side, so each may use only what is kept for it. If that is too little, it is tried again.
+func reserve(o *pb.Open, request *pb.Request) {
+	own := uint32(eventBytes(request.Step))
+	o.ReservedBytes = own + uint32(api.RecordBytes(request.Effects))
+	if request.Step.Place.Branch != "" {
+		request.Room = min(request.Room, max(o.ReservedBytes, o.NeededBytes)+spareBytes-own)
+		o.ReservedBytes = own + request.Room
+	}
+}
+
+// mayReserveMore is false once a step has been given less than it was known to need.
+func mayReserveMore(o *pb.Open) bool {
+	return o.Step.Place.Branch != "" && o.ReservedBytes >= o.NeededBytes
+}
+
+var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs more room in the history than was kept for it")
 
 func serve(tx *state.Tx, request *pb.Request, execute Executor) {
 	if route := request.Step.OpenAt; route != "" {
@@ -84,7 +107,7 @@ func attempt(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
 	outcome, step := state.Borrow[pb.Outcome](tx), state.Borrow[api.Step](tx)
 	outcome.Step, step.Hold, step.Place = step, request.Step.Hold, request.Step.Place
 	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
-		outcome.Event, err = applyAtSite(tx, request, execute)
+		outcome.Event, outcome.ExcessBytes, err = applyAtSite(tx, request, execute)
 		return err
 	})
 	if outcome.Refusal == nil {
@@ -129,7 +152,11 @@ func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		r.succeed(outcome.Event, outcome.Step.Sent, execute)
 		return
 	}
-	if o.Refusal = outcome.Refusal; !outcome.OpenAtSite {
+	o.Refusal = outcome.Refusal
+	if outcome.ExcessBytes > 0 && mayReserveMore(o) {
+		o.Refusal, o.NeededBytes = errTooLittleReserved, o.ReservedBytes+outcome.ExcessBytes
+	}
+	if !outcome.OpenAtSite {
 		o.Step.Remote, o.ReservedBytes = false, 0
 	}
 	r.save()

@@ -11,7 +11,7 @@ import (
 )
 
 // maxActivationBytes keeps every claim within one message. The history's limit is checked before a
-// step, so only waits and pops that are open in parallel, and all end large, can get this far.
+// step, so only waits that are open in parallel, and all end large, can get this far.
 const maxActivationBytes = api.MaxHistoryBytes + 4*api.MaxValueBytes
 
 // run is a run's row while one operation works on it: load, change, save.

@@ -194,7 +194,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		r.save()
 	}
 	tx.Origin, tx.Trace = r.origin(step.Place), r.Trace
-	event, err := applyAtSite(tx, request, execute)
+	event, _, err := applyAtSite(tx, request, execute)
 	if err != nil {
 		return nil, err
 	}
@@ -206,13 +206,13 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 }
 
 // applyAtSite applies a step's conditions and effects, and makes its event. The caller undoes a failure.
-func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (*api.Event, *api.Error) {
-	event := newEvent(tx, request.Step)
+func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *api.Event, excessBytes uint32, _ *api.Error) {
+	event = newEvent(tx, request.Step)
 	event.TimeMs = tx.Now
 	if len(request.Conditions)+len(request.Effects) > 0 {
 		results, err := execute(tx, request.Conditions, request.Effects)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		const framing = 5
 		size := 0
@@ -221,7 +221,7 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (*api.Even
 			size += framing + event.Effects[i].SizeVT()
 		}
 		if size > int(request.Room) {
-			return nil, errHistoryFull(request.Step)
+			return nil, uint32(size) - request.Room, errHistoryFull(request.Step)
 		}
 	}
 	for _, effect := range request.Step.Sent {
@@ -229,7 +229,7 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (*api.Even
 		record.Sent = true
 		event.Effects = append(event.Effects, record)
 	}
-	return event, nil
+	return event, 0, nil
 }
 
 // succeed records a step that its site has accepted, saves the run, and sends what the step sends.

@@ -42,7 +42,7 @@ func revisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome
 	step.Place, tx.Origin = plain(tx, step.Place), visit.Origin
 	var outcome *pb.Outcome
 	if room := int(visit.Room) - eventBytes(step); room < 0 {
-		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step)}
+		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
 	} else {
 		outcome = attempt(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	}

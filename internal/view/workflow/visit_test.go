@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -141,4 +142,42 @@ func TestARefusalThatIsNoConflictEndsAVisitAtOnce(t *testing.T) {
 	c.settle()
 	want(t, "refusal", h.await("0").GetStep().Refusal.Code, api.Code_CODE_OUT_OF_BOUNDS)
 	want(t, "keys", c.value(key)+c.value(in(site, "other")), "2")
+}
+
+// Home knows neither what a pop will take, nor how large the attempts of a visit will be.
+func TestBranchesThatAreOutTogetherAndEndLargeDoNotOverfillTheHistory(t *testing.T) {
+	const branches = 12
+	large := bytes.Repeat([]byte("x"), api.MaxValueBytes*9/10)
+	ways := map[string]struct{ fromHome, atSite func() *api.Command }{
+		"pops": {fromHome: func() *api.Command { return commit("pop", &api.Pop{Queue: "q", Route: routes[site]}) }},
+		"visits": {func() *api.Command { return openAt(site) }, func() *api.Command {
+			cmd := atSite(commit("swap", add(in(site, "n"))))
+			cmd.Step.Result = large
+			return cmd
+		}},
+	}
+	for name, way := range ways {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			var places []string
+			for i := range branches {
+				c.do(&api.Push{Queue: "q", Route: routes[site], Payload: large})
+				places = append(places, fmt.Sprintf("0.%d/0", i))
+			}
+			for round := 0; len(places) > 0; round++ {
+				want(t, "steps are still in conflict after two rounds", round < 2, true)
+				places = slices.DeleteFunc(places, func(at string) bool { return h.try(at, way.fromHome()).Error != nil })
+				c.settle()
+				for i := 0; way.atSite != nil && i < len(places); i++ {
+					h.step(places[i], way.atSite())
+				}
+				c.settle()
+				places = slices.DeleteFunc(places, func(at string) bool {
+					return c.ok(h.await(at)).GetStep().Refusal.GetCode() != api.Code_CODE_CONFLICT
+				})
+			}
+			h.step("0", join())
+			want(t, "steps before the join", int(c.describe(h.id()).Steps)-1, api.MaxHistoryBytes/len(large))
+		})
+	}
 }

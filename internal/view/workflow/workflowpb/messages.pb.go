@@ -252,7 +252,9 @@ type Outcome struct {
 	Event   *api.Event `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
 	Refusal *api.Error `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Another Outcome will follow.
-	OpenAtSite    bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
+	OpenAtSite bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
+	// With a refusal: by how much the event was too large for the room that it was given.
+	ExcessBytes   uint32 `protobuf:"varint,5,opt,name=excess_bytes,json=excessBytes,proto3" json:"excess_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Outcome) GetOpenAtSite() bool {
 		return x.OpenAtSite
 	}
 	return false
+}
+
+func (x *Outcome) GetExcessBytes() uint32 {
+	if x != nil {
+		return x.ExcessBytes
+	}
+	return 0
 }
 
 // Visit is the row of a step that is open at its site.
@@ -620,13 +629,14 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"conditions\x18\x02 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04room\x18\x04 \x01(\rR\x04room\"\xa7\x01\n" +
+	"\x04room\x18\x04 \x01(\rR\x04room\"\xca\x01\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
 	"\fopen_at_site\x18\x04 \x01(\bR\n" +
-	"openAtSite\"t\n" +
+	"openAtSite\x12!\n" +
+	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\"t\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +

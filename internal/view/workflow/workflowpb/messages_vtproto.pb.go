@@ -338,6 +338,11 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcessBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OpenAtSite {
 		i--
 		if m.OpenAtSite {
@@ -923,6 +928,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.OpenAtSite {
 		n += 2
+	}
+	if m.ExcessBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcessBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1806,6 +1814,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenAtSite = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessBytes", wireType)
+			}
+			m.ExcessBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3211,6 +3238,25 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpenAtSite = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessBytes", wireType)
+			}
+			m.ExcessBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

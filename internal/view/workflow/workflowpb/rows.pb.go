@@ -64,6 +64,8 @@ type Run struct {
 	IsChild     bool        `protobuf:"varint,22,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`
 	FairnessKey string      `protobuf:"bytes,23,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	Generation  uint32      `protobuf:"varint,24,opt,name=generation,proto3" json:"generation,omitempty"`
+	// When its code was first due to run, if that was not at its creation.
+	DueSinceMs int64 `protobuf:"varint,42,opt,name=due_since_ms,json=dueSinceMs,proto3" json:"due_since_ms,omitempty"`
 	// The end of a delayed start, or of a back-off after a panic.
 	WakeAtMs  int64         `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
 	WakeDoubt *viewpb.Doubt `protobuf:"bytes,34,opt,name=wake_doubt,json=wakeDoubt,proto3" json:"wake_doubt,omitempty"`
@@ -292,6 +294,13 @@ func (x *Run) GetFairnessKey() string {
 func (x *Run) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Run) GetDueSinceMs() int64 {
+	if x != nil {
+		return x.DueSinceMs
 	}
 	return 0
 }
@@ -530,6 +539,8 @@ type Open struct {
 	Compensating bool                   `protobuf:"varint,2,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// Room in the history that is kept for a remote step's event.
 	ReservedBytes uint32 `protobuf:"varint,3,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// How much an earlier attempt would have needed, if that was more than had been kept.
+	NeededBytes uint32 `protobuf:"varint,9,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	// What the site answered, until the place is tried again.
 	Refusal *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// About the step's wake_at_ms.
@@ -593,6 +604,13 @@ func (x *Open) GetCompensating() bool {
 func (x *Open) GetReservedBytes() uint32 {
 	if x != nil {
 		return x.ReservedBytes
+	}
+	return 0
+}
+
+func (x *Open) GetNeededBytes() uint32 {
+	if x != nil {
+		return x.NeededBytes
 	}
 	return 0
 }
@@ -1089,8 +1107,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xf7\n" +
-	"\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x99\v\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1120,7 +1137,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\ffairness_key\x18\x17 \x01(\tR\vfairnessKey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x18 \x01(\rR\n" +
-	"generation\x12\x1c\n" +
+	"generation\x12 \n" +
+	"\fdue_since_ms\x18* \x01(\x03R\n" +
+	"dueSinceMs\x12\x1c\n" +
 	"\n" +
 	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x122\n" +
 	"\n" +
@@ -1146,11 +1165,12 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xb4\x02\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xd7\x02\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
-	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12+\n" +
+	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12!\n" +
+	"\fneeded_bytes\x18\t \x01(\rR\vneededBytes\x12+\n" +
 	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12)\n" +
 	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x19\n" +
 	"\bbegan_ms\x18\n" +

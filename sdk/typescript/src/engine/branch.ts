@@ -31,7 +31,7 @@ export class Branch {
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.compensating = parent?.compensating ?? false;
-    this.lastMs = parent?.lastMs ?? run.activation.createdAtMs;
+    this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
 
   /** Whether the history shows that an earlier activation went on from here. */
