@@ -96,8 +96,10 @@ func (l *Load) startFollower(stream string, stale bool) {
 	var next atomic.Uint64
 	l.readers.Go(func() {
 		for r, err := range streams.Follow(ctx, a.sdk, stream, keelson.ReadOptions{Stale: stale}) {
-			if err != nil {
-				l.log.Expect("a follower goes on until it is stopped", func() error { return unlessDone(ctx, err) })
+			if ctx.Err() != nil {
+				return
+			} else if err != nil {
+				l.log.Expect("a follower goes on until it is stopped", func() error { return err })
 				return
 			}
 			l.log.Note(record.Op{Kind: record.Read, Client: a.name, Outcome: record.OK, Name: stream,
@@ -111,13 +113,6 @@ func (l *Load) startFollower(stream string, stale bool) {
 		}
 		return err
 	})
-}
-
-func unlessDone(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return nil
-	}
-	return err
 }
 
 // joinTheGroup stays only for a moment, so that streams keep moving between members.

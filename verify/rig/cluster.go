@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -36,6 +37,8 @@ type Cluster struct {
 	net     *network
 	certs   string
 	witness string
+	// settling is held while Settle waits. Moves and splits begin only between those times, or it might never end.
+	settling sync.Mutex
 }
 
 type node struct {
@@ -186,6 +189,8 @@ func (c *Cluster) wait() error { return c.insist("cluster", "wait", "--at-most",
 
 // Settle waits until every replica has caught up, and records whether that came about.
 func (c *Cluster) Settle() bool {
+	c.settling.Lock()
+	defer c.settling.Unlock()
 	return c.Log.Expect("every replica catches up", func() error {
 		err := c.wait()
 		if err != nil {

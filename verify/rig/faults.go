@@ -134,7 +134,9 @@ func resize(h *hand, op *record.Op) error {
 const maxPartitions = 12
 
 func split(h *hand, _ *record.Op) error {
+	h.settling.Lock()
 	l, err := h.layout()
+	h.settling.Unlock()
 	if err != nil {
 		return err
 	} else if len(l.Partitions) > maxPartitions {
@@ -147,10 +149,13 @@ func split(h *hand, _ *record.Op) error {
 // move drains a node. The balancer fills it again.
 func move(h *hand, op *record.Op) error {
 	h.victim(op)
-	if err := h.Configure("--balance-after", "2s"); err != nil {
+	h.settling.Lock()
+	err := h.Configure("--balance-after", "2s")
+	h.settling.Unlock()
+	if err != nil {
 		return err
 	}
-	_, err := h.run(settleTime, "cluster", "drain", op.Node)
+	_, err = h.run(settleTime, "cluster", "drain", op.Node)
 	return errors.Join(err, h.insist("cluster", "undrain", op.Node))
 }
 
