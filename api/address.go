@@ -194,13 +194,3 @@ func (q *Query) Address() {
 		q.SlotEnd = q.Slot + 1
 	}
 }
-
-// RecordBytes is at least the size of the effects' records in a history, without the jobs in them.
-func RecordBytes(effects []*Effect) (size int) {
-	const framing = 32
-	for _, effect := range effects {
-		_, name := effect.Describe()
-		size += framing + len(name)
-	}
-	return size
-}

@@ -1,7 +1,5 @@
 package api
 
-import "unicode/utf8"
-
 // SessionBytes is the length of a session's id.
 const SessionBytes = 16
 
@@ -74,6 +72,11 @@ func (q *Query) Check() *Error {
 	}
 	k.require(q.Turn == Turn_TURN_UNSPECIFIED || q.GetGet() != nil && q.Consistency == Consistency_CONSISTENCY_HINT,
 		"only a get that is a hint can take a turn")
+	k.queryKind(q)
+	return k.err
+}
+
+func (k *checker) queryKind(q *Query) {
 	switch kind := q.Kind.(type) {
 	case *Query_Scan:
 		k.names(kind.Scan.Prefix, kind.Scan.After)
@@ -111,7 +114,6 @@ func (q *Query) Check() *Error {
 		k.scope(&LimitScope{Queue: kind.ListUsage.Queue, Workflow: kind.ListUsage.Workflow})
 		k.require(kind.ListUsage.Queue == "" || kind.ListUsage.Workflow == "", "name a queue or a workflow, but not both")
 	}
-	return k.err
 }
 
 // Check says why settings are not usable, if they are not.
@@ -136,107 +138,4 @@ func CheckStepName(name string) *Error {
 	var k checker
 	k.name("step's name", name)
 	return k.err
-}
-
-// checker keeps the first fault that it finds.
-type checker struct{ err *Error }
-
-func (k *checker) fail(code Code, format string, args ...any) {
-	if k.err == nil {
-		k.err = Errorf(code, format, args...)
-	}
-}
-
-func (k *checker) require(ok bool, message string) {
-	if !ok {
-		k.fail(Code_CODE_INVALID, "%s", message)
-	}
-}
-
-func (k *checker) atMost(what string, n, limit int) {
-	if n > limit {
-		k.fail(Code_CODE_TOO_LARGE, "too many %s: %d, and the limit is %d", what, n, limit)
-	}
-}
-
-func (k *checker) size(what string, n, limit int) {
-	if n > limit {
-		k.fail(Code_CODE_TOO_LARGE, "the %s has %d bytes, and the limit is %d", what, n, limit)
-	}
-}
-
-func (k *checker) value(what string, value []byte) {
-	k.size(what, len(value), MaxValueBytes)
-}
-
-func (k *checker) text(what, text string) {
-	k.size(what, len(text), MaxTextBytes)
-	if !utf8.ValidString(text) {
-		k.fail(Code_CODE_INVALID, "the %s is not UTF-8", what)
-	}
-}
-
-func (k *checker) namespace(namespace string) {
-	k.size("namespace", len(namespace), MaxNamespaceBytes)
-	k.name("namespace", namespace)
-}
-
-func (k *checker) name(what, name string) {
-	if name == "" {
-		k.fail(Code_CODE_INVALID, "the %s is empty", what)
-	}
-	k.optionalName(what, name)
-}
-
-// optionalName keeps out control characters, since stored keys end each name with a zero byte.
-func (k *checker) optionalName(what, name string) {
-	k.size(what, len(name), MaxNameBytes)
-	if !printable(name) {
-		k.fail(Code_CODE_INVALID, "the %s %.80q must be UTF-8 without control characters", what, name)
-	}
-}
-
-// names checks where a list by name begins.
-func (k *checker) names(prefix, after string) {
-	k.optionalName("prefix", prefix)
-	k.optionalName("after", after)
-}
-
-func printable(name string) bool {
-	var bits byte
-	for _, b := range []byte(name) {
-		if bits |= b; b < ' ' || b == 0x7f {
-			return false
-		}
-	}
-	return bits < utf8.RuneSelf || utf8.ValidString(name)
-}
-
-func (k *checker) duration(what string, ms int64) {
-	if ms < 0 || ms > MaxDuration.Milliseconds() {
-		k.fail(Code_CODE_INVALID, "the %s is %d ms, and must be between 0 and 100 years", what, ms)
-	}
-}
-
-func (k *checker) time(what string, ms int64) {
-	const year10000 = 253_402_300_800_000
-	if ms < 0 || ms >= year10000 {
-		k.fail(Code_CODE_INVALID, "%s is %d ms since 1970, and must lie in the years 1970 to 9999", what, ms)
-	}
-}
-
-func (k *checker) lease(lease string) {
-	_, _, route, ok := ParseLease(lease)
-	if !ok {
-		k.fail(Code_CODE_INVALID, "%.80q is not a lease: pass on the one that pop gave", lease)
-	}
-	k.optionalName("lease's route", route)
-}
-
-func (k *checker) optionalJobID(id string) {
-	_, route, ok := ParseJobID(id)
-	if !ok && id != "" {
-		k.fail(Code_CODE_INVALID, "%.80q is not a job id", id)
-	}
-	k.optionalName("job's route", route)
 }

@@ -61,8 +61,9 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 		k.optionalName("signal's key", kind.Signal.Key)
 	default:
 		k.loneEffect(namespace, e)
-		if name, _ := e.Describe(); !alone {
-			k.fail(Code_CODE_INVALID, "%s cannot be part of a transaction or a step", name)
+		if !alone {
+			what, _ := e.Describe()
+			k.fail(Code_CODE_INVALID, "%s cannot be part of a transaction or a step", what)
 		}
 	}
 }
@@ -209,6 +210,7 @@ func (k *checker) step(c *Command) {
 	}
 }
 
+// cannotFail tells whether an effect may be sent to another route, where nobody hears how it went.
 func cannotFail(e *Effect) bool {
 	switch kind := e.GetKind().(type) {
 	case *Effect_Put:

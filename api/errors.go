@@ -42,17 +42,3 @@ func CodeOf(reply []byte) Code {
 	}
 	return decoded.Error.Code
 }
-
-// Encode marshals a message, which cannot fail for generated code.
-func Encode(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
-}
-
-// Ended tells whether a run with this status will never change again.
-func (s RunStatus) Ended() bool {
-	return s >= RunStatus_RUN_STATUS_COMPLETED
-}

@@ -19,11 +19,13 @@ func (s *LimitScope) AppendKey(key []byte) []byte {
 func (s *LimitScope) AppendPrefix(key []byte) []byte {
 	switch {
 	case s.GetQueue() != "":
-		return append(append(append(key, 'q'), s.Queue...), 0)
+		key = append(append(key, 'q'), s.Queue...)
 	case s.GetWorkflow() != "":
-		return append(append(append(key, 'w'), s.Workflow...), 0)
+		key = append(append(key, 'w'), s.Workflow...)
+	default:
+		return key
 	}
-	return key
+	return append(key, 0)
 }
 
 // Lifted tells whether the limit bounds nothing.

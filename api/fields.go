@@ -21,13 +21,15 @@ func CheckFields(data []byte, m proto.Message) *Error {
 	return spendFields(&left, data, m.ProtoReflect().Descriptor())
 }
 
+// spendFields takes a message's fields, at any depth, off those that are left.
 func spendFields(left *int, data []byte, message protoreflect.MessageDescriptor) *Error {
 	for len(data) > 0 {
 		number, kind, n := protowire.ConsumeField(data)
 		if n < 0 { // A laxer decoder might go on from here.
 			return Errorf(Code_CODE_INVALID, "the request cannot be decoded: %v", protowire.ParseError(n))
 		}
-		if *left--; *left < 0 {
+		*left--
+		if *left < 0 {
 			return errTooManyFields
 		}
 		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
@@ -47,14 +49,16 @@ func CheckJSONFields(data []byte) *Error {
 	if len(data) <= fewBytes {
 		return nil
 	}
-	for i, left, quoted := 0, MaxFields, false; i < len(data); i++ {
+	left, quoted := MaxFields, false
+	for i := 0; i < len(data); i++ {
 		switch b := data[i]; {
 		case b == '"':
 			quoted = !quoted
 		case quoted && b == '\\':
 			i++
 		case !quoted && (b == '{' || b == ','):
-			if left--; left < 0 {
+			left--
+			if left < 0 {
 				return errTooManyFields
 			}
 		}

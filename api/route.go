@@ -1,5 +1,3 @@
-// Package api is Keelson's protocol: the messages, and the rules that clients and nodes share about
-// names, routes, limits and errors.
 package api
 
 import (
@@ -25,9 +23,6 @@ const (
 	// UndeliveredQueue gets a dead letter for each sent effect that failed when it arrived, such as
 	// an add to a key that holds no number. The payload is the encoded Effect.
 	UndeliveredQueue = "keelson.undelivered"
-
-	// MarkerSuffix ends the branch that holds the version markers before a step. See Place.
-	MarkerSuffix = ".v/"
 
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.
 	CallsPath = "/keelson.v1/calls"

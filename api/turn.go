@@ -55,7 +55,8 @@ func (kv *KeyValue) after(effect *Effect) *KeyValue {
 		}
 	case *Effect_Add:
 		n, _ := strconv.ParseInt(string(kv.Value), 10, 64)
-		if n += e.Add.Delta; (e.Add.Min == nil || n >= *e.Add.Min) && (e.Add.Max == nil || n <= *e.Add.Max) {
+		n += e.Add.Delta
+		if (e.Add.Min == nil || n >= *e.Add.Min) && (e.Add.Max == nil || n <= *e.Add.Max) {
 			return &KeyValue{Key: kv.Key, Value: strconv.AppendInt(nil, n, 10), Version: Uncommitted}
 		}
 	default:

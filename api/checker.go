@@ -1,0 +1,107 @@
+package api
+
+import "unicode/utf8"
+
+// checker keeps the first fault that it finds.
+type checker struct{ err *Error }
+
+func (k *checker) fail(code Code, format string, args ...any) {
+	if k.err == nil {
+		k.err = Errorf(code, format, args...)
+	}
+}
+
+func (k *checker) require(ok bool, message string) {
+	if !ok {
+		k.fail(Code_CODE_INVALID, "%s", message)
+	}
+}
+
+func (k *checker) atMost(what string, n, limit int) {
+	if n > limit {
+		k.fail(Code_CODE_TOO_LARGE, "too many %s: %d, and the limit is %d", what, n, limit)
+	}
+}
+
+func (k *checker) size(what string, n, limit int) {
+	if n > limit {
+		k.fail(Code_CODE_TOO_LARGE, "the %s has %d bytes, and the limit is %d", what, n, limit)
+	}
+}
+
+func (k *checker) value(what string, value []byte) {
+	k.size(what, len(value), MaxValueBytes)
+}
+
+func (k *checker) text(what, text string) {
+	k.size(what, len(text), MaxTextBytes)
+	if !utf8.ValidString(text) {
+		k.fail(Code_CODE_INVALID, "the %s is not UTF-8", what)
+	}
+}
+
+func (k *checker) namespace(namespace string) {
+	k.size("namespace", len(namespace), MaxNamespaceBytes)
+	k.name("namespace", namespace)
+}
+
+func (k *checker) name(what, name string) {
+	if name == "" {
+		k.fail(Code_CODE_INVALID, "the %s is empty", what)
+	}
+	k.optionalName(what, name)
+}
+
+// optionalName keeps out control characters, since stored keys end each name with a zero byte.
+func (k *checker) optionalName(what, name string) {
+	k.size(what, len(name), MaxNameBytes)
+	if !printable(name) {
+		k.fail(Code_CODE_INVALID, "the %s %.80q must be UTF-8 without control characters", what, name)
+	}
+}
+
+// names checks where a list by name begins.
+func (k *checker) names(prefix, after string) {
+	k.optionalName("prefix", prefix)
+	k.optionalName("after", after)
+}
+
+func printable(name string) bool {
+	var bits byte
+	for _, b := range []byte(name) {
+		bits |= b
+		if b < ' ' || b == 0x7f {
+			return false
+		}
+	}
+	return bits < utf8.RuneSelf || utf8.ValidString(name)
+}
+
+func (k *checker) duration(what string, ms int64) {
+	if ms < 0 || ms > MaxDuration.Milliseconds() {
+		k.fail(Code_CODE_INVALID, "the %s is %d ms, and must be between 0 and 100 years", what, ms)
+	}
+}
+
+func (k *checker) time(what string, ms int64) {
+	const year10000 = 253_402_300_800_000
+	if ms < 0 || ms >= year10000 {
+		k.fail(Code_CODE_INVALID, "%s is %d ms since 1970, and must lie in the years 1970 to 9999", what, ms)
+	}
+}
+
+func (k *checker) lease(lease string) {
+	_, _, route, ok := ParseLease(lease)
+	if !ok {
+		k.fail(Code_CODE_INVALID, "%.80q is not a lease: pass on the one that pop gave", lease)
+	}
+	k.optionalName("lease's route", route)
+}
+
+func (k *checker) optionalJobID(id string) {
+	_, route, ok := ParseJobID(id)
+	if !ok && id != "" {
+		k.fail(Code_CODE_INVALID, "%.80q is not a job id", id)
+	}
+	k.optionalName("job's route", route)
+}
