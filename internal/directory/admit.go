@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// MaxNodes keeps the layout well within the size of one value.
-	MaxNodes     = 4096
+	// maxNodes keeps the layout well within the size of one value.
+	maxNodes     = 4096
 	maxAddrBytes = 128
 )
 
@@ -29,7 +29,7 @@ func CheckNode(addr, zone string) *api.Error {
 // CheckNewcomer refuses a node that the layout has no room for, or that could not talk to the others.
 func CheckNewcomer(layout *api.Layout, addr string) *api.Error {
 	switch member := layout.Nodes[0].Addr; {
-	case len(layout.Nodes) >= MaxNodes:
+	case len(layout.Nodes) >= maxNodes:
 		return api.Errorf(api.Code_CODE_INVALID, "the cluster has %d nodes, which is the limit: remove one first", len(layout.Nodes))
 	case isLoopback(addr) == isLoopback(member):
 		return nil

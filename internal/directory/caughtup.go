@@ -17,14 +17,17 @@ const lookGap = 100 * time.Millisecond
 // what is amiss after each look.
 func AwaitCaughtUp(ctx context.Context, look func(context.Context) (*api.ClusterStatus, error), tell func(amiss error)) error {
 	var before *api.ClusterStatus
-	for amiss := ctx.Err(); ; {
+	amiss := ctx.Err()
+	for {
 		now, err := look(ctx)
 		if err == nil {
-			if err = checkCaughtUp(before, now); err == nil {
-				return nil
-			}
+			err = checkCaughtUp(before, now)
 		}
-		if before = now; amiss == nil || ctx.Err() == nil {
+		if err == nil {
+			return nil
+		}
+		before = now
+		if amiss == nil || ctx.Err() == nil { // That the time is up explains less than the look before.
 			amiss = err
 		}
 		if tell != nil {

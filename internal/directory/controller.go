@@ -60,7 +60,8 @@ func Control(ctx context.Context, cluster Cluster, d *driver.Driver, logger *slo
 		seats: make(chan struct{}, askingAtOnce), asking: map[uint32]bool{}, statuses: placement.Statuses{},
 	}
 	defer c.asks.Wait()
-	for informed := false; ; c.rounds++ {
+	informed := false // once every node has answered, or failed to
+	for ; ; c.rounds++ {
 		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)
 		c.survey(ctx, cluster.Layout())
 		select {
@@ -69,8 +70,9 @@ func Control(ctx context.Context, cluster Cluster, d *driver.Driver, logger *slo
 			return
 		}
 		layout, statuses := cluster.Layout(), c.latest()
-		// Time is counted in rounds, so that a controller which was paused blames nobody for it.
-		if informed = informed || len(statuses) >= len(layout.Nodes); informed {
+		informed = informed || len(statuses) >= len(layout.Nodes)
+		if informed {
+			// Time is counted in rounds, so that a controller which was paused blames nobody for it.
 			c.act(ctx, layout, c.planner.Decide(layout, statuses, round))
 		}
 	}
@@ -120,24 +122,8 @@ var errOvertaken = api.Errorf(api.Code_CODE_CONFLICT, "the layout has changed me
 func (c *controller) act(ctx context.Context, layout *api.Layout, decision placement.Decision) {
 	ctx, cancel := context.WithTimeout(ctx, actTime)
 	defer cancel()
-	if next := decision.Layout; next != nil {
-		var newer *api.Layout
-		_, err := Change(ctx, c.driver, func(current *api.Layout) *api.Error {
-			if current.Version != layout.Version {
-				newer = current
-				return errOvertaken
-			}
-			current.Nodes, current.Partitions = next.Nodes, next.Partitions
-			return nil
-		})
-		if newer != nil {
-			c.cluster.SetLayout(newer)
-			return
-		} else if err != nil {
-			c.logger.Warn("the controller cannot change the layout", "error", err)
-			return
-		}
-		c.cluster.SetLayout(next)
+	if decision.Layout != nil && !c.commit(ctx, layout, decision.Layout) {
+		return
 	}
 	for _, note := range decision.Notes {
 		c.logger.Info(note, "layout", c.cluster.Layout().Version)
@@ -147,6 +133,28 @@ func (c *controller) act(ctx context.Context, layout *api.Layout, decision place
 		all.Go(func() { c.handOver(ctx, layout, h) })
 	}
 	all.Wait()
+}
+
+// commit reports whether next has taken the place of the layout on which it was decided.
+func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool {
+	var newer *api.Layout
+	_, err := Change(ctx, c.driver, func(current *api.Layout) *api.Error {
+		if current.Version != layout.Version {
+			newer = current
+			return errOvertaken
+		}
+		current.Nodes, current.Partitions = next.Nodes, next.Partitions
+		return nil
+	})
+	switch {
+	case newer != nil:
+		c.cluster.SetLayout(newer)
+	case err != nil:
+		c.logger.Warn("the controller cannot change the layout", "error", err)
+	default:
+		c.cluster.SetLayout(next)
+	}
+	return err == nil
 }
 
 // handOver also asks both nodes anew, so that the next round knows who leads.

@@ -1,3 +1,15 @@
+// Package directory decides and keeps the cluster's layout: its nodes, who owns which slots, and
+// the settings.
+//
+// The directory is one more partition, and the layout is one key in it, changed by compare-and-swap
+// and followed by a watch. Every node keeps a copy on its disk, so nothing on the data path needs
+// the directory to be up.
+//
+//	directory.go   reading, following and changing the layout
+//	plan.go        the first layout of a new cluster; restore.go, of one from a backup
+//	admit.go       adding a node
+//	controller.go  carries out what package placement decides
+//	caughtup.go    whether any one node may stop
 package directory
 
 import (
@@ -10,6 +22,9 @@ import (
 	"keelson.dev/keelson/internal/driver"
 )
 
+// ID is the directory's own partition id.
+const ID = 0
+
 const (
 	layoutKey = "layout"
 	// troubleDelay is how long Follow leaves a directory that it cannot use alone.
@@ -21,8 +36,8 @@ const (
 func Follow(ctx context.Context, d *driver.Driver, found func(*api.Layout)) {
 	var position *uint64
 	for ctx.Err() == nil {
-		next, err := look(ctx, d, position, found)
-		if position = next; err != nil {
+		var err error
+		if position, err = look(ctx, d, position, found); err != nil {
 			select {
 			case <-time.After(troubleDelay):
 			case <-ctx.Done():
@@ -31,7 +46,7 @@ func Follow(ctx context.Context, d *driver.Driver, found func(*api.Layout)) {
 	}
 }
 
-// look waits for a change after position, then reads the layout.
+// look waits for a change after position, and then reads the layout. Without a position, it reads at once.
 func look(ctx context.Context, d *driver.Driver, position *uint64, found func(*api.Layout)) (*uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, api.MaxWait+troubleDelay)
 	defer cancel()
@@ -89,7 +104,8 @@ func Change(ctx context.Context, d *driver.Driver, edit func(*api.Layout) *api.E
 		if proto.Equal(layout, before) {
 			return layout, nil
 		}
-		if layout.Version++; !proto.Equal(layout.Settings, before.Settings) {
+		layout.Version++
+		if !proto.Equal(layout.Settings, before.Settings) {
 			layout.Configured = layout.Version
 		}
 		put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &version}

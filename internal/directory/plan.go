@@ -1,9 +1,3 @@
-// Package directory decides and keeps the cluster's layout: its nodes, who owns which slots, and
-// the settings.
-//
-// The directory is one more partition, and the layout is one key in it, changed by compare-and-swap
-// and followed by a watch. Every node keeps a copy on its disk, so nothing on the data path needs
-// the directory to be up.
 package directory
 
 import (
@@ -18,19 +12,16 @@ import (
 	"keelson.dev/keelson/internal/format"
 )
 
-// ID is the directory's own partition id.
-const ID = 0
-
-// MaxPartitions leaves every partition of a new cluster room to be split.
-const MaxPartitions = api.Slots / 4
+// maxPartitions leaves every partition of a new cluster room to be split.
+const maxPartitions = api.Slots / 4
 
 // Plan lays out a new cluster. Each partition gets an equal range of slots.
 func Plan(init *api.Init) (*api.Layout, *api.Error) {
 	nodes, partitions, replicas := uint32(len(init.Addrs)), cmp.Or(init.Partitions, 1), init.Replicas
-	if replicas == 0 {
-		if replicas = 3; nodes < 3 {
-			replicas = 1
-		}
+	if replicas == 0 && nodes >= 3 {
+		replicas = 3
+	} else if replicas == 0 {
+		replicas = 1
 	}
 	if err := checkPlan(init.Addrs, partitions, replicas); err != nil {
 		return nil, err
@@ -61,8 +52,8 @@ func checkPlan(addrs []string, partitions, replicas uint32) *api.Error {
 		return api.Errorf(api.Code_CODE_INVALID, "a partition has 1, 3 or 5 replicas, not %d", replicas)
 	case int(replicas) > len(addrs):
 		return api.Errorf(api.Code_CODE_INVALID, "%d replicas need as many nodes, and %d were named", replicas, len(addrs))
-	case partitions > MaxPartitions:
-		return api.Errorf(api.Code_CODE_INVALID, "%d partitions are too many: the limit is %d", partitions, MaxPartitions)
+	case partitions > maxPartitions:
+		return api.Errorf(api.Code_CODE_INVALID, "%d partitions are too many: the limit is %d", partitions, maxPartitions)
 	}
 	return nil
 }

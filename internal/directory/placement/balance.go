@@ -12,10 +12,11 @@ const (
 	leastGainShare = 0.15
 )
 
-// pays judges the shift of a weight from a node that carries load, in count pieces, to one that
-// carries other. Each shift that pays lowers the sum of the squares of all loads, so they come to
-// an end. A piece that is much smaller than the giver's others is not what makes it heavy, and
-// stays: or idle partitions would be chased around by every hot spot.
+// pays tells whether a weight should go from a node that carries load, in count pieces, to one that carries other.
+//
+// Each shift that pays lowers the sum of the squares of all loads, so they come to an end.
+// A piece that is much smaller than the giver's others is not what makes it heavy, and stays:
+// or idle partitions would be chased around by every hot spot.
 func pays(weight, load float64, count int, other float64) bool {
 	return weight >= max(leastGain, load/float64(count)/2) && load-(other+weight) >= max(leastGain, leastGainShare*load)
 }
@@ -25,24 +26,32 @@ func pays(weight, load float64, count int, other float64) bool {
 func (r *round) balanceReplicas() {
 	groups := slices.SortedStableFunc(slices.Values(r.groups), func(a, b *group) int { return cmp.Compare(b.weight, a.weight) })
 	for _, g := range groups {
-		for _, from := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(b.load, a.load) }) {
-			to := r.target(g, from, func(n *node) bool { return !n.ailing })
-			if to == nil || !from.wanted() || !from.answers() {
+		heaviestFirst := slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(b.load, a.load) })
+		for _, from := range heaviestFirst {
+			to, why := r.betterPlace(g, from)
+			if to == nil || !r.lasted(finding{"misplaced", g.Id, from.Id}, r.layout.Settings.BalanceAfterMs) {
 				continue
 			}
-			why := "its zone has too many"
-			if crowding := g.inZone(to.Zone, from) - g.inZone(from.Zone, from); crowding >= 0 {
-				if crowding > 0 || !pays(g.weight, from.load, from.replicas, to.load) {
-					continue
-				}
-				why = fmt.Sprintf("it weighs %.1f, and the nodes carry %.1f and %.1f", g.weight, from.load, to.load)
-			}
-			if r.lasted(finding{"misplaced", g.Id, from.Id}, r.layout.Settings.BalanceAfterMs) &&
-				g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g) {
+			if g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g) {
 				r.move(g, why, []*node{from}, []*node{to})
 			}
 		}
 	}
+}
+
+// betterPlace is nil unless g's replica on from should go elsewhere. Zones count for more than load.
+func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
+	to = s.target(g, from, func(n *node) bool { return !n.ailing })
+	if to == nil || !from.wanted() || !from.answers() {
+		return nil, ""
+	}
+	switch there, here := g.inZone(to.Zone, from), g.inZone(from.Zone, from); {
+	case there < here:
+		return to, "its zone has too many"
+	case there == here && pays(g.weight, from.load, from.replicas, to.load):
+		return to, fmt.Sprintf("it weighs %.1f, and the nodes carry %.1f and %.1f", g.weight, from.load, to.load)
+	}
+	return nil, ""
 }
 
 // balanceLeaders hands leads to followers that lead less. Such a node has had all of its replicas

@@ -25,18 +25,20 @@ func (r *round) markLost() {
 			expected++
 		}
 	}
+	mostAnswer := 2*heard > expected
 	for _, n := range r.layout.Nodes {
 		switch n := r.nodes[n.Id]; {
 		case n.Lost && n.answers():
 			n.Lost = false
 			r.change("node %d answers again", n.Id)
-		case !n.Lost && n.silent() && 2*heard > expected && r.lasted(finding{what: "silent", node: n.Id}, r.layout.Settings.ReplaceAfterMs):
+		case !n.Lost && n.silent() && mostAnswer && r.lasted(finding{what: "silent", node: n.Id}, r.layout.Settings.ReplaceAfterMs):
 			n.Lost = true
 			r.change("node %d is lost: %s", n.Id, n.status.Error)
 		}
 	}
 }
 
+// finishMoves records the arrival of the groups that have reported it.
 func (r *round) finishMoves() {
 	for _, g := range r.groups {
 		if g.moving() && slices.ContainsFunc(g.members, func(n *node) bool { return n.replica(g.Id).GetPlaced() >= g.Placed }) {
@@ -58,7 +60,7 @@ func (r *round) repair() {
 	for _, g := range r.groups {
 		unwanted := slices.IndexFunc(g.members, func(n *node) bool { return !n.wanted() })
 		switch want := int(r.layout.Replicas); {
-		case len(g.members) == want && unwanted < 0 || g.obstacle() != "":
+		case len(g.members) == want && unwanted < 0 || g.obstacle() != "": // It needs no move, or must wait.
 		case len(g.members) < want:
 			r.grow(g, want)
 		case len(g.members) > want:
@@ -125,6 +127,7 @@ func (r *round) grow(g *group, want int) {
 	}
 }
 
+// shrink drops first the nodes that are not wanted, then those in crowded zones, then the heaviest, and the leader last of equals.
 func (r *round) shrink(g *group, want int) {
 	if !r.hasRoom(g) {
 		return
@@ -188,7 +191,7 @@ func (r *round) retire() {
 func (s *survey) holdings() map[uint32][]*group {
 	held := map[uint32][]*group{}
 	for _, g := range s.groups {
-		for _, id := range slices.Concat(g.Nodes, g.Leaving) {
+		for _, id := range g.Hosts() {
 			if !s.nodes[id].wanted() {
 				held[id] = append(held[id], g)
 			}
@@ -201,6 +204,7 @@ func without(ids []uint32, id uint32) []uint32 {
 	return slices.DeleteFunc(ids, func(other uint32) bool { return other == id })
 }
 
+// compareBools puts false first.
 func compareBools(a, b bool) int { return choose(a, 1, 0) - choose(b, 1, 0) }
 
 func choose[T any](condition bool, yes, no T) T {

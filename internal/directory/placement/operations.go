@@ -23,7 +23,7 @@ func Concerned(layout *api.Layout) []uint32 {
 	for _, g := range newSurvey(layout, nil).groups {
 		if g.moving() || g.SplitAt != 0 || g.OtherHalf != 0 || len(g.members) != int(layout.Replicas) ||
 			slices.ContainsFunc(g.members, func(n *node) bool { return !n.wanted() }) {
-			for _, id := range slices.Concat(g.Nodes, g.Leaving) {
+			for _, id := range g.Hosts() {
 				concerned[id] = true
 			}
 		}
@@ -107,17 +107,16 @@ func waitingOf(groups []*group, shortage string) string {
 
 // course says where a move goes.
 func (g *group) course() string {
-	var parts []string
-	for _, side := range []struct {
-		word  string
-		nodes []uint32
-	}{{"from", g.Leaving}, {"to", g.Arriving}} {
-		if len(side.nodes) > 0 {
-			ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(side.nodes), "[]"), " ", ", ")
-			parts = append(parts, side.word+choose(len(side.nodes) > 1, " nodes ", " node ")+ids)
-		}
+	return strings.TrimSpace(nodesText("from", g.Leaving) + " " + nodesText("to", g.Arriving))
+}
+
+// nodesText is, for instance, "to nodes 4, 5". It is empty without nodes.
+func nodesText(preposition string, ids []uint32) string {
+	if len(ids) == 0 {
+		return ""
 	}
-	return strings.Join(parts, " ")
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", ", ")
+	return preposition + choose(len(ids) > 1, " nodes ", " node ") + list
 }
 
 // arrival is what a move waits for.

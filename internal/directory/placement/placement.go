@@ -4,6 +4,13 @@
 // Wishes and unfinished work are all in the layout, and each decision is one change of it. So
 // whoever decides can be replaced at any moment, and two who decide at once do no harm, since only
 // one of their changes is accepted. Statuses may be stale: that can cost a needless move, and no more.
+//
+//	survey.go      the layout joined to the statuses, on which all the rest works
+//	moves.go       moves that the layout calls for; balance.go, those that even out the load
+//	splits.go      the stages of a split
+//	wishes.go      an operator's edits; recovery.go, the one after a lost majority
+//	operations.go  what is under way, in words
+//	spread.go      the places in a new cluster
 package placement
 
 import (
@@ -67,7 +74,8 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.proposeSplits()
 	r.balanceReplicas()
 	r.balanceLeaders()
-	if p.held = r.held; r.changed {
+	p.held = r.held
+	if r.changed {
 		r.Layout = next
 	}
 	return r.Decision

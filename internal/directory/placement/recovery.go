@@ -42,6 +42,7 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 	return recovery, nil
 }
 
+// assess lists the stricken groups, and the silent nodes that would have to be given up. headless says that the directory is stricken.
 func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
 	recovery, stricken := new(api.Recovery), map[uint32]*api.StrickenGroup{}
 	// In the order of their ids, so that the old half of a split comes before the new.
@@ -75,15 +76,23 @@ func (g *group) hasQuorum(s *survey) bool {
 	var present []uint64
 	for _, id := range g.Hosts() {
 		if r := s.nodes[id].replica(g.Id); r.GetHolding() != nil {
-			if present = append(present, r.MemberId); r.Holding.Table > newest.GetTable() {
+			present = append(present, r.MemberId)
+			if r.Holding.Table > newest.GetTable() {
 				newest = r.Holding
 			}
 		}
 	}
-	most := func(voters []uint64) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !slices.Contains(present, id) })) > len(voters)
+	return isMajority(present, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(present, newest.OldVoters))
+}
+
+func isMajority(present, voters []uint64) bool {
+	count := 0
+	for _, id := range voters {
+		if slices.Contains(present, id) {
+			count++
+		}
 	}
-	return most(newest.GetVoters()) && (len(newest.OldVoters) == 0 || most(newest.OldVoters))
+	return 2*count > len(voters)
 }
 
 // isBeingBorn is true of the new half of a split while the old half is able to make it.
@@ -110,10 +119,7 @@ func (s *survey) findHeir(g *group, parent *api.StrickenGroup) (*api.StrickenGro
 			found.Survivors = append(found.Survivors, &api.Survivor{Node: id, Holding: r.Holding})
 		}
 	}
-	slices.SortStableFunc(found.Survivors, func(x, y *api.Survivor) int {
-		a, b := y.Holding, x.Holding
-		return cmp.Or(cmp.Compare(a.Recoveries, b.Recoveries), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
-	})
+	slices.SortStableFunc(found.Survivors, func(a, b *api.Survivor) int { return compareHoldings(b.Holding, a.Holding) })
 	switch {
 	case len(found.Survivors) > 0:
 		found.Heir = found.Survivors[0].Node
@@ -130,7 +136,12 @@ func (s *survey) findHeir(g *group, parent *api.StrickenGroup) (*api.StrickenGro
 	return found, nil
 }
 
-// checkWish has the operator's word cover exactly what the recovery takes for granted.
+// compareHoldings puts the copy that has less first.
+func compareHoldings(a, b *api.Holding) int {
+	return cmp.Or(cmp.Compare(a.Recoveries, b.Recoveries), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// checkWish makes sure that the operator gives up every node that the recovery takes for gone, and none that answers.
 func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error {
 	for _, id := range wish.GiveUp {
 		switch n := s.nodes[id]; {
@@ -148,7 +159,7 @@ func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error
 	return nil
 }
 
-// bequeath raises each group's count above that of every copy, also of one that its parent may yet make.
+// bequeath raises each group's count of recoveries above that of every copy, also of one that its parent may yet make.
 func (s *survey) bequeath(stricken []*api.StrickenGroup) {
 	for _, found := range stricken {
 		g := s.group(found.Partition)

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// SplitsPerCluster bounds the partitions that are getting ready to split, which means flushing all the time.
-	SplitsPerCluster = 4
+	// splitsPerCluster bounds the partitions that are getting ready to split, which means flushing all the time.
+	splitsPerCluster = 4
 	// readyingMs is how long they get for that.
 	readyingMs = 2500
 	// leastHalfPercent is the share of the load that a split must take away to be of any help.
@@ -39,7 +39,7 @@ func (r *round) advanceSplits() {
 			if r.lasted(finding{what: "getting ready", partition: g.Id}, readyingMs) {
 				r.divide(g)
 			}
-		case g.SplitAt != 0 && g.obstacle() == "" && readying < SplitsPerCluster:
+		case g.SplitAt != 0 && g.obstacle() == "" && readying < splitsPerCluster:
 			g.Splitting = true
 			readying++
 			r.change("%v gets ready to split at slot %d", g, g.SplitAt)
@@ -106,10 +106,3 @@ func (g *group) loadMiddle() uint32 {
 }
 
 func (g *group) rangeMiddle() uint32 { return (g.Slot + g.SlotEnd) / 2 }
-
-func (s *survey) group(id uint32) *group {
-	if i := slices.IndexFunc(s.groups, func(g *group) bool { return g.Id == id }); i >= 0 {
-		return s.groups[i]
-	}
-	return nil
-}

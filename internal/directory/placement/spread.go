@@ -22,7 +22,8 @@ func Spread(layout *api.Layout) {
 	inTurn := slices.SortedStableFunc(slices.Values(s.open), func(a, b *node) int { return turn[a.Id] - turn[b.Id] })
 	for _, g := range s.groups {
 		// The directory weighs next to nothing, and is easiest to find on the first nodes.
-		if copy(s.open, inTurn); g.Slot != api.DirectorySlot {
+		copy(s.open, inTurn)
+		if g.Slot != api.DirectorySlot {
 			slices.SortStableFunc(s.open, func(a, b *node) int { return cmp.Compare(a.load, b.load) })
 		}
 		for range layout.Replicas {

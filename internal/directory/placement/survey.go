@@ -71,8 +71,8 @@ func newSurvey(layout *api.Layout, statuses Statuses) *survey {
 
 func (s *survey) newGroup(p *api.Partition) *group {
 	g := &group{Partition: p}
-	var figures *api.ReplicaStatus
-	for _, id := range slices.Concat(p.Nodes, p.Leaving) {
+	var figures *api.ReplicaStatus // the leader's, or else any replica's
+	for _, id := range p.Hosts() {
 		r := s.nodes[id].replica(p.Id)
 		if r.Leads() && r.Term >= g.report.GetTerm() {
 			g.leader, g.report = s.nodes[id], r
@@ -112,23 +112,32 @@ func (s *survey) countMove(g *group, n int) {
 	}
 }
 
+func (s *survey) group(id uint32) *group {
+	if i := slices.IndexFunc(s.groups, func(g *group) bool { return g.Id == id }); i >= 0 {
+		return s.groups[i]
+	}
+	return nil
+}
+
 func (s *survey) sortOpen() {
 	slices.SortFunc(s.open, func(a, b *node) int { return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.Id, b.Id)) })
 }
 
-// target is where a further replica of g should go, once from has left it: the lightest fit node
-// of those in the zones that have the fewest. It may be nil, and so may from.
+// target is where a further replica of g should go, once from has left it: of the fit nodes in the zones
+// where g has the fewest replicas, the lightest. It may be nil, and so may from.
 func (s *survey) target(g *group, from *node, fit func(*node) bool) (best *node) {
-	fewest := len(g.members)
+	fewest := len(g.members) // in any zone, so that the search can end at a node that has as few
 	for _, zone := range s.zones {
-		if fewest = min(fewest, g.inZone(zone, from)); fewest == 0 {
+		fewest = min(fewest, g.inZone(zone, from))
+		if fewest == 0 {
 			break
 		}
 	}
 	least := len(g.members) + 1
 	for _, n := range s.open {
 		if crowd := g.inZone(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && fit(n) {
-			if best, least = n, crowd; crowd == fewest {
+			best, least = n, crowd
+			if crowd == fewest {
 				break
 			}
 		}

@@ -100,7 +100,8 @@ func capacity(layout *api.Layout, apartFrom *api.Node) (nodes, zones int) {
 		if n == apartFrom || n.Duty != api.Duty_DUTY_HOST || n.Lost {
 			continue
 		}
-		if nodes++; n.Zone == "" || !seen[n.Zone] {
+		nodes++
+		if n.Zone == "" || !seen[n.Zone] {
 			zones++
 		}
 		seen[n.Zone] = true
