@@ -1,5 +1,10 @@
 // Package trust is how processes know each other: a cluster's certificates, what their holders are,
 // and the one value that says how to reach a node.
+//
+//	authority.go  makes certificates
+//	certs.go      reads them, again and again, and sets up TLS at both ends
+//	role.go       what a certificate makes its holder
+//	client.go     reaches a node, with a certificate or a token; mismatch.go explains why that failed
 package trust
 
 import (
@@ -34,7 +39,7 @@ const (
 // and no file to watch, and it does not matter how they are replaced. They take effect together, and only
 // if they are whole and fit each other. Connections that are open stay as they are.
 type Certs struct {
-	paths  []string // the CAs, and perhaps the certificate and its key
+	paths  []string
 	logger *slog.Logger
 
 	mu        sync.Mutex
@@ -43,9 +48,16 @@ type Certs struct {
 	complaint string // the last that was logged
 }
 
+// The places of the files in Certs.paths. A client with a token has only the first.
+const (
+	caAt = iota
+	certAt
+	keyAt
+)
+
 // contents are the files at one moment.
 type contents struct {
-	raw [][]byte
+	raw [][]byte // in the order of Certs.paths
 	cas *x509.CertPool
 	own tls.Certificate // has no Leaf if there is none
 	// expiry is the first among its own certificate and those that vouch for it.
@@ -78,7 +90,7 @@ func (c *Certs) fresh() *contents {
 		c.logger.Error("the certificates on disk cannot be used, so the earlier ones still are", "error", err)
 	}
 	if c.current != old {
-		c.logger.Info("new certificates are in use", "dir", filepath.Dir(c.paths[0]))
+		c.logger.Info("new certificates are in use", "dir", filepath.Dir(c.paths[caAt]))
 	}
 	return c.current
 }
@@ -93,12 +105,12 @@ func (c *Certs) reload() (err error) {
 	if c.current != nil && slices.EqualFunc(c.current.raw, next.raw, bytes.Equal) {
 		return nil
 	}
-	if next.cas, err = parsePool(next.raw[0]); err != nil {
-		return fmt.Errorf("%s: %w", c.paths[0], err)
+	if next.cas, err = parsePool(next.raw[caAt]); err != nil {
+		return fmt.Errorf("%s: %w", c.paths[caAt], err)
 	}
-	if len(c.paths) > 1 {
+	if len(c.paths) > certAt {
 		if err := next.parseOwn(c.current); err != nil {
-			return fmt.Errorf("%s: %w", c.paths[1], err)
+			return fmt.Errorf("%s: %w", c.paths[certAt], err)
 		}
 	}
 	if c.host != "" {
@@ -112,11 +124,11 @@ func (c *Certs) reload() (err error) {
 
 // parseOwn refuses a certificate that those who trust the same CAs would refuse.
 func (c *contents) parseOwn(old *contents) error {
-	chain, err := parsePool(c.raw[1])
+	chain, err := parsePool(c.raw[certAt])
 	if err != nil {
 		return err
 	}
-	if c.own, err = tls.X509KeyPair(c.raw[1], c.raw[2]); err != nil {
+	if c.own, err = tls.X509KeyPair(c.raw[certAt], c.raw[keyAt]); err != nil {
 		return fmt.Errorf("with its %s: %w", KeyFile, err)
 	}
 	leaf, uses := c.own.Leaf, []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
@@ -169,7 +181,7 @@ func (c *Certs) Expiry() time.Time { return c.fresh().expiry }
 func (c *Certs) CheckNode(addr string) error {
 	leaf := c.Own()
 	if role := roleIn(leaf); role != Node {
-		return fmt.Errorf("%s is for a %s: give the node a folder of its own from `keelson certs add`", c.paths[1], role)
+		return fmt.Errorf("%s is for a %s: give the node a folder of its own from `keelson certs add`", c.paths[certAt], role)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -179,7 +191,7 @@ func (c *Certs) CheckNode(addr string) error {
 
 func (c *Certs) checkHost(leaf *x509.Certificate) error {
 	if err := leaf.VerifyHostname(c.host); err != nil {
-		return fmt.Errorf("%s does not name the address that the node advertises: %w", c.paths[1], err)
+		return fmt.Errorf("%s does not name the address that the node advertises: %w", c.paths[certAt], err)
 	}
 	return nil
 }

@@ -3,10 +3,6 @@ package trust
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
-	"fmt"
 	"maps"
 	"net"
 	"net/http"
@@ -31,8 +27,8 @@ type Client struct {
 	Network transport.Network
 }
 
-// NewClient takes what a user gives, and the environment's word for what that leaves open. An operator's
-// folder has its own CA file. With a token, only that is used, so that the token alone says what is allowed.
+// NewClient takes what a user gives, and fills in the rest from the environment. Given both a token and an
+// operator's folder, it uses only the folder's CA file, so that the token alone says what is allowed.
 func NewClient(token, caFile, certsDir string) (c Client, err error) {
 	if certsDir == "" {
 		token = cmp.Or(token, os.Getenv("KEELSON_TOKEN"))
@@ -40,7 +36,8 @@ func NewClient(token, caFile, certsDir string) (c Client, err error) {
 	if caFile == "" && certsDir == "" {
 		caFile, certsDir = os.Getenv("KEELSON_CA"), os.Getenv("KEELSON_CERTS")
 	}
-	if c.Token = strings.TrimSpace(token); strings.ContainsFunc(c.Token, unicode.IsControl) {
+	c.Token = strings.TrimSpace(token)
+	if strings.ContainsFunc(c.Token, unicode.IsControl) {
 		return c, api.Errorf(api.Code_CODE_INVALID, "the token must be one line")
 	}
 	switch {
@@ -104,9 +101,11 @@ func (c Client) At(addr string) (*http.Client, string) { return c.HTTP(0), URL(a
 
 // HTTP keeps that many idle connections to each node. With none, it needs no closing.
 func (c Client) HTTP(idle int) *http.Client {
-	return &http.Client{Transport: signer{&http.Transport{DialContext: c.DialContext, DisableKeepAlives: idle == 0, MaxIdleConnsPerHost: idle}, c}}
+	plain := &http.Transport{DialContext: c.DialContext, DisableKeepAlives: idle == 0, MaxIdleConnsPerHost: idle}
+	return &http.Client{Transport: signer{plain, c}}
 }
 
+// signer adds the token to each request, and explains failures.
 type signer struct {
 	*http.Transport
 	client Client
@@ -124,49 +123,4 @@ func (s signer) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, explain(r.URL.Host, err)
 	}
 	return response, nil
-}
-
-const (
-	// wantsTLS is what net/http answers to a plain request on a port with TLS.
-	wantsTLS = "Client sent an HTTP request to an HTTPS server."
-	giveCA   = "give the cluster's " + CAFile + " (--ca, $KEELSON_CA) or a folder of certificates (--certs, $KEELSON_CERTS)"
-)
-
-// explain tells the failures of trust from those of the network.
-func explain(addr string, err error) error {
-	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Message == wantsTLS {
-		return mismatch("%s needs TLS: %s", addr, giveCA)
-	}
-	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(header.RecordHeader[:]) == "HTTP/" {
-		return mismatch("%s does not speak TLS: start it with --certs, or do without --ca and --certs ($KEELSON_CA, $KEELSON_CERTS)", addr)
-	}
-	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return mismatch("the certificate of %s is not to be trusted: %s", addr, advise(failure))
-	}
-	// TLS has no type of its own for a peer's alert.
-	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Error(), "certificate") {
-		return mismatch("%s has refused our certificate (%v): it must be in date, and from a CA in that node's %s", addr, alert.Err, CAFile)
-	}
-	return err
-}
-
-func advise(failure *tls.CertificateVerificationError) string {
-	leaf := failure.UnverifiedCertificates[0]
-	if _, ok := errors.AsType[x509.UnknownAuthorityError](failure.Err); ok {
-		return fmt.Sprintf("it is from %q, which is not among our CAs: use the %s of that cluster", leaf.Issuer.CommonName, CAFile)
-	}
-	if _, ok := errors.AsType[x509.HostnameError](failure.Err); ok {
-		return fmt.Sprintf("%v: call the node by one of those names, or give it another certificate with `keelson certs add`", failure.Err)
-	}
-	return fmt.Sprintf("%v: check the clocks, or give the node another with `keelson certs add`", failure.Err)
-}
-
-// Mismatch is a failure that lasts until somebody changes certificates or settings, at either end.
-type Mismatch struct{ refusal *api.Error }
-
-func (m Mismatch) Error() string { return m.refusal.Error() }
-func (m Mismatch) Unwrap() error { return m.refusal }
-
-func mismatch(format string, args ...any) error {
-	return Mismatch{api.Errorf(api.Code_CODE_UNAUTHENTICATED, format, args...)}
 }
