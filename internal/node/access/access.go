@@ -35,7 +35,8 @@ type Need int
 
 // Each need but Peer is also met by the operator's certificate, and all are by a node's.
 const (
-	Anyone Need = 1 + iota
+	nobody Need = iota
+	Anyone
 	// AnyToken is met by every token that is good, whatever its right.
 	AnyToken
 	// Read, Write and Admin are rights on the request's Namespace.

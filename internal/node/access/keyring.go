@@ -72,8 +72,11 @@ func (k *Keyring) Identify(ctx context.Context, secret string) (Caller, *api.Err
 	if !ok {
 		return Caller{}, errUnknown
 	}
-	if !k.hasHeardOf(id) && !k.catchUp(ctx) && !k.hasHeardOf(id) {
-		return Caller{}, errUnheard
+	if !k.hasHeardOf(id) {
+		caughtUp := k.catchUp(ctx)
+		if !caughtUp && !k.hasHeardOf(id) { // Gossip may have brought it meanwhile.
+			return Caller{}, errUnheard
+		}
 	}
 	return k.admit(id, hash(secret))
 }

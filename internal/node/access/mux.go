@@ -30,7 +30,8 @@ func (m *Mux) Needs() map[string]Need { return maps.Clone(m.needs) }
 
 // Handle mounts a route, with a pattern as for http.ServeMux.
 func (m *Mux) Handle(pattern string, need Need, handler http.Handler) {
-	if m.needs[pattern] = need; need != Anyone {
+	m.needs[pattern] = need
+	if need != Anyone {
 		handler = m.guard(need, handler)
 	}
 	m.mux.Handle(pattern, handler)
@@ -47,7 +48,7 @@ type Methods map[string]Need
 // Service gives a function that mounts what a generated NewXHandler returns. A method that is not listed is for nobody.
 func (m *Mux) Service(methods Methods) func(path string, handler http.Handler) {
 	return func(path string, handler http.Handler) {
-		m.Handle(path, 0, handler)
+		m.Handle(path, nobody, handler)
 		for name, need := range methods {
 			m.Handle(path+name, need, handler)
 		}

@@ -42,9 +42,9 @@ const (
 	calmTime = 5 * time.Second
 )
 
-// Run collects whenever there is a third as much garbage as live data, most of which is caches that cost
-// nothing to mark, until ctx ends. If $GOGC is set, it
-// leaves the pace to the runtime. $GOMEMLIMIT holds either way, and counts the ballast.
+// Run collects whenever there is a third as much garbage as live data, until ctx ends. Most live data is
+// caches, which cost nothing to mark. If $GOGC is set, Run leaves the pace to the runtime. $GOMEMLIMIT holds
+// either way, and counts the ballast.
 func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -55,7 +55,8 @@ func Run(ctx context.Context) {
 	ground := newGround()
 	defer debug.SetGCPercent(debug.SetGCPercent(idlePercent))
 	for {
-		if awaitWork(ctx); ctx.Err() != nil {
+		awaitWork(ctx)
+		if ctx.Err() != nil {
 			return
 		}
 		debug.SetGCPercent(backstopPercent)

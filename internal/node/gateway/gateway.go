@@ -1,5 +1,8 @@
 // Package gateway lets any node answer for every partition. It takes calls, sorts them by slot and
 // forwards them in batches, without looking inside them.
+//
+// client.go reads a client's calls, Forward sorts them, and a route (route.go) keeps each until it is answered.
+// link.go finds and keeps a route's way to the leader. wire.go is either end of a connection.
 package gateway
 
 import (
@@ -86,6 +89,7 @@ func (g *Gateway) Forward(from Sender, calls []*api.Call) {
 	}
 	batches.drain(func(to Target, batch []*api.Call) {
 		for g.ctx.Err() == nil && !g.route(to).add(from, batch) {
+			// That route has just ended, so the next will be a new one.
 		}
 	})
 }

@@ -48,7 +48,8 @@ func (g *grouped[K, V]) drain(fn func(K, []V)) {
 		fn(each.key, each.items)
 		(*g)[i] = group[K, V]{items: emptied(each.items)}
 	}
-	if *g = (*g)[:0]; cap(*g) > keptGroups {
+	*g = (*g)[:0]
+	if cap(*g) > keptGroups {
 		*g = nil
 	}
 }

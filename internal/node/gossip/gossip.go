@@ -88,7 +88,7 @@ func (g *Gossip) Heard(addr string, version uint64) {
 // Answer is the callee's side of a call.
 func (g *Gossip) Answer(theirs *nodepb.Version) *api.Layout {
 	switch own := g.cfg.Layout(); {
-	case theirs.ClusterId != own.ClusterId:
+	case theirs.ClusterId != own.ClusterId: // A stranger learns nothing.
 	case theirs.Version < own.Version:
 		return own
 	case theirs.Version > own.Version:
@@ -196,6 +196,7 @@ func (g *Gossip) tell(ctx context.Context, addr string) {
 	}
 }
 
+// hangUp ends a call, and tells whether another is due.
 func (g *Gossip) hangUp(addr string) (again bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

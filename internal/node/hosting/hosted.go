@@ -1,5 +1,8 @@
 // Package hosting gives a partition's replica the real world: a goroutine, a clock, and
 // connections to its peers and to the gateways that use it.
+//
+// Hosted is what the node holds, and outlasts its replica's failures. A loop (loop.go) is one life of the replica,
+// with its connections to peers (peers.go) and from gateways (links.go). status.go reads it for operators.
 package hosting
 
 import (
@@ -24,9 +27,6 @@ const turnPatience = 50 * time.Millisecond
 
 // handOverTime is how long a leader tries to pass the lead on.
 const handOverTime = 2 * time.Second
-
-// behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.
-const behindEntries = 256
 
 // Config is what a hosted replica needs from its node.
 type Config struct {
@@ -141,56 +141,13 @@ func (h *Hosted) SetLayout(layout *api.Layout) {
 	}
 }
 
-// Status says why, if the replica is closed.
-func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
-	answer := make(chan *api.ReplicaStatus, 1)
-	err := h.call(ctx, func(l *loop) {
-		s := l.partition.Status()
-		status := &api.ReplicaStatus{
-			Partition: h.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
-			FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
-			Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
-			Leader: s.Leader, Led: publicWork(l.partition.Work()),
-		}
-		status.Slot, status.SlotEnd = l.partition.Slots()
-		status.Sweeping = l.partition.Sweeping()
-		load := l.partition.Load()
-		status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
-		status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
-		for _, m := range s.Members {
-			if s.Role == replica.RoleLeader && m.Match+behindEntries < s.Commit {
-				status.Behind = append(status.Behind, m.Node)
-			}
-		}
-		status.Holding, status.Format = holding(l.partition.Holding()), l.partition.Format()
-		if s.Mismatch != "" {
-			status.Problem = s.Mismatch
-		}
-		answer <- status
-	})
-	if err != nil {
-		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
-	}
-	return <-answer
-}
-
-func holding(h *replica.Holding) *api.Holding {
-	if h == nil {
-		return nil
-	}
-	return &api.Holding{
-		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
-		Table: h.Table, Voters: h.Voters, OldVoters: h.OldVoters,
-	}
-}
-
-// Refound is that of the replica. It is false while the replica is closed.
+// Refound asks the replica to make its group anew, and tells whether that is over. It is false while the replica is closed.
 func (h *Hosted) Refound(ctx context.Context, recoveries uint32) (over bool) {
 	answer := make(chan bool, 1)
 	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries) }) == nil && <-answer
 }
 
-// MayFork is false once the replica is known not to be about to make the child that begins at a slot.
+// MayFork tells whether the replica may yet make the new half that begins at a slot. It may, if it does not answer.
 func (h *Hosted) MayFork(ctx context.Context, slot uint32) bool {
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
@@ -203,7 +160,7 @@ func (h *Hosted) Vouch(ctx context.Context) error {
 	return h.call(ctx, func(l *loop) { l.partition.Vouch() })
 }
 
-// KeepCopy is that of the replica.
+// KeepCopy keeps a backup's copy for life from now, and gives its folder.
 func (h *Hosted) KeepCopy(ctx context.Context, id, index uint64, life time.Duration) (string, error) {
 	var dir string
 	var refusal error

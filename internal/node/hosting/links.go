@@ -22,8 +22,7 @@ const (
 	stuckLooks = 4
 )
 
-// ErrUnfit refuses a link.
-var ErrUnfit = errors.New("the replica does not lead its partition, or cannot serve")
+var errUnfit = errors.New("the replica does not lead its partition, or cannot serve")
 
 // Link waits until the replica fits, then has accept make the connection, and serves that in the
 // background until the replica no longer fits.
@@ -37,7 +36,7 @@ func (h *Hosted) Link(ctx context.Context, follower bool, accept func() (*transp
 	}
 	fits := func(l *loop) bool { return l != nil && !l.stuck && (l.leading || follower && l.serving) }
 	if !h.await(ctx, fits) {
-		return ErrUnfit
+		return errUnfit
 	}
 	link, err := accept()
 	if err != nil {
@@ -65,7 +64,7 @@ func (l *loop) closeUnfitLinks() {
 	}
 }
 
-// CloseLinks has every gateway dial again, which one on a node that was given up cannot, nor one that has missed a revocation.
+// CloseLinks has every gateway dial again. That keeps out the nodes that were given up, or have missed a revocation.
 func (h *Hosted) CloseLinks() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -80,7 +79,8 @@ func (h *Hosted) CloseLinks() {
 // watchTurns notices a loop that hangs in a read of the disk. Its peers soon elect another leader,
 // but it cannot hear of that, and its connections look alive.
 func (l *loop) watchTurns() {
-	for turns, idle := uint64(0), 0; ; {
+	turns, idle := uint64(0), 0
+	for {
 		select {
 		case <-time.After(lookEvery):
 		case <-l.ctx.Done():

@@ -68,7 +68,8 @@ func newLoop(ctx context.Context, h *Hosted) *loop {
 
 func (l *loop) run() (err error) {
 	l.turning.Lock() // work that Open starts may end before it does
-	if l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse); err == nil {
+	l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse)
+	if err == nil {
 		l.turning.Unlock()
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)
@@ -130,7 +131,8 @@ func (l *loop) turn() (again bool) {
 		l.dropRemovedPeers()
 	}
 	wait, err := l.partition.Advance()
-	if l.failure = cmp.Or(err, l.ctx.Err()); l.failure != nil {
+	l.failure = cmp.Or(err, l.ctx.Err())
+	if l.failure != nil {
 		return false
 	}
 	l.turns.Add(1)
@@ -140,12 +142,18 @@ func (l *loop) turn() (again bool) {
 	if wait <= 0 {
 		return true
 	}
+	l.setAlarm(wait)
+	return false
+}
+
+// setAlarm asks for a turn after wait, or sooner if a tick is due and the partition does not rest.
+func (l *loop) setAlarm(wait time.Duration) {
 	now := l.Mono()
-	if at := min(now+wait, max(l.tickAt, now+l.partition.Rest())); l.alarmAt <= now || (at-l.alarmAt).Abs() > alarmSlack {
+	nextTick := max(l.tickAt, now+l.partition.Rest())
+	if at := min(now+wait, nextTick); l.alarmAt <= now || (at-l.alarmAt).Abs() > alarmSlack {
 		l.alarmAt = at
 		l.alarm.Reset(at - now)
 	}
-	return false
 }
 
 // post hands an event to the loop's own goroutine, unless this life is over.
@@ -157,7 +165,8 @@ func (l *loop) post(event func()) {
 // bring is post for an event that makes little work, or whose thread has nothing else to do. If nobody
 // is taking a turn, the caller takes one itself, since waking a thread would cost more than that.
 func (l *loop) bring(event func()) {
-	if l.put(event); !l.turning.TryLock() {
+	l.put(event)
+	if !l.turning.TryLock() {
 		return // Whoever has the lock looks at the inbox after giving it up.
 	}
 	again := l.turn() || l.failure != nil
@@ -167,6 +176,7 @@ func (l *loop) bring(event func()) {
 	}
 }
 
+// put first tries the inbox alone, which is cheaper than a select that also waits for the context.
 func (l *loop) put(event func()) {
 	select {
 	case l.inbox <- event:

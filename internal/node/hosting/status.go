@@ -10,6 +10,9 @@ import (
 	"keelson.dev/keelson/internal/view"
 )
 
+// behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.
+const behindEntries = 256
+
 // maxCensus bounds the workflows and queues of one partition that Vitals reads.
 const maxCensus = 4096
 
@@ -26,19 +29,65 @@ type Vitals struct {
 	CensusCut bool
 }
 
+// Status says why, if the replica is closed.
+func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
+	answer := make(chan *api.ReplicaStatus, 1)
+	if err := h.call(ctx, func(l *loop) { answer <- l.status() }); err != nil {
+		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
+	}
+	return <-answer
+}
+
+func (l *loop) status() *api.ReplicaStatus {
+	s := l.partition.Status()
+	status := &api.ReplicaStatus{
+		Partition: l.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
+		FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
+		Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
+		Leader: s.Leader, Led: publicWork(l.partition.Work()),
+	}
+	status.Slot, status.SlotEnd = l.partition.Slots()
+	status.Sweeping = l.partition.Sweeping()
+	load := l.partition.Load()
+	status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
+	status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
+	for _, m := range s.Members {
+		if s.Role == replica.RoleLeader && m.Match+behindEntries < s.Commit {
+			status.Behind = append(status.Behind, m.Node)
+		}
+	}
+	status.Holding, status.Format = holding(l.partition.Holding()), l.partition.Format()
+	if s.Mismatch != "" {
+		status.Problem = s.Mismatch
+	}
+	return status
+}
+
+func holding(h *replica.Holding) *api.Holding {
+	if h == nil {
+		return nil
+	}
+	return &api.Holding{
+		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
+		Table: h.Table, Voters: h.Voters, OldVoters: h.OldVoters,
+	}
+}
+
 // Vitals takes a few short turns on the loop, between which that goes on with its work.
 func (h *Hosted) Vitals(ctx context.Context) Vitals {
 	unread := Vitals{Partition: h.cfg.Replica.Group, Failures: h.failures.Load(), Status: replica.Status{Role: replica.RoleStopped}}
 	v := unread
-	if h.call(ctx, func(l *loop) {
+	err := h.call(ctx, func(l *loop) {
 		p := l.partition
 		v.Status, v.Work, v.StateBytes, v.Backlog = p.Status(), p.Work(), p.Load().Bytes, p.Backlog()
-	}) != nil {
+	})
+	if err != nil {
 		return unread
 	}
 	// A call that fails may yet run, so it works on a copy.
 	var census view.Census
-	for v.CensusCut = v.Backlog != nil; v.CensusCut && len(census.Workflows)+len(census.Queues) < maxCensus; {
+	v.CensusCut = v.Backlog != nil
+	for v.CensusCut && len(census.Workflows)+len(census.Queues) < maxCensus {
 		var more bool
 		if h.call(ctx, func(l *loop) { more = l.partition.TakeCensus(&census) }) != nil {
 			break

@@ -85,7 +85,8 @@ func (g *Guest) Hold(bytes int) {
 	if g.gone {
 		return
 	}
-	if g.held += int64(bytes); bytes <= 0 {
+	g.held += int64(bytes)
+	if bytes <= 0 {
 		g.movedAt = time.Since(l.began)
 	}
 	if bytes != 0 && l.held.Add(int64(bytes)) > l.budget && l.evicting.CompareAndSwap(false, true) {
@@ -106,7 +107,7 @@ func (g *Guest) Leave() {
 
 // makeRoom frees an eighth of the budget, so that guests are not sorted for each newcomer.
 func (l *Lobby) makeRoom() {
-	for again := true; again; again = l.held.Load() > l.budget && l.evicting.CompareAndSwap(false, true) {
+	for {
 		var evicted int
 		for _, g := range l.worstFirst() {
 			if l.held.Load() <= l.budget-l.budget/8 {
@@ -119,6 +120,10 @@ func (l *Lobby) makeRoom() {
 		l.evicted.Add(uint64(evicted))
 		l.onEvict(evicted)
 		l.evicting.Store(false)
+		// Whoever passed the budget meanwhile has left that to this goroutine.
+		if l.held.Load() <= l.budget || !l.evicting.CompareAndSwap(false, true) {
+			return
+		}
 	}
 }
 

@@ -104,7 +104,8 @@ func (s series) counter(name string, value uint64, help string) {
 func (s series) histogram(name string, h *latency.Histogram, help string) {
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range h.Counts {
-		if count += n; i < len(latency.Bounds) {
+		count += n
+		if i < len(latency.Bounds) {
 			buckets[latency.Bounds[i].Seconds()] = count
 		}
 	}

@@ -79,7 +79,7 @@ func Refuse(w http.ResponseWriter, r *http.Request, refusal *api.Error) {
 	_ = refuser.Write(w, r, wireError(refusal)) // fails only if the caller has gone
 }
 
-// cutShort says so if the end of its token has ended a call. Whether that applied stays as err has it.
+// cutShort gives the real reason for a call that was canceled because its token ended. Whether the call applied stays as err has it.
 func cutShort(ctx context.Context, err error) error {
 	ended := driver.Refusal(context.Cause(ctx))
 	if ended == nil || err != nil && !errors.Is(err, context.Canceled) {

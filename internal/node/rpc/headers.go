@@ -68,7 +68,8 @@ func (s session) allowStale(q *api.Query, layout *api.Layout) {
 			known++
 		}
 	}
-	if q.Address(); known == len(s) {
+	q.Address()
+	if known == len(s) {
 		q.Partition = layout.Owner(q.Slot).GetId()
 		q.Consistency, q.MinIndex = api.Consistency_CONSISTENCY_STALE, s[q.Partition]
 	}

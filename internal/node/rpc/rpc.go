@@ -1,13 +1,11 @@
 // Package rpc is the API for clients without an SDK: gRPC, and JSON over HTTP. Each call becomes
 // requests of the node's own driver, so it gets the same retries and guarantees as one from an SDK.
+//
+// Each service has a file of its name. A call first passes explain.go and codecs.go, which refuse what
+// is malformed, and caller.go, which reads its headers. errors.go puts a failure on the wire.
 package rpc
 
 import (
-	"context"
-	"net/http"
-	"strings"
-	"time"
-
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
@@ -18,14 +16,8 @@ import (
 	"keelson.dev/keelson/internal/node/access"
 )
 
-const (
-	// maxRequestBytes leaves room for the largest command in JSON, where bytes grow by a third.
-	maxRequestBytes = 2 * api.MaxCommandBytes
-	// tryFor is how long a call is retried, on top of its wait, unless its caller set a deadline.
-	tryFor = 10 * time.Second
-	// answerTime is kept back from a caller's deadline, so that it hears whether its request applied.
-	answerTime = 50 * time.Millisecond
-)
+// maxRequestBytes leaves room for the largest command in JSON, where bytes grow by a third.
+const maxRequestBytes = 2 * api.MaxCommandBytes
 
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
 func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
@@ -67,117 +59,4 @@ func Options() connect.HandlerOption {
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(errorCodes{}),
 	)
-}
-
-// caller is what a call's headers say, and the driver that works for it.
-type caller struct {
-	*driver.Driver
-	namespace, idempotencyKey string
-	stale                     bool
-	session                   session
-	trace                     *api.Trace
-}
-
-type callerKey struct{}
-
-func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
-
-// callers is the interceptor that gives each call its caller.
-type callers func() (*driver.Driver, error)
-
-func (f callers) enter(ctx context.Context, header http.Header) (_ context.Context, err error) {
-	c := &caller{namespace: access.Namespace(header), idempotencyKey: header.Get(IdempotencyHeader)}
-	if c.namespace == api.DirectoryNamespace {
-		return nil, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", c.namespace)
-	}
-	if c.Driver, err = f(); err != nil {
-		return nil, err
-	}
-	if c.stale, c.session, err = readSession(header, c.Layout().ClusterId); err != nil {
-		return nil, err
-	}
-	c.trace = api.NewTrace(header.Get("Traceparent"), strings.Join(header.Values("Tracestate"), ","))
-	return context.WithValue(ctx, callerKey{}, c), nil
-}
-
-func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		ctx, err := f.enter(ctx, request.Header())
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, timeFor(ctx, request.Any()))
-		defer cancel()
-		response, err := next(ctx, request)
-		if c := callerOf(ctx); c.session != nil {
-			info, _ := connect.CallInfoForHandlerContext(ctx)
-			info.ResponseHeader().Set(SessionHeader, c.session.with(c.Indexes(), c.Layout().ClusterId))
-		}
-		return response, err
-	}
-}
-
-func (f callers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		ctx, err := f.enter(ctx, conn.RequestHeader())
-		if err != nil {
-			return err
-		}
-		return next(ctx, conn)
-	}
-}
-
-func (callers) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
-}
-
-// timeFor is how long the node works on a unary call.
-func timeFor(ctx context.Context, request any) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		left := time.Until(deadline)
-		return left - min(answerTime, left/10)
-	}
-	if r, waits := request.(interface{ GetWaitMs() uint32 }); waits {
-		return min(time.Duration(r.GetWaitMs())*time.Millisecond, api.MaxWait) + tryFor
-	}
-	return tryFor
-}
-
-// waitFor shortens a call's wait, so that its answer is "nothing yet" and not a missed deadline.
-func waitFor(ctx context.Context, ms uint32) time.Duration {
-	deadline, _ := ctx.Deadline()
-	return max(min(time.Duration(ms)*time.Millisecond, api.MaxWait, time.Until(deadline)*9/10), 0)
-}
-
-func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Reply, error) {
-	c := callerOf(ctx)
-	cmd := &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects, Trace: c.trace}
-	// The node's driver may do anything, and a transaction can hold any effect.
-	if refusal := cmd.Permitted(access.CallerOf(ctx).Grant()); refusal != nil {
-		return nil, refusal
-	}
-	return c.Do(ctx, cmd)
-}
-
-func apply(ctx context.Context, effect *api.Effect) (*api.Result, error) {
-	reply, err := commit(ctx, nil, []*api.Effect{effect})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Results[0], nil
-}
-
-// perform is apply for an effect that has nothing to tell.
-func perform(ctx context.Context, effect *api.Effect) (*api.Empty, error) {
-	_, err := apply(ctx, effect)
-	return &api.Empty{}, err
-}
-
-// ask answers a query about one name.
-func ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
-	c := callerOf(ctx)
-	if q.Namespace = c.namespace; c.stale {
-		c.session.allowStale(q, c.Layout())
-	}
-	return c.Ask(ctx, q)
 }

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// Calls reads a connection's calls.
+type Calls struct {
+	Conn *transport.Conn
+	room []api.Call
+	list []*api.Call
+}
+
+// Receive waits for the next calls. Their bodies may be kept, but not the calls themselves. One that
+// cannot be decoded ends the connection, with an error under tag 0.
+func (c *Calls) Receive() ([]*api.Call, error) {
+	c.room, c.list = emptied(c.room), emptied(c.list)
+	messages, err := c.Conn.Receive()
+	if err != nil {
+		return nil, err
+	}
+	c.room, c.list = resized(c.room, len(messages)), resized(c.list, len(messages))
+	for i, message := range messages {
+		call := &c.room[i]
+		if err := call.UnmarshalVTUnsafe(message); err != nil || call.Tag == 0 {
+			refusal := api.Errorf(api.Code_CODE_INVALID, "a message on this connection is not a Call with a tag")
+			Answers{c.Conn}.Answer([]*api.Answer{{Reply: refusal.Encoded()}})
+			return nil, refusal
+		}
+		c.list[i] = call
+	}
+	return c.list, nil
+}
+
+// Answers is the Sender at the other end of a connection.
+type Answers struct{ Conn *transport.Conn }
+
+// While a connection has more than crowdedBytes to write, replies over smallReplyBytes are held
+// back: their callers will ask again. That leaves room for the small ones.
+const (
+	crowdedBytes    = transport.MaxQueuedBytes / 2
+	smallReplyBytes = 512
+)
+
+var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "the connection has too many answers waiting to be read").Encoded()
+
+// Answer closes a connection that has no room left at all.
+func (a Answers) Answer(answers []*api.Answer) {
+	queued := a.Conn.Queued()
+	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(answers))
+	for _, answer := range answers {
+		if queued > crowdedBytes && len(answer.Reply) > smallReplyBytes {
+			answer.Reply, answer.Resent = crowded, true
+		}
+		queued += len(answer.Reply)
+		messages = append(messages, answer)
+	}
+	if a.Conn.SendNow(messages...) != nil {
+		go a.Conn.Close()
+	}
+}
