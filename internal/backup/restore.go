@@ -15,8 +15,8 @@ import (
 // slowestCheck is the bytes a second that a node is given time for, to check and sync a copy.
 const slowestCheck = 5 << 20
 
-// Restore verifies the backup, and then founds a cluster from it on empty nodes. Without any, that
-// is the one that answers. After an error it can be repeated, and then sends only what is lacking.
+// Restore verifies the backup, and then founds a cluster from it on empty nodes: those named, or else the
+// one that answers. After an error it can be repeated, and then sends only what is lacking.
 func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api.Restoration, error) {
 	manifest, err := j.Verify(ctx)
 	if err != nil {
@@ -25,6 +25,7 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 	wish := &api.Restore{
 		Manifest: &api.Manifest{Backup: manifest.Backup, TimeMs: manifest.TimeMs, Layout: manifest.Layout}, Addrs: nodes, Replicas: replicas,
 	}
+	// The same call first gives the plan, and founds the cluster once every node has its copies.
 	restoration, err := callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish)
 	if err != nil || restoration.Founded {
 		return restoration, err
@@ -32,7 +33,8 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 	if err := j.stageAll(ctx, manifest, restoration.Layout); err != nil {
 		return nil, err
 	}
-	if restoration, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish); err == nil && !restoration.Founded {
+	restoration, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish)
+	if err == nil && !restoration.Founded {
 		return nil, errors.New("a node has lost what it was sent, or another restore is under way: try again")
 	}
 	return restoration, err
@@ -74,12 +76,14 @@ func (d delivery) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if lacking, err = d.stage(ctx); err == nil && len(lacking.Files) > 0 {
+	lacking, err = d.stage(ctx)
+	if err == nil && len(lacking.Files) > 0 {
 		return fmt.Errorf("%s does not match its checksum at %s: try again", lacking.Files[0].Name, d.addr)
 	}
 	return err
 }
 
+// stage gives the files that the node lacks, after it has checked those that it has.
 func (d delivery) stage(ctx context.Context) (*api.Copy, error) {
 	patience := longCallTime + time.Duration(archive.Size(d.copy)/slowestCheck)*time.Second
 	lacking, err := call(ctx, d.Job, d.addr, patience, apiconnect.BackupsClient.StageCopy, d.copy)
@@ -95,7 +99,8 @@ func (d delivery) send(ctx context.Context, file *api.CopyFile) error {
 		return err
 	}
 	defer in.Close()
-	chunk, room := &api.Chunk{Backup: d.copy.Backup, Partition: d.copy.Partition, Name: file.Name}, make([]byte, min(file.Size, api.ChunkBytes))
+	chunk := &api.Chunk{Backup: d.copy.Backup, Partition: d.copy.Partition, Name: file.Name}
+	room := make([]byte, min(file.Size, api.ChunkBytes))
 	for first := true; first || chunk.Offset < file.Size; first = false { // an empty file counts too
 		chunk.Data = room[:min(file.Size-chunk.Offset, api.ChunkBytes)]
 		if _, err := io.ReadFull(in, chunk.Data); err != nil {

@@ -52,6 +52,7 @@ func shapeOf(message protoreflect.MessageDescriptor, known map[protoreflect.Full
 
 func since(d protoreflect.Descriptor) uint32 { return max(Since[d.FullName()], Oldest) }
 
+// put sets an item of a list, which it lengthens if need be.
 func put[T any](list []T, i int, item T) []T {
 	list = append(list, make([]T, max(i+1-len(list), 0))...)
 	list[i] = item
@@ -61,7 +62,8 @@ func put[T any](list []T, i int, item T) []T {
 // Needs gives the oldest format that has all which an encoded message uses. It fails for a field or a
 // value that this program does not know. It takes no memory.
 func (s *Shape) Needs(data []byte) (format uint32, err error) {
-	for format = Oldest; len(data) > 0; {
+	format = Oldest
+	for len(data) > 0 {
 		tag, n := varint(data)
 		number, kind := protowire.DecodeTag(tag)
 		if n < 0 || number <= 0 || int(number) >= len(s.fields) || s.fields[number].since == 0 {
@@ -82,7 +84,8 @@ func (f *field) consume(kind protowire.Type, data []byte) (n int, needs uint32, 
 	switch kind {
 	case protowire.VarintType:
 		var value uint64
-		if value, n = varint(data); f.values != nil {
+		value, n = varint(data)
+		if f.values != nil {
 			if value >= uint64(len(f.values)) || f.values[value] == 0 {
 				return 0, 0, fmt.Errorf("there is no value %d", int64(value))
 			}
@@ -90,7 +93,8 @@ func (f *field) consume(kind protowire.Type, data []byte) (n int, needs uint32, 
 		}
 	case protowire.BytesType:
 		var body []byte
-		if body, n = protowire.ConsumeBytes(data); f.inner != nil {
+		body, n = protowire.ConsumeBytes(data)
+		if f.inner != nil {
 			needs, err = f.inner.Needs(body)
 		}
 	default:
@@ -102,6 +106,7 @@ func (f *field) consume(kind protowire.Type, data []byte) (n int, needs uint32, 
 	return n, needs, err
 }
 
+// varint is quicker than protowire's for the usual one byte.
 func varint(data []byte) (value uint64, n int) {
 	if len(data) > 0 && data[0] < 0x80 {
 		return uint64(data[0]), 1

@@ -3,23 +3,14 @@ package inspect
 
 import (
 	"bufio"
-	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/prototext"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/format"
 )
 
@@ -38,15 +29,6 @@ type Options struct {
 
 // ErrDamaged follows output that has said where.
 var ErrDamaged = errors.New("some of it is damaged")
-
-// printer writes one line for each thing: what it is, where, and a message.
-type printer struct {
-	Options
-	fs      vfs.FS
-	out     *bufio.Writer
-	err     error // of out
-	damaged bool
-}
 
 // walk calls show for each folder at or below path that holds what is wanted.
 func walk(out io.Writer, fs vfs.FS, path string, opts Options, what string, holds func(names []string) bool, show func(*printer, string) error) error {
@@ -71,6 +53,7 @@ func walk(out io.Writer, fs vfs.FS, path string, opts Options, what string, hold
 	return ErrDamaged
 }
 
+// find lists the folders at or below dir whose names fit holds, and passes over those of other partitions.
 func find(fs vfs.FS, dir string, partition *uint32, holds func([]string) bool) (found []string, err error) {
 	names, err := fs.List(dir)
 	if err != nil {
@@ -85,84 +68,11 @@ func find(fs vfs.FS, dir string, partition *uint32, holds func([]string) bool) (
 		}
 		if info, err := fs.Stat(fs.PathJoin(dir, name)); err == nil && info.IsDir() {
 			within, err := find(fs, fs.PathJoin(dir, name), partition, holds)
-			if found = append(found, within...); err != nil {
+			if err != nil {
 				return nil, err
 			}
+			found = append(found, within...)
 		}
 	}
 	return found, nil
-}
-
-func (p *printer) damage(err error) {
-	p.damaged = true
-	p.print("DAMAGE", err.Error(), nil)
-}
-
-// item prints what the filter lets through.
-func (p *printer) item(kind, at string, value proto.Message) {
-	if p.Match == "" || strings.Contains(text(kind, at, value), p.Match) {
-		p.print(kind, at, value)
-	}
-}
-
-func (p *printer) print(kind, at string, value proto.Message) {
-	var line string
-	if p.JSON {
-		line = asJSON(kind, at, value)
-	} else {
-		line = text(kind, at, value)
-	}
-	_, err := p.out.WriteString(inert(line) + "\n")
-	p.err = cmp.Or(p.err, err)
-}
-
-func text(kind, at string, value proto.Message) string {
-	if value == nil {
-		return kind + " " + at
-	}
-	return kind + " " + at + "  " + prototext.MarshalOptions{EmitUnknown: true}.Format(value)
-}
-
-func asJSON(kind, at string, value proto.Message) string {
-	quoted, _ := json.Marshal(at) // a string cannot fail
-	line := fmt.Sprintf(`{"kind":%q,"at":%s`, kind, quoted)
-	if value == nil {
-		return line + "}"
-	}
-	body, err := api.EncodeJSON(value)
-	if err != nil { // a string in it is not UTF-8
-		body, _ = json.Marshal(prototext.MarshalOptions{}.Format(value))
-	}
-	return fmt.Sprintf(`%s,"value":%s}`, line, body)
-}
-
-// inert escapes whatever could break a line or steer a terminal, in a way that leaves JSON valid.
-func inert(line string) string {
-	if !strings.ContainsFunc(line, func(r rune) bool { return !strconv.IsPrint(r) || r == utf8.RuneError }) {
-		return line
-	}
-	var safe strings.Builder
-	for _, r := range line {
-		if strconv.IsPrint(r) {
-			safe.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&safe, `\u%04x`, unit)
-		}
-	}
-	return safe.String()
-}
-
-// decoded is data as a message of like's type, or else as it is.
-func decoded(data []byte, like proto.Message) proto.Message {
-	if like != nil {
-		if m := like.ProtoReflect().New().Interface(); proto.Unmarshal(data, m) == nil {
-			return m
-		}
-	}
-	if len(data) == 0 {
-		return nil
-	}
-	return wrapperspb.Bytes(data)
 }

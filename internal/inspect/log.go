@@ -50,13 +50,17 @@ func (p *printer) log(dir string) error {
 func (p *printer) entry(raw *raftpb.Entry) error {
 	e, err := replica.ReadEntry(raw)
 	var batch viewpb.Entry
-	if err = cmp.Or(err, batch.UnmarshalVT(e.Data)); err != nil {
+	if err == nil {
+		err = batch.UnmarshalVT(e.Data)
+	}
+	if err != nil {
 		return fmt.Errorf("entry %d: %w", raw.GetIndex(), err)
 	}
 	at := fmt.Sprint(raw.GetIndex())
 	if e.Format != 0 {
 		at += " " + time.UnixMicro(e.Stamp.Time).UTC().Format("2006-01-02T15:04:05.000000Z")
 	}
+	// These get lines of their own, below that of the entry.
 	relayed, commands, polls := batch.Relayed, batch.Commands, batch.Polls
 	batch.Relayed, batch.Commands, batch.Polls = nil, nil, nil
 	switch about := fmt.Sprintf("%s term %d", at, raw.GetTerm()); {

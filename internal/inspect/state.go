@@ -72,7 +72,10 @@ func (p *printer) rows(s *store.Survey, from, end state.Table) {
 	for row, err := range s.Rows([]byte{byte(from)}, []byte{byte(end)}) {
 		if err != nil {
 			p.damage(err)
-		} else if p.row(row.Key, row.Value); p.err != nil {
+			continue
+		}
+		p.row(row.Key, row.Value)
+		if p.err != nil {
 			return
 		}
 	}
@@ -81,10 +84,10 @@ func (p *printer) rows(s *store.Survey, from, end state.Table) {
 func (p *printer) row(key state.Key, value []byte) {
 	table, at := describeKey(key)
 	like := schemas[key.Table()].Value
-	if key.Table() == state.Meta {
-		if like = new(viewpb.Head); at == `"config"` {
-			like = new(viewpb.Config)
-		}
+	if key.Table() == state.Meta && at == `"config"` {
+		like = new(viewpb.Config)
+	} else if key.Table() == state.Meta {
+		like = new(viewpb.Head)
 	}
 	switch row := decoded(value, like).(type) {
 	case *viewpb.RelayMessage:
@@ -107,11 +110,12 @@ func (p *printer) row(key state.Key, value []byte) {
 // describeKey takes a key apart as far as it fits its table's schema, and shows the rest in hexadecimal.
 func describeKey(key state.Key) (table, parts string) {
 	schema, known := schemas[key.Table()]
-	if !known || len(key) < 3 {
+	const tableBytes, slotBytes = 1, 2
+	if !known || len(key) < tableBytes+slotBytes {
 		return "unknown", fmt.Sprintf("%x", []byte(key))
 	}
 	var words []string
-	rest := []byte(key[1 : len(key)-2])
+	rest := []byte(key[tableBytes : len(key)-slotBytes])
 	for _, letter := range schema.Parts {
 		name, after, isName := bytes.Cut(rest, []byte{0})
 		switch {
@@ -124,7 +128,7 @@ func describeKey(key state.Key) (table, parts string) {
 		case letter == 's' && len(rest) >= api.SessionBytes:
 			words, rest = append(words, fmt.Sprintf("%x", rest[:api.SessionBytes])), rest[api.SessionBytes:]
 		case letter == 'k' && len(rest) > 0:
-			table, parts := describeKey(key[len(key)-2-len(rest):])
+			table, parts := describeKey(key[len(key)-slotBytes-len(rest):]) // another row's whole key
 			return schema.Name, strings.Join(append(words, table, parts), " ")
 		}
 	}

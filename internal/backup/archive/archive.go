@@ -9,7 +9,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -94,8 +93,8 @@ func Open(disk vfs.FS, dir string) (*api.Manifest, error) {
 	for _, c := range manifest.Copies {
 		belongs = append(belongs, disk.PathBase(CopyDir(disk, dir, c.Partition)))
 	}
-	if extra := without(names, belongs); len(extra) > 0 {
-		return nil, damaged("%s is not part of it", disk.PathJoin(dir, extra[0]))
+	if err := checkNoOthers(disk, dir, names, belongs); err != nil {
+		return nil, err
 	}
 	return manifest, nil
 }
@@ -111,7 +110,10 @@ func readManifest(disk vfs.FS, dir string) (*api.Manifest, error) {
 		return nil, damaged("%s does not match %s", path, sumFile)
 	}
 	var head struct{ Format uint32 }
-	if err := cmp.Or(json.Unmarshal(text, &head), format.Check(dir, head.Format)); err != nil {
+	if err := json.Unmarshal(text, &head); err != nil {
+		return nil, err
+	}
+	if err := format.Check(dir, head.Format); err != nil {
 		return nil, err
 	}
 	manifest := new(api.Manifest)
@@ -184,8 +186,8 @@ func Check(disk vfs.FS, dir string, c *api.Copy, read io.Writer) error {
 	for _, file := range c.Files {
 		belongs = append(belongs, file.Name)
 	}
-	if extra := without(names, belongs); len(extra) > 0 {
-		return damaged("%s is not part of it", disk.PathJoin(dir, extra[0]))
+	if err := checkNoOthers(disk, dir, names, belongs); err != nil {
+		return err
 	}
 	for _, want := range c.Files {
 		path := disk.PathJoin(dir, want.Name)
@@ -203,12 +205,15 @@ func Check(disk vfs.FS, dir string, c *api.Copy, read io.Writer) error {
 	return nil
 }
 
-func without(names, known []string) []string {
-	slices.Sort(known)
-	return slices.DeleteFunc(names, func(name string) bool {
-		_, found := slices.BinarySearch(known, name)
-		return found
-	})
+// checkNoOthers refuses a folder that has names which do not belong there.
+func checkNoOthers(disk vfs.FS, dir string, names, belongs []string) error {
+	slices.Sort(belongs)
+	for _, name := range names {
+		if _, found := slices.BinarySearch(belongs, name); !found {
+			return damaged("%s is not part of it", disk.PathJoin(dir, name))
+		}
+	}
+	return nil
 }
 
 func describeFile(disk vfs.FS, dir, name string, read io.Writer) (*api.CopyFile, error) {

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/trust"
+)
+
+// These bound a question, a call that moves a chunk, and one for which a node asks others.
+const (
+	questionTime = 3 * time.Second
+	chunkTime    = 30 * time.Second
+	longCallTime = 90 * time.Second
+)
+
+// nodeError is a call that failed. Any other error is this machine's own.
+type nodeError struct {
+	addr string
+	// cause is an *api.Error if the node has refused.
+	cause error
+}
+
+func (e *nodeError) Error() string { return fmt.Sprintf("%s: %v", e.addr, e.cause) }
+func (e *nodeError) Unwrap() error { return e.cause }
+
+func isNodeError(err error) bool {
+	_, is := errors.AsType[*nodeError](err)
+	return is
+}
+
+// isRetryable tells whether the same call may do better later, or at another node.
+func isRetryable(err error) bool {
+	refusal := driver.Refusal(err)
+	return isNodeError(err) && (refusal == nil || refusal.Code.Retryable())
+}
+
+// method is one of the Backups service, such as apiconnect.BackupsClient.Cut.
+type method[Request, Response any] func(apiconnect.BackupsClient, context.Context, Request) (Response, error)
+
+// call makes a *nodeError of any failure of the call itself.
+func call[Request, Response any](ctx context.Context, j Job, addr string, patience time.Duration, m method[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := m(apiconnect.NewBackupsClient(j.Client, trust.URL(addr)), ctx, request)
+	if refusal := driver.WireRefusal(err); refusal != nil {
+		return response, &nodeError{addr, refusal}
+	}
+	if wire, ok := errors.AsType[*connect.Error](err); ok {
+		return response, &nodeError{addr, wire.Unwrap()}
+	}
+	return response, err
+}
+
+// callAny is for a call that is safe to repeat, and that any node can answer.
+func callAny[Request, Response any](ctx context.Context, j Job, patience time.Duration, m method[Request, Response], request Request) (response Response, err error) {
+	err = errors.New("there is no address to connect to")
+	for _, addr := range j.Addrs {
+		if response, err = call(ctx, j, addr, patience, m, request); !isRetryable(err) {
+			break
+		}
+	}
+	return response, err
+}
