@@ -115,7 +115,7 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	var job Job[T]
 	failure := job.fill(raw)
 	if failure == nil {
-		failure = k.handleHeld(ctx, job, asked)
+		failure = k.handleLeased(ctx, job, asked)
 	}
 	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
 	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
@@ -136,9 +136,9 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	}
 }
 
-// handleHeld calls handle, and keeps the lease meanwhile. That began no earlier than it was asked
+// handleLeased calls handle, and keeps the lease meanwhile. That began no earlier than it was asked
 // for, but the answer may have been so long on its way that another consumer has the job by now.
-func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T], asked time.Time) (err error) {
+func (k *consumer[T]) handleLeased(ctx context.Context, job Job[T], asked time.Time) (err error) {
 	third := k.opts.Lease / 3
 	if time.Since(asked) > third {
 		asked = time.Now()
@@ -151,7 +151,7 @@ func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T], asked time.Tim
 	// A handler that winds down slowly after ctx has ended still needs its lease.
 	holding, letGo := context.WithCancel(context.WithoutCancel(ctx))
 	defer letGo()
-	defer time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.hold(holding, job.Lease, asked)) }).Stop()
+	defer time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.keepLease(holding, job.Lease, asked)) }).Stop()
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
@@ -160,8 +160,8 @@ func (k *consumer[T]) handleHeld(ctx context.Context, job Job[T], asked time.Tim
 	return k.handle(handling, job)
 }
 
-// hold extends a lease whenever a third of it has passed, and returns when that fails or ctx ends.
-func (k *consumer[T]) hold(ctx context.Context, lease Lease, since time.Time) error {
+// keepLease extends a lease whenever a third of it has passed, and returns when that fails or ctx ends.
+func (k *consumer[T]) keepLease(ctx context.Context, lease Lease, since time.Time) error {
 	for {
 		sent := time.Now()
 		if err := k.extend(ctx, lease, since); err != nil {

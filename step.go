@@ -58,7 +58,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		tx.hints.ctx, tx.stepSlot = ctx, slot
 		var result []byte
 		cmd, err := tx.run(func(tx *Tx) (err error) {
-			result, err = encoded(fn(tx))
+			result, err = encodeResult(fn(tx))
 			return err
 		})
 		attempt := attemptOf(result, err)
@@ -92,7 +92,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 // For a step without a result there is [Run.Call].
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
 	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
-		return attemptOf(encoded(fn(ctx, key)))
+		return attemptOf(encodeResult(fn(ctx, key)))
 	}))
 }
 
@@ -108,7 +108,7 @@ func (r *Run) Call(name string, fn func(ctx context.Context, key string) error, 
 	return err
 }
 
-func encoded[T any](value T, err error) ([]byte, error) {
+func encodeResult[T any](value T, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}

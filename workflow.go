@@ -35,7 +35,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		if err != nil {
 			return run.finish(nil, fmt.Errorf("the input of workflow %q: %w", wf.name, err))
 		}
-		return run.finish(encoded(fn(run, in)))
+		return run.finish(encodeResult(fn(run, in)))
 	})
 }
 

@@ -74,7 +74,7 @@ func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 		if l.polls.len() == 0 {
 			continue
 		}
-		fed = view.Feeds(fed, r.command)
+		fed = view.AppendFedTopics(fed, r.command)
 		if view.CountsCrew(r.command) {
 			crews = append(crews, state.WorkTopic(r.command.Namespace))
 		}

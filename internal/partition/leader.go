@@ -172,7 +172,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	for i, r := range b.commands {
 		l.turns.settled(r.command)
 		if !l.holdBack(r, applied.Commands[i], applied.Awaited[i]) {
-			l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, applied.Commands[i]), Index: index})
+			l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, applied.Commands[i]), Index: index})
 		}
 	}
 	for i, r := range b.polls {

@@ -24,7 +24,7 @@ func (l *leader) submitPoll(r *Request) {
 		return
 	}
 	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
-	r.topic, r.limit = view.Awaits(r.command)
+	r.topic, r.limit = view.PollTopic(r.command)
 	r.sourceHash, r.bodyHash = sourceHash(r.command.Effects[0]), xxhash.Sum64(r.body)
 	l.newPolls = append(l.newPolls, r)
 }
@@ -39,7 +39,7 @@ func sourceHash(effect *api.Effect) uint64 {
 // admitPolls parks new polls, and queues those that need not or may not wait any longer.
 func (l *leader) admitPolls() {
 	for _, r := range l.newPolls {
-		if l.views.Judged(r.command) {
+		if l.views.HasAnswer(r.command) {
 			l.enqueue(r)
 		} else {
 			l.polls.park(r)
@@ -103,7 +103,7 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 				from := supply{r.command.Namespace, r.sourceHash}
 				work, known := left[from]
 				if !known {
-					work = l.views.Work(r.command) + coming[topic]
+					work = l.views.EstimateWork(r.command) + coming[topic]
 				}
 				left[from] = work - r.limit
 				if work <= 0 {
@@ -124,7 +124,7 @@ func (l *leader) answerPoll(r *Request, reply []byte, index uint64) {
 		l.polls.park(r)
 		return
 	}
-	l.out.add(r, &api.Answer{Reply: l.views.Complete(r.command, reply), Index: index})
+	l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, reply), Index: index})
 	l.markPromising(r.topic) // It may have left work for the next in line.
 	if l.polls.has(r.topic) {
 		l.served[r.bodyHash] = true

@@ -34,33 +34,33 @@ func (m *Machine) Browse(q *api.Query, draft *Draft, late func() bool) (*api.Rep
 	if draft != nil {
 		tx.Room = draft.page
 	}
-	tx.Room.Resume(late, inOneGo(q))
+	tx.Room.BeginSlice(late, inOneSlice(q))
 	reply, wait := m.query(q)
 	if draft != nil && !draft.Empty() {
 		if reply.Error != nil {
 			return draft.reply, 0, nil // The client meets the error when it goes on.
 		}
-		join(draft.reply, reply)
+		prependItems(draft.reply, reply)
 		wait = 0
 	}
 	if !tx.Room.Paused() {
 		return reply, wait, nil
 	}
-	if !inOneGo(q) {
-		goOn(q, reply)
+	if !inOneSlice(q) {
+		resumeAfter(q, reply)
 	}
 	return reply, 0, &Draft{reply, tx.Room}
 }
 
-// inOneGo is true of two pages whose rows lie together, and so are cheap. That of a route's keys must not
+// inOneSlice is true of two pages whose rows lie together, and so are cheap. That of a route's keys must not
 // show half of a transaction. The first of a stream may begin at a record that is about to be dropped.
-func inOneGo(q *api.Query) bool {
+func inOneSlice(q *api.Query) bool {
 	_, byOffset := q.GetRead().GetFrom().(*api.Read_Offset)
 	return q.GetScan() != nil && q.SlotEnd == q.Slot+1 || q.GetRead() != nil && !byOffset
 }
 
-// goOn makes a query begin where a reply ends.
-func goOn(q *api.Query, reply *api.Reply) {
+// resumeAfter makes a query begin where a reply ends.
+func resumeAfter(q *api.Query, reply *api.Reply) {
 	switch kind := reply.Kind.(type) {
 	case *api.Reply_Scan:
 		q.GetScan().After = kind.Scan.After
@@ -85,8 +85,8 @@ func goOn(q *api.Query, reply *api.Reply) {
 	}
 }
 
-// join puts the items of an earlier reply before those of the next.
-func join(earlier, next *api.Reply) {
+// prependItems puts the items of an earlier reply before those of the next.
+func prependItems(earlier, next *api.Reply) {
 	switch kind := next.Kind.(type) {
 	case *api.Reply_Scan:
 		kind.Scan.Keys = append(earlier.GetScan().Keys, kind.Scan.Keys...)

@@ -292,17 +292,17 @@ func work(tx *state.Tx, poll *api.Command) int {
 	return workflow.Work(tx, poll.Effects[0].GetClaim())
 }
 
-// Awaits gives the topic that a poll waits on, and how many jobs or runs it would take.
-func Awaits(poll *api.Command) (topic state.Topic, room int) {
+// PollTopic gives the topic that a poll waits on, and how many jobs or runs it would take.
+func PollTopic(poll *api.Command) (topic state.Topic, room int) {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
 		return queue.Topic(poll.Namespace, pop.Queue), int(max(pop.Limit, 1))
 	}
 	return state.WorkTopic(poll.Namespace), int(max(poll.Effects[0].GetClaim().GetLimit(), 1))
 }
 
-// Feeds appends the topics for which a command will probably make work, so that a waiting poll can
+// AppendFedTopics appends the topics for which a command will probably make work, so that a waiting poll can
 // go into the same entry.
-func Feeds(topics []state.Topic, cmd *api.Command) []state.Topic {
+func AppendFedTopics(topics []state.Topic, cmd *api.Command) []state.Topic {
 	for _, effect := range cmd.Effects {
 		switch kind := effect.Kind.(type) {
 		case *api.Effect_Push:
@@ -323,9 +323,9 @@ func CountsCrew(cmd *api.Command) bool {
 	return renew != nil && (renew.Lease == 0 || renew.Spare)
 }
 
-// Complete adds to a command's reply what was left out of the stored one because the leader can
+// CompleteReply adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
-func (m *Machine) Complete(cmd *api.Command, reply []byte) []byte {
+func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
 	var decoded api.Reply
 	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil || decoded.UnmarshalVTUnsafe(reply) != nil || len(decoded.Results) == 0 {
 		return reply

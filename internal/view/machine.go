@@ -35,7 +35,7 @@ var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has mor
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
 	tx       *state.Tx
-	sessions session.Ledger
+	sessions session.Cache
 	applied  Applied
 	// commands spares most entries the allocation of their list.
 	commands [256][]byte
@@ -265,14 +265,14 @@ func (m *Machine) query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	return reply, wait
 }
 
-// Judged tells whether a poll would be answered without looking for work, as a retry is.
-func (m *Machine) Judged(poll *api.Command) bool {
+// HasAnswer tells whether a poll would be answered without looking for work, as a retry is.
+func (m *Machine) HasAnswer(poll *api.Command) bool {
 	m.tx.Enter(poll.Namespace)
-	return !m.tx.Owns(poll.Slot) || session.Judged(m.tx, poll)
+	return !m.tx.Owns(poll.Slot) || session.HasAnswer(m.tx, poll)
 }
 
-// Work estimates how many jobs or runs a poll would find.
-func (m *Machine) Work(poll *api.Command) int {
+// EstimateWork estimates how many jobs or runs a poll would find.
+func (m *Machine) EstimateWork(poll *api.Command) int {
 	m.tx.Enter(poll.Namespace)
 	return work(m.tx, poll)
 }

@@ -305,7 +305,7 @@ func (r *run) checkQueues() {
 		}
 	}
 	r.same(r.answer(&api.DescribeQueue{Queue: name}).GetQueue(), want)
-	if work := r.Work(&api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{effect(&api.Pop{Queue: name})}}); work != int(want.Ready) {
+	if work := r.EstimateWork(&api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{effect(&api.Pop{Queue: name})}}); work != int(want.Ready) {
 		r.t.Fatalf("Work is %d with %d ready", work, want.Ready)
 	}
 

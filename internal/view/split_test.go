@@ -72,7 +72,7 @@ func (h *half) command(effect *api.Effect) *api.Command {
 
 func (h *half) send(cmd *api.Command) *api.Reply {
 	reply := new(api.Reply)
-	if err := reply.UnmarshalVT(h.machine.Complete(cmd, h.apply(&viewpb.Entry{Commands: [][]byte{api.Encode(cmd)}}).Commands[0])); err != nil {
+	if err := reply.UnmarshalVT(h.machine.CompleteReply(cmd, h.apply(&viewpb.Entry{Commands: [][]byte{api.Encode(cmd)}}).Commands[0])); err != nil {
 		h.t.Fatal(err)
 	}
 	return reply

@@ -19,7 +19,7 @@ const trimEveryMs = 100
 
 func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 	tx.Insert(changeKey(tx, version).Name(e.name).In(e.key.Slot()), write)
-	tx.Wake(changed(tx))
+	tx.Wake(changesTopic(tx))
 
 	key, log := logKey(tx), state.Borrow[viewpb.ChangeLog](tx)
 	tx.Load(key, log)
@@ -80,7 +80,7 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 		return nil, 0, err
 	}
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
-	if !unchanged(tx, q) {
+	if !surelyUnchanged(tx, q) {
 		var log viewpb.ChangeLog
 		tx.Load(logKey(tx), &log)
 		if *q.After < log.Trimmed {
@@ -95,11 +95,11 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 		return result, 0, nil
 	}
 	*q.After = result.Position
-	return result, changed(tx), nil
+	return result, changesTopic(tx), nil
 }
 
-// unchanged tells whether it is clear without the log that the watch has missed nothing.
-func unchanged(tx *state.Tx, q *api.Changes) bool {
+// surelyUnchanged tells whether it is clear without the log that the watch has missed nothing.
+func surelyUnchanged(tx *state.Tx, q *api.Changes) bool {
 	if *q.After >= tx.Last() {
 		return true
 	}
@@ -122,7 +122,7 @@ func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.Change
 		parts := key.Parts()
 		version := parts.Uint()
 		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)
-		if !page.Visit(wanted, len(parts)+len(value)) {
+		if !page.Consider(wanted, len(parts)+len(value)) {
 			break
 		}
 		position = version
@@ -137,7 +137,7 @@ func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.Change
 	}
 }
 
-func changed(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.Namespace, "") }
+func changesTopic(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.Namespace, "") }
 
 func changeKey(tx *state.Tx, version uint64) state.Key { return tx.Key(changes).Uint(version) }
 

@@ -225,7 +225,7 @@ func Scan(tx *state.Tx, slots state.Slots, scan *api.Scan) *api.ScanResult {
 		parts := key.Parts()
 		name := parts.Name()
 		wanted := slots.Has(key.Slot()) && !expired(tx, &row)
-		if !page.Visit(wanted, len(name)+len(value)) {
+		if !page.Consider(wanted, len(name)+len(value)) {
 			break
 		}
 		result.After = name

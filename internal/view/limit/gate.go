@@ -185,7 +185,7 @@ func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsage
 	for key := range tx.Browse(from, prefix.End()) {
 		usage := gateAt(tx, key).usage()
 		wanted := slots.Has(key.Slot()) && (usage.Held > 0 || usage.Active > 0 && !q.Held)
-		if !page.Visit(wanted, usage.SizeVT()) {
+		if !page.Consider(wanted, usage.SizeVT()) {
 			break
 		}
 		if result.After = usage.Limit.Scope; wanted {

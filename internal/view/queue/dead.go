@@ -15,13 +15,13 @@ func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadRes
 	page := tx.Page(q.Limit)
 	for j := range deadAfter(tx, q.Queue, after) {
 		wanted := slots.Has(j.slot)
-		if !page.Visit(wanted, j.size()) {
+		if !page.Consider(wanted, j.size()) {
 			result.More = true
 			return result
 		}
 		result.After = api.JobID(j.number, j.Route)
 		if wanted {
-			result.Jobs = append(result.Jobs, j.public(tx))
+			result.Jobs = append(result.Jobs, j.toAPI(tx))
 		}
 	}
 	result.After = ""
@@ -32,7 +32,7 @@ func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadRes
 func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error) {
 	if number, route, ok := api.ParseJobID(redrive.JobId); ok {
 		j, _ := load(tx, number, api.RouteSlot(tx.Namespace, route))
-		if j.State != dead || j.Queue != redrive.Queue || j.Route != route {
+		if j.State != stateDead || j.Queue != redrive.Queue || j.Route != route {
 			return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no dead letter %q", redrive.Queue, redrive.JobId)
 		}
 		j.revive(tx)

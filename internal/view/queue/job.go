@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	none    = viewpb.JobRow_STATE_NONE
-	behind  = viewpb.JobRow_STATE_BEHIND
-	delayed = viewpb.JobRow_STATE_DELAYED
-	isHeld  = viewpb.JobRow_STATE_HELD
-	isReady = viewpb.JobRow_STATE_READY
-	leased  = viewpb.JobRow_STATE_LEASED
-	dead    = viewpb.JobRow_STATE_DEAD
+	stateNone    = viewpb.JobRow_STATE_NONE
+	stateBehind  = viewpb.JobRow_STATE_BEHIND
+	stateDelayed = viewpb.JobRow_STATE_DELAYED
+	stateHeld    = viewpb.JobRow_STATE_HELD
+	stateReady   = viewpb.JobRow_STATE_READY
+	stateLeased  = viewpb.JobRow_STATE_LEASED
+	stateDead    = viewpb.JobRow_STATE_DEAD
 )
 
-// exists is a job's one column in the census, which only has to find its queue. Describe tells the rest.
-const exists state.Columns = 1
+// existsColumn is a job's one column in the census, which only has to find its queue. Describe tells the rest.
+const existsColumn state.Columns = 1
 
 // inlineBytes is the largest payload that is kept in its job's row, which each lease rewrites.
 const inlineBytes = 512
@@ -60,7 +60,7 @@ func (j *job) create(tx *state.Tx) {
 	key := j.key(tx, Jobs)
 	tx.Create(key, &j.JobRow)
 	tx.Keep(key)
-	tx.Count(Jobs, j.Queue, 0, exists)
+	tx.Count(Jobs, j.Queue, 0, existsColumn)
 }
 
 func (j *job) save(tx *state.Tx) {
@@ -72,7 +72,7 @@ func (j *job) save(tx *state.Tx) {
 func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 	j.State = s
 	switch s {
-	case isReady:
+	case stateReady:
 		// With the size in the line, a pop knows what fits in its answer before it takes anything.
 		subject := state.Key(tx.Scratch(16)).Uint(j.number).Uint(uint64(j.size()))
 		item := ready.Item{Subject: subject, Slot: j.slot}
@@ -82,9 +82,9 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		}
 		wake(tx, j.Queue)
 		return
-	case delayed, leased:
+	case stateDelayed, stateLeased:
 		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), 0, j.DueMs)
-	case dead:
+	case stateDead:
 		tx.Insert(deadKey(tx, j.Queue, j.number).In(j.slot), nil)
 	}
 	j.count(tx, +1)
@@ -92,23 +92,23 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 
 func (j *job) leave(tx *state.Tx) {
 	switch j.State {
-	case isReady:
+	case stateReady:
 		if len(j.Ticket) > 0 {
 			line(j.Queue, "").Remove(tx, j.Ticket)
 		}
 		if len(j.RouteTicket) > 0 {
 			line(j.Queue, j.Route).Remove(tx, j.RouteTicket)
 		}
-		j.State, j.Ticket, j.RouteTicket = none, nil, nil
+		j.State, j.Ticket, j.RouteTicket = stateNone, nil, nil
 		return
-	case delayed, leased:
+	case stateDelayed, stateLeased:
 		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), j.DueMs, 0)
 		j.DueMs = 0
-	case dead:
+	case stateDead:
 		tx.Delete(deadKey(tx, j.Queue, j.number).In(j.slot))
 	}
 	j.count(tx, -1)
-	j.State = none
+	j.State = stateNone
 }
 
 func (j *job) count(tx *state.Tx, delta int64) {
@@ -116,11 +116,11 @@ func (j *job) count(tx *state.Tx, delta int64) {
 	counts := state.Borrow[viewpb.QueueCounts](tx)
 	existed := tx.Load(key, counts)
 	switch j.State {
-	case leased:
+	case stateLeased:
 		counts.Leased += delta
-	case isHeld:
+	case stateHeld:
 		counts.Held += delta
-	case dead:
+	case stateDead:
 		if counts.Dead == 0 || j.number < counts.DeadFrom {
 			counts.DeadFrom = j.number
 		}
@@ -159,21 +159,21 @@ func (j *job) admit(tx *state.Tx) {
 	last.Next = j.number
 	last.save(tx)
 	tx.Put(key, number)
-	j.enter(tx, behind)
+	j.enter(tx, stateBehind)
 }
 
 // advance makes a job ready, now or when its delay is over.
 func (j *job) advance(tx *state.Tx) {
 	j.DueMs = max(j.DueMs, tx.Proven(j.Doubt))
 	if j.DueMs > tx.Now {
-		j.enter(tx, delayed)
+		j.enter(tx, stateDelayed)
 		return
 	}
 	j.DueMs, j.Doubt = 0, nil
 	if j.permitted(tx) {
-		j.enter(tx, isReady)
+		j.enter(tx, stateReady)
 	} else {
-		j.enter(tx, isHeld)
+		j.enter(tx, stateHeld)
 	}
 }
 
@@ -183,8 +183,8 @@ func (j *job) permitted(tx *state.Tx) bool {
 	return !limit.Asking(j.Permits)
 }
 
-// stepAside lets the next job with the same order key go ahead.
-func (j *job) stepAside(tx *state.Tx) {
+// unblockNext lets the next job with the same order key go ahead.
+func (j *job) unblockNext(tx *state.Tx) {
 	switch {
 	case j.Next != 0:
 		next := mustLoad(tx, j.Next, j.slot)
@@ -202,8 +202,8 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 	j.leave(tx)
 	j.Permits = limit.Return(tx, j.Permits)
 	if j.Attempts >= cmp.Or(j.MaxAttempts, api.DefaultAttempts) {
-		j.stepAside(tx)
-		j.enter(tx, dead)
+		j.unblockNext(tx)
+		j.enter(tx, stateDead)
 	} else {
 		j.delay(tx, delayMs)
 		j.advance(tx)
@@ -213,9 +213,9 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 
 // finish removes a job that has left its last state.
 func (j *job) finish(tx *state.Tx) {
-	j.stepAside(tx)
+	j.unblockNext(tx)
 	tx.Delete(j.key(tx, Jobs))
-	tx.Count(Jobs, j.Queue, exists, 0)
+	tx.Count(Jobs, j.Queue, existsColumn, 0)
 	if j.PayloadBytes > inlineBytes {
 		tx.Delete(j.key(tx, payloads))
 	}
@@ -236,12 +236,12 @@ func (j *job) size() int {
 		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError)
 }
 
-func (j *job) public(tx *state.Tx) *api.Job {
+func (j *job) toAPI(tx *state.Tx) *api.Job {
 	out := &api.Job{
 		Id: api.JobID(j.number, j.Route), Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
 		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError,
 	}
-	if j.State == leased {
+	if j.State == stateLeased {
 		out.Lease, out.FencingToken = api.Lease(j.Secret, out.Id), j.Token
 	}
 	return out

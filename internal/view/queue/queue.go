@@ -45,7 +45,7 @@ func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 func PushDead(tx *state.Tx, push *api.Push, why string) {
 	j := newJob(tx, push)
 	j.LastError = why
-	j.enter(tx, dead)
+	j.enter(tx, stateDead)
 	j.create(tx)
 }
 
@@ -69,15 +69,15 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 // Pop leases ready jobs.
 func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 	result := new(api.PopResult)
-	for j := range next(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
+	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
 		j.Attempts++
 		j.Token = tx.Next()
 		j.LeaseEndMs = leaseEnd(tx, pop.LeaseMs)
 		j.Secret = secret(tx.Origin, j.Token)
 		j.DueMs = tx.FromSteady(j.LeaseEndMs)
-		j.enter(tx, leased)
+		j.enter(tx, stateLeased)
 		j.save(tx)
-		result.Jobs = append(result.Jobs, j.public(tx))
+		result.Jobs = append(result.Jobs, j.toAPI(tx))
 	}
 	return result
 }
@@ -105,7 +105,7 @@ type Taken struct {
 // Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
 func Take(tx *state.Tx, queue string, n int) []Taken {
 	jobs := make([]Taken, 0, n)
-	for j := range next(tx, queue, "", n) {
+	for j := range takeReady(tx, queue, "", n) {
 		jobs = append(jobs, Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin, j.Trace, j.Permits})
 		j.finish(tx)
 	}
@@ -115,9 +115,9 @@ func Take(tx *state.Tx, queue string, n int) []Taken {
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
 func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Len(tx) }
 
-// next takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
+// takeReady takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
 // is held back when it comes to the front, so a backlog needs no work at the moment of the change.
-func next(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
+func takeReady(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
 	fits := func(item ready.Item) bool {
 		size := state.Parts(item.Subject[8:])
 		return tx.Room.Fits(int(size.Uint()))
@@ -127,10 +127,10 @@ func next(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
 			items := line(queue, route).TakeWhile(tx, n, fits)
 			n = 0
 			for _, item := range items {
-				j := taken(tx, item, route)
+				j := loadTaken(tx, item, route)
 				if !j.permitted(tx) {
 					n++
-					j.enter(tx, isHeld)
+					j.enter(tx, stateHeld)
 					j.save(tx)
 					wake(tx, queue) // The poll may be parked again with jobs still ready.
 				} else if limit.Use(tx, j.Permits); !yield(j) {
@@ -158,8 +158,8 @@ func Offer(tx *state.Tx, grant *limit.Grant) bool {
 	return true
 }
 
-// taken loads a job that next has taken from one line, and takes it from the other.
-func taken(tx *state.Tx, item ready.Item, route string) *job {
+// loadTaken loads a job that next has taken from one line, and takes it from the other.
+func loadTaken(tx *state.Tx, item ready.Item, route string) *job {
 	number := state.Parts(item.Subject)
 	j := mustLoad(tx, number.Uint(), item.Slot)
 	if route == "" {
@@ -173,13 +173,13 @@ func taken(tx *state.Tx, item ready.Item, route string) *job {
 
 // Judge says why a lease is not live, if it is not.
 func Judge(tx *state.Tx, c *api.LeaseCondition) *api.Error {
-	_, err := held(tx, c.Lease)
+	_, err := loadLeased(tx, c.Lease)
 	return err
 }
 
 // Ack removes a leased job for good.
 func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
-	j, err := held(tx, ack.Lease)
+	j, err := loadLeased(tx, ack.Lease)
 	if err != nil {
 		return err
 	}
@@ -191,7 +191,7 @@ func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
 
 // Extend lengthens a lease. The job's time on the agenda stays, and Due moves it when it comes.
 func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
-	j, err := held(tx, extend.Lease)
+	j, err := loadLeased(tx, extend.Lease)
 	if err != nil {
 		return err
 	}
@@ -202,7 +202,7 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 
 // Release gives a leased job back.
 func Release(tx *state.Tx, release *api.Release) *api.Error {
-	j, err := held(tx, release.Lease)
+	j, err := loadLeased(tx, release.Lease)
 	if err != nil {
 		return err
 	}
@@ -225,7 +225,7 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 	}
 	j.DueMs = 0 // It is already off the agenda.
 	switch {
-	case j.State == delayed:
+	case j.State == stateDelayed:
 		j.leave(tx)
 		j.advance(tx)
 		j.save(tx)
@@ -243,15 +243,15 @@ func leaseEnd(tx *state.Tx, ms int64) int64 {
 	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
 }
 
-// held loads the job of a live lease.
-func held(tx *state.Tx, lease string) (*job, *api.Error) {
+// loadLeased loads the job of a live lease.
+func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 	shown, number, route, _ := api.ParseLease(lease)
 	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
 	var why string
 	switch {
 	case !ok || j.Route != route:
 		why = "the job has been acknowledged, or never existed"
-	case j.State != leased || j.Secret != shown:
+	case j.State != stateLeased || j.Secret != shown:
 		why = "it has ended, or was never given"
 	case tx.Steady >= j.LeaseEndMs:
 		why = "it has run out"
@@ -284,8 +284,8 @@ func Uncount(tx *state.Tx, row state.Key) {
 	tx.Namespace = row.Namespace()
 	parts := row.Parts()
 	j := mustLoad(tx, parts.Uint(), row.Slot())
-	tx.Count(Jobs, j.Queue, exists, 0)
-	if j.State != isReady {
+	tx.Count(Jobs, j.Queue, existsColumn, 0)
+	if j.State != stateReady {
 		j.count(tx, -1)
 	}
 }

@@ -29,5 +29,5 @@ func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 
 // Glance is Tx.Glance for what waits in all the lines of some tables.
 func Glance(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
-	return tx.Glance(base+items, limit, func(key state.Key, value []byte) { visit(row{key, value}.item()) })
+	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(row{key, value}.item()) })
 }

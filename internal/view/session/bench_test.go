@@ -30,7 +30,7 @@ func BenchmarkOnce(b *testing.B) {
 			defer s.Close()
 			tx, reply := state.Open(s), make([]byte, 16)
 			tx.Configure(&viewpb.Config{LayoutVersion: 1, Settings: api.DefaultSettings()})
-			cmd, ledger := request(0, 0, 0), new(session.Ledger)
+			cmd, ledger := request(0, 0, 0), new(session.Cache)
 			b.ReportAllocs()
 			for i := uint64(0); b.Loop(); i++ {
 				n := i / c.sessions

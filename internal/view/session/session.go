@@ -25,27 +25,27 @@ const (
 	windowMs = int64(api.RetryWindow / time.Millisecond)
 	// aheadMs is how far a client's clock may run ahead. It bounds how long a session is kept.
 	aheadMs = int64(2 * time.Hour / time.Millisecond)
-	// freeAtOnce bounds the replies that one command deletes. Later commands delete the rest.
-	freeAtOnce = 8 * state.StepRows
+	// maxDeletes bounds the replies that one command deletes. Later commands delete the rest.
+	maxDeletes = 8 * state.StepRows
 )
 
-// Ledger keeps the row of one session at hand, since a client's commands come in runs. The store is
+// Cache keeps the row of one session at hand, since a client's commands come in runs. The store is
 // behind it until Close, which must come before anything else reads a session, and before the entry ends.
-type Ledger struct {
+type Cache struct {
 	key     state.Key // empty while closed
 	session viewpb.Session
 	changed bool
 }
 
 // Close writes the row at hand.
-func (l *Ledger) Close(tx *state.Tx) {
+func (l *Cache) Close(tx *state.Tx) {
 	if l.changed {
 		tx.Save(l.key, &l.session)
 	}
 	l.key, l.changed = l.key[:0], false
 }
 
-func (l *Ledger) open(tx *state.Tx, key state.Key) *viewpb.Session {
+func (l *Cache) open(tx *state.Tx, key state.Key) *viewpb.Session {
 	if !bytes.Equal(key, l.key) {
 		l.Close(tx)
 		l.key = append(l.key, key...)
@@ -57,10 +57,10 @@ func (l *Ledger) open(tx *state.Tx, key state.Key) *viewpb.Session {
 
 // Once returns the command's first reply. If it has none yet, run makes it. If run returns nil, the
 // command has done nothing and leaves no record.
-func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+func (l *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	id, key := cmd.Id, sessionKey(tx, cmd.Id)
 	session := l.open(tx, key)
-	if reply, ok := judged(tx, cmd, session); ok {
+	if reply, ok := knownAnswer(tx, cmd, session); ok {
 		return reply
 	}
 	tx.Origin = binary.BigEndian.AppendUint64(append(tx.BareKey(0)[:0], id.Session...), id.Number)
@@ -71,7 +71,7 @@ func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte 
 	tx.Insert(replyKey(tx, id.Session, id.Number), reply)
 
 	if id.DoneBelow > session.DoneBelow {
-		session.DoneBelow = free(tx, id.Session, session, id.DoneBelow)
+		session.DoneBelow = deleteReplies(tx, id.Session, session, id.DoneBelow)
 	}
 	session.Highest = max(session.Highest, id.Number)
 	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
@@ -83,11 +83,11 @@ func (l *Ledger) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte 
 	return reply
 }
 
-// Judged tells whether Once would answer without running the command.
-func Judged(tx *state.Tx, cmd *api.Command) bool {
+// HasAnswer tells whether Once would answer without running the command.
+func HasAnswer(tx *state.Tx, cmd *api.Command) bool {
 	var session viewpb.Session
 	tx.Load(sessionKey(tx, cmd.Id), &session)
-	if _, ok := judged(tx, cmd, &session); ok {
+	if _, ok := knownAnswer(tx, cmd, &session); ok {
 		return true
 	}
 	if cmd.IdempotencyKey == "" {
@@ -97,8 +97,8 @@ func Judged(tx *state.Tx, cmd *api.Command) bool {
 	return used
 }
 
-// judged returns the stored reply, which may be empty, or a refusal, or false for a command that is surely new.
-func judged(tx *state.Tx, cmd *api.Command, session *viewpb.Session) ([]byte, bool) {
+// knownAnswer returns the stored reply, which may be empty, or a refusal, or false for a command that is surely new.
+func knownAnswer(tx *state.Tx, cmd *api.Command, session *viewpb.Session) ([]byte, bool) {
 	id := cmd.Id
 	if id.Number < session.DoneBelow {
 		return tooOld(tx, "the client has already finished with this request"), true
@@ -119,11 +119,11 @@ func tooOld(tx *state.Tx, message string) []byte {
 	return (&api.Error{Code: api.Code_CODE_TOO_OLD, Message: message, OutcomeUnknown: true, TimeMs: tx.Now}).Encoded()
 }
 
-// free deletes a session's replies below a number, and returns how far it came.
-func free(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) uint64 {
+// deleteReplies deletes a session's replies below a number, and returns how far it came.
+func deleteReplies(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) uint64 {
 	from := session.DoneBelow
 	// Clients use every number, so the rows need not be looked for unless there could be very many.
-	if last := min(to-1, session.Highest); last < from || last-from < freeAtOnce {
+	if last := min(to-1, session.Highest); last < from || last-from < maxDeletes {
 		for number := max(from, 1); number <= last; number++ {
 			tx.Delete(replyKey(tx, id, number))
 		}
@@ -131,7 +131,7 @@ func free(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) uint64 {
 	}
 	var keys []state.Key
 	for key := range tx.Scan(replyKey(tx, id, from), replyKey(tx, id, to)) {
-		if len(keys) == freeAtOnce {
+		if len(keys) == maxDeletes {
 			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])
 			break
 		}
@@ -152,12 +152,12 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 	rows := 1
 	if session.KeepUntilMs <= tx.Now {
 		id := bytes.Clone(key.Parts())
-		session.DoneBelow = free(tx, id, &session, maxNumber)
+		session.DoneBelow = deleteReplies(tx, id, &session, maxNumber)
 		if session.DoneBelow == maxNumber {
 			tx.Delete(key)
 			return rows
 		}
-		rows = freeAtOnce
+		rows = maxDeletes
 	}
 	session.ScheduledMs = max(session.KeepUntilMs, tx.Now+1)
 	tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)

@@ -49,7 +49,7 @@ func TestNothingRunsTwice(t *testing.T) {
 					return
 				}
 				cmd := sent[len(sent)-1-rapid.IntRange(0, len(sent)-1).Draw(t, "age")]
-				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), session.Judged(tx, cmd), false
+				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), session.HasAnswer(tx, cmd), false
 				got := onceAlone(tx, cmd, func() []byte {
 					running = true
 					return want
@@ -81,8 +81,8 @@ func TestAnEmptyReplyIsAReply(t *testing.T) {
 			return []byte{}
 		})
 	}
-	if runs != 1 || !session.Judged(tx, cmd) {
-		t.Errorf("it ran %d times, and counts as judged: %t", runs, session.Judged(tx, cmd))
+	if runs != 1 || !session.HasAnswer(tx, cmd) {
+		t.Errorf("it ran %d times, and counts as judged: %t", runs, session.HasAnswer(tx, cmd))
 	}
 }
 
@@ -130,7 +130,7 @@ func TestOriginNamesTheRequest(t *testing.T) {
 
 // onceAlone runs a command as the only one of its entry.
 func onceAlone(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
-	var ledger session.Ledger
+	var ledger session.Cache
 	defer ledger.Close(tx)
 	return ledger.Once(tx, cmd, run)
 }

@@ -33,7 +33,7 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 	}
 	if to != 0 {
 		tx.Insert(tx.agendaKey(agenda, to).Bytes(row...), nil)
-		floor := tx.floor(agenda)
+		floor := tx.agendaStart(agenda)
 		*floor = min(*floor, to)
 	}
 }
@@ -42,8 +42,8 @@ func (tx *Tx) agendaKey(agenda Table, at int64) Key {
 	return tx.BareKey(agenda).Uint(uint64(at))
 }
 
-// floor is where an agenda's scan begins, so that it never walks over the rows it has deleted.
-func (tx *Tx) floor(agenda Table) *int64 {
+// agendaStart is where an agenda's scan begins, so that it never walks over the rows it has deleted.
+func (tx *Tx) agendaStart(agenda Table) *int64 {
 	switch agenda {
 	case Deadlines:
 		return &tx.head.DeadlinesFromMs
@@ -54,11 +54,11 @@ func (tx *Tx) floor(agenda Table) *int64 {
 }
 
 // NextDue is a time before which nothing on the agenda is due.
-func (tx *Tx) NextDue(agenda Table) int64 { return *tx.floor(agenda) }
+func (tx *Tx) NextDue(agenda Table) int64 { return *tx.agendaStart(agenda) }
 
 // RunDue handles due rows, oldest first, until they have touched budget rows.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
-	floor := tx.floor(agenda)
+	floor := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
 	for budget > 0 && *floor <= tx.Now {
 		due, next := tx.collectDue(agenda, budget)
@@ -97,7 +97,7 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	if agenda == LeaseEnds { // It has few rows, and so need not cost an idle partition any looks.
 		horizon = math.MaxInt64
 	}
-	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.floor(agenda)), tx.agendaKey(agenda, horizon)) {
+	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.agendaStart(agenda)), tx.agendaKey(agenda, horizon)) {
 		if at := dueTime(key); at > tx.Now || len(due) == limit {
 			return due, at
 		}

@@ -36,8 +36,8 @@ func (tx *Tx) Encode(m Message) []byte {
 	return data
 }
 
-// briefly is Encode for bytes that are copied at once, so that the next ones can take their place.
-func (tx *Tx) briefly(m Message) []byte {
+// encodeForCopy is Encode for bytes that are copied at once, so that the next ones can take their place.
+func (tx *Tx) encodeForCopy(m Message) []byte {
 	data := tx.Encode(m)
 	if len(data) <= maxScratch {
 		tx.arena = tx.arena[:len(tx.arena)-len(data)]

@@ -130,7 +130,7 @@ func (tx *Tx) Counted(table Table, prefix, after string) iter.Seq2[string, Count
 				break
 			}
 			after = name
-			if name == "" || !tx.Room.Visit(true, len(name)) || !yield(name, counts) {
+			if name == "" || !tx.Room.Consider(true, len(name)) || !yield(name, counts) {
 				return
 			}
 		}

@@ -23,11 +23,11 @@ type Page struct {
 	full                         bool
 
 	// late tells whether the present go has had its time. If whole is set, that counts only until it begins to read.
-	late          func() bool
-	whole, paused bool
-	visits        int
-	// passed is how far earlier goes have come through deleted rows.
-	passed Key
+	late             func() bool
+	unbroken, paused bool
+	considered       int
+	// scannedTo is how far earlier goes have come through deleted rows.
+	scannedTo Key
 }
 
 const (
@@ -35,8 +35,8 @@ const (
 	maxSkipped = 8192
 	// itemBytes is more than what an item's numbers and framing add to its names and data.
 	itemBytes = 96
-	// leastVisits makes every go worth its seek.
-	leastVisits = 8
+	// minRowsPerSlice makes every go worth its seek.
+	minRowsPerSlice = 8
 	// unseenRows is how many rows the store may sort or step over between two looks at the time.
 	unseenRows = 256
 )
@@ -50,9 +50,9 @@ func (tx *Tx) Page(limit uint32) *Page {
 	return &tx.Room
 }
 
-// Resume begins a go, which ends once it is late.
-func (p *Page) Resume(late func() bool, whole bool) {
-	p.late, p.whole, p.paused, p.visits = late, whole, false, 0
+// BeginSlice begins a go, which ends once it is late.
+func (p *Page) BeginSlice(late func() bool, whole bool) {
+	p.late, p.unbroken, p.paused, p.considered = late, whole, false, 0
 }
 
 func (p *Page) pause() bool {
@@ -79,11 +79,11 @@ func (p *Page) Fits(size int) bool {
 // Bytes is how much of the page is taken.
 func (p *Page) Bytes() int { return p.bytes }
 
-// Visit accounts for a row that a scan has come to. False means that the answer ends before it.
-func (p *Page) Visit(wanted bool, size int) bool {
-	p.visits++
+// Consider accounts for a row that a scan has come to. False means that the answer ends before it.
+func (p *Page) Consider(wanted bool, size int) bool {
+	p.considered++
 	switch {
-	case p.visits > leastVisits && !p.whole && p.pause():
+	case p.considered > minRowsPerSlice && !p.unbroken && p.pause():
 	case wanted:
 		p.full = !p.Fits(size)
 	default:
@@ -102,8 +102,8 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 				return
 			}
 		}
-		if bytes.Compare(p.passed, from) > 0 {
-			next = p.passed
+		if bytes.Compare(p.scannedTo, from) > 0 {
+			next = p.scannedTo
 		}
 		visit := func(key, value []byte) bool { return yield(key, value) }
 		for {
@@ -111,17 +111,17 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 			if next == nil {
 				return
 			}
-			if !p.whole && p.pause() {
-				p.passed = next
+			if !p.unbroken && p.pause() {
+				p.scannedTo = next
 				return
 			}
 		}
 	}
 }
 
-// Glance visits up to limit of the namespace's rows in a table, and reports whether those were all.
+// ScanFew visits up to limit of the namespace's rows in a table, and reports whether those were all.
 // It gives up sooner than sort many rows, or step over many deleted ones.
-func (tx *Tx) Glance(table Table, limit int, visit func(key Key, value []byte)) (all bool) {
+func (tx *Tx) ScanFew(table Table, limit int, visit func(key Key, value []byte)) (all bool) {
 	from := tx.Key(table)
 	return tx.store.SortSome(from, unseenRows) && tx.store.ScanSome(from, from.End(), unseenRows, func(key, value []byte) bool {
 		limit--

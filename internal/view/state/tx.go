@@ -249,10 +249,10 @@ func (tx *Tx) Load(key Key, row Row) bool {
 }
 
 // Save writes a row.
-func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, tx.briefly(row)) }
+func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, tx.encodeForCopy(row)) }
 
 // Create is Save for a row that is known not to exist.
-func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, tx.briefly(row)) }
+func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, tx.encodeForCopy(row)) }
 
 // Decode is Load for a value at hand. A value from Scan must be cloned if the row outlives its step.
 func Decode(value []byte, row Row) {

@@ -15,7 +15,7 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsR
 		parts := key.Parts()
 		name := parts.Name()
 		wanted := slots.Has(key.Slot())
-		if !page.Visit(wanted, len(name)) {
+		if !page.Consider(wanted, len(name)) {
 			break
 		}
 		result.After = name
@@ -38,7 +38,7 @@ func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGro
 			info.Streams = slices.DeleteFunc(info.Streams, func(s *api.GroupInfo_Stream) bool { return s.Stream != q.Stream })
 		}
 		wanted := slots.Has(key.Slot()) && (q.Stream == "" || len(info.Streams) > 0)
-		if !page.Visit(wanted, info.SizeVT()) {
+		if !page.Consider(wanted, info.SizeVT()) {
 			break
 		}
 		result.After = info.Group

@@ -22,7 +22,7 @@ const (
 // Retain gives a stream limits of its own.
 func Retain(tx *state.Tx, retain *api.Retain) {
 	s := load(tx, retain.Stream)
-	s.drop(tx)
+	s.advanceFirst(tx)
 	s.OwnRetention, s.MaxAgeMs, s.MaxBytes = true, retain.MaxAgeMs, retain.MaxBytes
 	s.save(tx)
 }
@@ -50,8 +50,8 @@ func (s *stream) retention(tx *state.Tx) (bound mark) {
 	return bound
 }
 
-// drop moves First up to what retention keeps.
-func (s *stream) drop(tx *state.Tx) {
+// advanceFirst moves First up to what retention keeps.
+func (s *stream) advanceFirst(tx *state.Tx) {
 	first := s.search(tx, s.retention(tx))
 	at := s.markAt(tx, first)
 	s.First, s.FirstTimeMs, s.FirstBytesBefore = first, at.timeMs, at.bytesBefore
@@ -94,7 +94,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 	}
 	s.ScheduledMs = 0
 	if s.Stored == s.First {
-		s.drop(tx)
+		s.advanceFirst(tx)
 	}
 	for ; s.Stored < s.First && rows < state.StepRows; rows++ {
 		tx.Delete(s.recordKey(tx, s.Stored))
@@ -140,7 +140,7 @@ func Sweep(tx *state.Tx, at int64) int {
 		tx.Namespace = key.Namespace()
 		parts := key.Parts()
 		if s := load(tx, parts.Name()); !s.OwnRetention {
-			s.drop(tx)
+			s.advanceFirst(tx)
 			s.save(tx)
 		}
 	}

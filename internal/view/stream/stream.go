@@ -99,7 +99,7 @@ func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) 
 	}
 	page := tx.Page(q.Limit)
 	for value := range s.recordsFrom(tx, from) {
-		if !page.Visit(true, len(value)) {
+		if !page.Consider(true, len(value)) {
 			break
 		}
 		var record viewpb.StreamRecord

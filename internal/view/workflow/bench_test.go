@@ -63,7 +63,7 @@ func BenchmarkTimerWave(b *testing.B) {
 			bench.log(home, new(viewpb.Entry))
 			entries, total = append(entries, bench.replica), total+bench.replica
 		}
-		want(b, "ready runs", bench.partitions[home].machine.Work(&api.Command{Namespace: namespace, Effects: bench.w.claimCommand(1).Effects}), timers)
+		want(b, "ready runs", bench.partitions[home].machine.EstimateWork(&api.Command{Namespace: namespace, Effects: bench.w.claimCommand(1).Effects}), timers)
 		slices.Sort(entries)
 		b.ReportMetric(float64(total.Microseconds())/timers, "us/timer")
 		b.ReportMetric(float64(len(entries)), "entries")
@@ -128,7 +128,7 @@ func (b *bookings) steps(runs []*api.Activation, number uint32, step func(i int)
 func (b *bookings) claim(n int) []*api.Activation {
 	cmd := b.w.claimCommand(uint32(n))
 	reply := b.each(1, func(int) *api.Command { return cmd })[0]
-	timed(&b.leader, func() { reply = b.partitions[home].machine.Complete(cmd, reply) })
+	timed(&b.leader, func() { reply = b.partitions[home].machine.CompleteReply(cmd, reply) })
 	runs := b.decode(reply).Results[0].GetClaim().Runs
 	want(b.t, "runs claimed", len(runs), n)
 	return runs

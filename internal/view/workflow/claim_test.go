@@ -75,7 +75,7 @@ func TestAnEndedLeaseFencesAtOnceAndReleasesInBatches(t *testing.T) {
 	}
 	claim := next.claimCommand(n)
 	c.prepare(claim)
-	want(t, "ready at once", c.partitions[home].machine.Work(claim), state.StepRows)
+	want(t, "ready at once", c.partitions[home].machine.EstimateWork(claim), state.StepRows)
 	for range n / state.StepRows {
 		c.pass(1)
 	}

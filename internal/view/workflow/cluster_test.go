@@ -139,7 +139,7 @@ func (c *cluster) try(cmd *api.Command) *api.Reply {
 	c.t.Helper()
 	p, data := c.prepare(cmd)
 	stored := c.apply(p, &viewpb.Entry{Commands: [][]byte{data}}).Commands[0]
-	return c.decode(c.partitions[p].machine.Complete(cmd, stored))
+	return c.decode(c.partitions[p].machine.CompleteReply(cmd, stored))
 }
 
 func (c *cluster) decode(data []byte) *api.Reply {

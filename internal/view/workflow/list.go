@@ -42,7 +42,7 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 				info = r.info(w)
 			}
 		}
-		if !page.Visit(info != nil, info.SizeVT()) {
+		if !page.Consider(info != nil, info.SizeVT()) {
 			break
 		}
 		if next = append(append(next[:0], key[prefix:]...), 0); info != nil {
@@ -110,7 +110,7 @@ func fewWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
 	case api.RunStatus_RUN_STATUS_READY:
 		all = ready.Glance(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
 	case api.RunStatus_RUN_STATUS_RUNNING:
-		all = tx.Glance(held, fewRuns, func(key state.Key, _ []byte) {
+		all = tx.ScanFew(held, fewRuns, func(key state.Key, _ []byte) {
 			parts := key.Parts()
 			parts.Uint()
 			ids = append(ids, parts.Name())

@@ -17,7 +17,7 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/partition/limits.go", "parkedRequests", "24"},
 	{"internal/partition/limits.go", "readBytesPerRound", "200"},
 	{"internal/partition/limits.go", "browseSlice", "0"},
-	{"internal/view/state/page.go", "leastVisits", "1"},
+	{"internal/view/state/page.go", "minRowsPerSlice", "1"},
 	{"internal/view/state/page.go", "unseenRows", "2"},
 	{"internal/partition/limits.go", "turnsInLine", "2"},
 	{"internal/partition/limits.go", "channelMessages", "4"},
