@@ -39,6 +39,7 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"iter"
 	"os"
 
 	"go.opentelemetry.io/otel/trace"
@@ -113,7 +114,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 // Close ends the connection. Calls that are under way fail.
 func (c *Client) Close() error { return c.driver.Close() }
 
-// fillSender says whose a command is.
+// fillSender gives a command the Client's namespace and the caller's span.
 func (c *Client) fillSender(ctx context.Context, cmd *api.Command) {
 	cmd.Namespace = c.namespace
 	if c.tracer != nil {
@@ -133,4 +134,19 @@ func (c *Client) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	q.Namespace = c.namespace
 	reply, err := c.driver.Ask(ctx, q)
 	return reply, publicError(err)
+}
+
+// converted yields what convert makes of each item of a driver's list. An error comes with the zero value.
+func converted[From, To any](items iter.Seq2[From, error], convert func(From) To) iter.Seq2[To, error] {
+	return func(yield func(To, error) bool) {
+		for item, err := range items {
+			var to To
+			if err == nil {
+				to = convert(item)
+			}
+			if !yield(to, publicError(err)) {
+				return
+			}
+		}
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"keelson.dev/keelson/api"
 )
 
 // Codec is a type that brings its own stored form in place of JSON, for speed or size. It is
@@ -56,12 +54,15 @@ func encode[T any](value T) ([]byte, error) {
 	return data, nil
 }
 
+// hidesAllFields tells whether t is a struct with data, of which JSON would keep none.
 func hidesAllFields(t reflect.Type) bool {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	return t.Kind() == reflect.Struct && t.Size() > 0 && !reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) &&
-		!slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported)
+	if t.Kind() != reflect.Struct || t.Size() == 0 || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
+		return false
+	}
+	return !slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported)
 }
 
 func decode[T any](data []byte) (value T, err error) {
@@ -89,8 +90,6 @@ func decode[T any](data []byte) (value T, err error) {
 	}
 	return value, nil
 }
-
-func millis(d time.Duration) int64 { return api.Millis(d) }
 
 // timeOf gives the zero time for 0.
 func timeOf(ms int64) time.Time {

@@ -95,6 +95,7 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 	}
 }
 
+// reserve waits for one free place, and takes as many more as there are, up to jobsPerPop.
 func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	select {
 	case k.places <- struct{}{}:
@@ -111,6 +112,7 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	return places, nil
 }
 
+// work handles one job, and acks or releases it.
 func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	var job Job[T]
 	failure := job.fill(raw)
@@ -120,8 +122,9 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
 	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
 	defer cancel()
+	s := k.client.With(reporting)
 	var err error
-	switch s := k.client.With(reporting); {
+	switch {
 	case errors.Is(failure, ErrAcked):
 	case failure == nil:
 		err = job.Ack(s)
@@ -151,7 +154,8 @@ func (k *consumer[T]) handleLeased(ctx context.Context, job Job[T], asked time.T
 	// A handler that winds down slowly after ctx has ended still needs its lease.
 	holding, letGo := context.WithCancel(context.WithoutCancel(ctx))
 	defer letGo()
-	defer time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.keepLease(holding, job.Lease, asked)) }).Stop()
+	keeper := time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.keepLease(holding, job.Lease, asked)) })
+	defer keeper.Stop()
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)

@@ -73,6 +73,7 @@ func (f *Failure) Error() string { return f.Message }
 // Is tells whether the original error was, or wrapped, one with target's text.
 func (f *Failure) Is(target error) bool { return slices.Contains(f.marks, markOf(target)) }
 
+// markOf is what a Failure remembers an error by: the code of an *Error, and the text of any other.
 func markOf(err error) string {
 	if e, ok := err.(*Error); ok { //nolint:errorlint // each link of a chain has its own mark
 		return "keelson:" + e.Code

@@ -83,6 +83,7 @@ type reader struct {
 	stopped atomic.Bool
 }
 
+// serve joins the group, reads the streams that it is given until ctx or the lease ends, and leaves.
 func (m *member[T]) serve(ctx context.Context) error {
 	life, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -131,7 +132,7 @@ func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.P
 func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {
 	request.Group = m.group
 	request.Member = m.name
-	request.LeaseMs = millis(m.opts.Lease)
+	request.LeaseMs = api.Millis(m.opts.Lease)
 	for stream, r := range m.readers {
 		list := &request.Holding
 		if r.stopped.Load() {
@@ -176,9 +177,11 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 }
 
 func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
+	var unprefixed Streams[T]
 	for {
-		for record, err := range (Streams[T]{}).Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {
-			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || r.next.Load() == 0) {
+		for record, err := range unprefixed.Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {
+			maySkip := m.opts.SkipTruncated || r.next.Load() == 0 // A new stream begins at its first record kept.
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && maySkip {
 				r.next.Store(gone.Offset)
 				break
 			}

@@ -94,7 +94,7 @@ func (k Keys[T]) SwapValue(s Scope, key string, old, value T) Result[uint64] {
 }
 
 func (k Keys[T]) put(put *api.Put, key string, value T) (_ *api.Effect, err error) {
-	put.Key, put.TtlMs = k.prefix+key, millis(k.ttl)
+	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
 	put.Value, err = encode(value)
 	return &api.Effect{Kind: &api.Effect_Put{Put: put}}, err
 }

@@ -53,19 +53,16 @@ type LimitInfo struct {
 }
 
 func limitInfoOf(l *api.Limit) LimitInfo {
-	s := l.GetScope()
-	return LimitInfo{s.GetQueue(), s.GetWorkflow(), Limit{s.GetKey(), s.GetEachKey(), int(l.GetConcurrency()), l.GetRate(), int(l.GetBurst())}}
+	scope := l.GetScope()
+	return LimitInfo{Queue: scope.GetQueue(), Workflow: scope.GetWorkflow(), Limit: Limit{
+		Key: scope.GetKey(), EachKey: scope.GetEachKey(),
+		Concurrency: int(l.GetConcurrency()), Rate: l.GetRate(), Burst: int(l.GetBurst()),
+	}}
 }
 
 // Limits yields the namespace's limits, by name and key. An error is the last thing yielded.
 func (c *Client) Limits(ctx context.Context) iter.Seq2[LimitInfo, error] {
-	return func(yield func(LimitInfo, error) bool) {
-		for limit, err := range c.driver.Limits(ctx, c.namespace) {
-			if !yield(limitInfoOf(limit), publicError(err)) {
-				return
-			}
-		}
-	}
+	return converted(c.driver.Limits(ctx, c.namespace), limitInfoOf)
 }
 
 // LimitUsage counts the work under one limit, or for a limit on each key that of one Key.
@@ -88,14 +85,11 @@ type LimitUsageFilter struct {
 // [Client.Limits]. An error is the last thing yielded.
 func (c *Client) LimitUsage(ctx context.Context, filters ...LimitUsageFilter) iter.Seq2[LimitUsage, error] {
 	filter := lastOf(filters)
-	return func(yield func(LimitUsage, error) bool) {
-		list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
-		for u, err := range c.driver.Usages(ctx, c.namespace, list) {
-			usage := LimitUsage{LimitInfo: limitInfoOf(u.GetLimit()), Active: u.GetActive(), Held: u.GetHeld(),
-				AtConcurrency: u.GetCause() == api.Usage_CAUSE_CONCURRENCY, AtRate: u.GetCause() == api.Usage_CAUSE_RATE}
-			if !yield(usage, publicError(err)) {
-				return
-			}
+	list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
+	return converted(c.driver.Usages(ctx, c.namespace, list), func(u *api.Usage) LimitUsage {
+		return LimitUsage{
+			LimitInfo: limitInfoOf(u.Limit), Active: u.Active, Held: u.Held,
+			AtConcurrency: u.Cause == api.Usage_CAUSE_CONCURRENCY, AtRate: u.Cause == api.Usage_CAUSE_RATE,
 		}
-	}
+	})
 }

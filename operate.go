@@ -120,25 +120,17 @@ type RunFilter struct {
 // Runs yields runs from all partitions, the newest first. An error is the last thing yielded.
 func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunInfo, error] {
 	filter := lastOf(filters)
-	return func(yield func(RunInfo, error) bool) {
-		status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
-		if !known && filter.Status != "" {
+	status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
+	if !known && filter.Status != "" {
+		return func(yield func(RunInfo, error) bool) {
 			yield(RunInfo{}, invalidf("%q is not a run's status", filter.Status))
-			return
-		}
-		for run, err := range c.driver.Runs(ctx, c.namespace, &api.ListRuns{
-			Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
-			CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
-		}) {
-			if err != nil {
-				yield(RunInfo{}, publicError(err))
-				return
-			}
-			if !yield(runInfoOf(run), nil) {
-				return
-			}
 		}
 	}
+	list := &api.ListRuns{
+		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
+		CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
+	}
+	return converted(c.driver.Runs(ctx, c.namespace, list), runInfoOf)
 }
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its
@@ -175,28 +167,4 @@ func (c *Client) control(ctx context.Context, control *api.Control) error {
 func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep int) error {
 	fork := &api.Fork{RunId: id, NewRunId: newID, FromStep: uint32(fromStep)}
 	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: fork}}, checkCount("fromStep", fromStep)).err
-}
-
-// ScheduleInfo is what [Workflow.Schedule] has set up.
-type ScheduleInfo struct {
-	Name, Cron, Workflow string
-	// NextAt is when it will next start a run.
-	NextAt time.Time
-}
-
-// Schedules yields all schedules in name order. An error is the last thing yielded.
-func (c *Client) Schedules(ctx context.Context) iter.Seq2[ScheduleInfo, error] {
-	return func(yield func(ScheduleInfo, error) bool) {
-		for entry, err := range c.driver.Schedules(ctx, c.namespace, &api.ListSchedules{}) {
-			s := entry.GetSchedule()
-			if !yield(ScheduleInfo{s.GetName(), s.GetCron(), s.GetWorkflow(), timeOf(entry.GetNextAtMs())}, publicError(err)) {
-				return
-			}
-		}
-	}
-}
-
-// Unschedule removes a schedule, if it is there. The runs that it has started go on.
-func (c *Client) Unschedule(ctx context.Context, name string) error {
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: name}}}, nil).err
 }

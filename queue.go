@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -70,7 +69,7 @@ func (q Queue[T]) Push(s Scope, payload T, options ...PushOptions) Result[string
 	opts := lastOf(options)
 	data, err := encode(payload)
 	err = cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))
-	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: millis(opts.Delay), Priority: uint32(opts.Priority),
+	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: api.Millis(opts.Delay), Priority: uint32(opts.Priority),
 		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: uint32(opts.MaxAttempts), RunId: opts.RunID}
 	return Result[string]{s.apply(&api.Effect{Kind: &api.Effect_Push{Push: push}}, err)}
 }
@@ -95,7 +94,7 @@ func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (jo
 }
 
 func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int) ([]*api.Job, error) {
-	pop := &api.Pop{Queue: q.name, Limit: uint32(limit), LeaseMs: millis(opts.Lease), Route: opts.Route}
+	pop := &api.Pop{Queue: q.name, Limit: uint32(limit), LeaseMs: api.Millis(opts.Lease), Route: opts.Route}
 	jobs, err := c.driver.Pop(ctx, c.namespace, pop, api.MaxDuration)
 	return jobs, publicError(err)
 }
@@ -108,7 +107,7 @@ func (q Queue[T]) PopFrom(s Scope, options ...PopOptions) Result[Job[T]] {
 	if _, direct := s.(Direct); direct && opts.Route == "" {
 		err = invalidf("PopFrom needs a route outside a Tx: use Pop to take a job from anywhere")
 	}
-	pop := &api.Pop{Queue: q.name, LeaseMs: millis(opts.Lease), Route: opts.Route}
+	pop := &api.Pop{Queue: q.name, LeaseMs: api.Millis(opts.Lease), Route: opts.Route}
 	return Result[Job[T]]{s.apply(&api.Effect{Kind: &api.Effect_Pop{Pop: pop}}, err)}
 }
 
@@ -123,7 +122,7 @@ func (l Lease) Ack(s Scope) error {
 
 // Extend makes the lease last at least d from now.
 func (l Lease) Extend(s Scope, d time.Duration) error {
-	return s.apply(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: string(l), LeaseMs: millis(d)}}}, nil).err
+	return s.apply(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: string(l), LeaseMs: api.Millis(d)}}}, nil).err
 }
 
 // Release gives the job back, to be ready after a delay that doubles with each attempt. cause, which
@@ -132,14 +131,13 @@ func (l Lease) Release(s Scope, cause error) error { return l.release(s, cause, 
 
 // ReleaseAfter is Release with a delay of the caller's choice.
 func (l Lease) ReleaseAfter(s Scope, cause error, delay time.Duration) error {
-	return l.release(s, cause, new(millis(delay)))
+	return l.release(s, cause, new(api.Millis(delay)))
 }
 
 func (l Lease) release(s Scope, cause error, delayMs *int64) error {
 	release := &api.Release{Lease: string(l), DelayMs: delayMs}
 	if cause != nil {
-		text := strings.ToValidUTF8(cause.Error(), "?")
-		release.Error = strings.ToValidUTF8(text[:min(len(text), api.MaxTextBytes)], "")
+		release.Error = api.CleanText(cause.Error())
 	}
 	return s.apply(&api.Effect{Kind: &api.Effect_Release{Release: release}}, nil).err
 }
@@ -161,7 +159,9 @@ type QueueInfo struct {
 // Describe adds up the counts of all partitions.
 func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 	info, err := c.driver.DescribeQueue(ctx, c.namespace, q.name)
-	return QueueInfo{info.GetReady(), info.GetWaiting(), info.GetLeased(), info.GetDead(), info.GetHeld()}, publicError(err)
+	return QueueInfo{
+		Ready: info.GetReady(), Waiting: info.GetWaiting(), Leased: info.GetLeased(), Dead: info.GetDead(), Held: info.GetHeld(),
+	}, publicError(err)
 }
 
 // DeadLetters yields the jobs that have used up their attempts. They have no lease. One whose payload is

@@ -106,7 +106,7 @@ type Retention struct {
 
 // Retain sets a stream's retention, in place of the cluster's default.
 func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep Retention) error {
-	retain := &api.Retain{Stream: st.prefix + stream, MaxAgeMs: millis(keep.MaxAge), MaxBytes: keep.MaxBytes}
+	retain := &api.Retain{Stream: st.prefix + stream, MaxAgeMs: api.Millis(keep.MaxAge), MaxBytes: keep.MaxBytes}
 	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Retain{Retain: retain}}, nil).err
 }
 

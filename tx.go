@@ -95,7 +95,8 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 		return fn(tx)
 	})
 	if e, ok := errors.AsType[*Error](err); ok && e.Is(ErrCrossRoute) && api.Route(idempotencyKey) == idempotencyKey {
-		err = publicError(api.Errorf(api.Code_CODE_CROSS_ROUTE, "the idempotency key %q needs the transaction's route in braces, as in {route}/%[1]s", idempotencyKey))
+		err = publicError(api.Errorf(api.Code_CODE_CROSS_ROUTE,
+			"the idempotency key %q needs the transaction's route in braces, as in {route}/%[1]s", idempotencyKey))
 	}
 	return applied && err == nil, err
 }
@@ -140,7 +141,8 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 // a Tx has no conditions but its reads.
 func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	tx.contended = conflict.Current.GetKey()
-	if c := tx.hints.client; tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
+	if tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
+		c := tx.hints.client
 		tx.retryRight.Release()
 		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, tx.contended)
 	}
@@ -152,17 +154,6 @@ func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 
 // Context is that of the transaction or step.
 func (tx *Tx) Context() context.Context { return tx.hints.ctx }
-
-// Outbox is the Scope for a workflow step's writes to other routes. They are decided with the step,
-// and arrive exactly once, but later. So they can have no condition, bound or result. One that
-// fails all the same goes to [Undelivered].
-func (tx *Tx) Outbox() Scope { return outbox{tx} }
-
-// Undelivered has a dead letter for each write from an outbox that failed when it arrived, such as
-// an add to a key that holds no number. List them with [Queue.DeadLetters]: LastError says what went
-// wrong, and the payload is the write as an encoded [api.Effect]. Nothing applies it later. Once it
-// is dealt with, redrive, pop and ack it.
-var Undelivered = NewQueue[[]byte](api.UndeliveredQueue)
 
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {
@@ -225,7 +216,8 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 // command would reach the key only through the relay, it only finds out whether the key is busy.
 func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
 	c := tx.hints.client
-	if key != tx.contended && (tx.contended != "" || len(tx.keys) > 0) || tx.needsVersions {
+	wantsTurn := key == tx.contended || tx.contended == "" && len(tx.keys) == 0
+	if !wantsTurn || tx.needsVersions {
 		return tx.hints.readKey(key, true)
 	}
 	if layout := c.driver.Layout(); tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
@@ -298,7 +290,9 @@ func (tx *Tx) expectKey(key string, version *uint64, value []byte) error {
 	if err != nil {
 		return err
 	}
-	if version != nil && kv.Version != *version || value != nil && (kv.Version == 0 || !bytes.Equal(kv.Value, value)) {
+	wrongVersion := version != nil && kv.Version != *version
+	wrongValue := value != nil && (kv.Version == 0 || !bytes.Equal(kv.Value, value))
+	if wrongVersion || wrongValue {
 		return publicError(api.Errorf(api.Code_CODE_CONFLICT, "the key %q is not as expected", key))
 	}
 	return nil
@@ -315,26 +309,4 @@ func (tx *Tx) expectEnd(stream string, want *uint64) error {
 	conflict := api.Errorf(api.Code_CODE_CONFLICT, "the stream %q ends at %d, not %d", stream, end, *want)
 	conflict.Offset = end
 	return publicError(conflict)
-}
-
-type outbox struct{ tx *Tx }
-
-func (o outbox) readKey(key string, _ bool) (*api.KeyValue, error) {
-	_, err := o.readEnd(key)
-	return nil, err
-}
-
-func (o outbox) readEnd(name string) (uint64, error) {
-	return 0, o.tx.fail(invalidf("%q cannot be read through an outbox: read it in a step of its own", name))
-}
-
-func (o outbox) apply(effect *api.Effect, err error) receipt {
-	if !o.tx.inStep {
-		err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
-	}
-	if err := o.tx.fail(err); err != nil {
-		return receipt{err: err}
-	}
-	o.tx.sent = append(o.tx.sent, effect)
-	return receipt{effect: -1}
 }

@@ -92,7 +92,7 @@ func (wf Workflow[In, Out]) Start(s Scope, id string, input In, options ...Start
 
 func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.Effect, error) {
 	data, err := encode(input)
-	start := &api.Start{RunId: id, Workflow: wf.name, Input: data, DelayMs: millis(opts.Delay), FairnessKey: opts.FairnessKey}
+	start := &api.Start{RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey}
 	return &api.Effect{Kind: &api.Effect_Start{Start: start}}, err
 }
 
@@ -140,40 +140,4 @@ func endUnseen(id string, err error) error {
 	unseen.Message = fmt.Sprintf("run %q was not seen to end, and may go on: %s", id, e.Message)
 	unseen.OutcomeUnknown = true
 	return &unseen
-}
-
-// Schedule starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5" or
-// "@hourly". It replaces any schedule of the same name.
-func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron string, input In) error {
-	if cron == "" {
-		return invalidf("the schedule %q has no cron expression: to remove it, use Unschedule", name)
-	}
-	data, err := encode(input)
-	schedule := &api.Schedule{Name: name, Cron: cron, Workflow: wf.name, Input: data}
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err).err
-}
-
-// Child is a run that another has started.
-type Child[Out any] struct {
-	name, id string
-	err      error
-}
-
-// StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
-// parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
-func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
-	start, err := wf.start(id, input, lastOf(options))
-	if err == nil {
-		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start).Failure)
-	}
-	return Child[Out]{name, id, err}, err
-}
-
-// Wait is a step that ends with the child's result or error. If the parent is canceled while it
-// waits here, so is the child.
-func (c Child[Out]) Wait(run *Run) (out Out, err error) {
-	if c.err != nil {
-		return out, c.err
-	}
-	return outcomeOf[Out](run, run.branch.Wait(c.name, &api.Wait{ChildRunId: c.id}))
 }

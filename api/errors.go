@@ -42,3 +42,9 @@ func CodeOf(reply []byte) Code {
 	}
 	return decoded.Error.Code
 }
+
+// CleanText makes a message fit to be stored: valid UTF-8, of at most MaxTextBytes.
+func CleanText(text string) string {
+	text = strings.ToValidUTF8(text, "?")
+	return strings.ToValidUTF8(text[:min(len(text), MaxTextBytes)], "")
+}

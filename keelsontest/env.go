@@ -72,7 +72,9 @@ func New(t testing.TB, options ...Options) *Env {
 		t.Fatalf("keelsontest: start a node: %v", err)
 	}
 	harness := &worker.Harness{Handling: env.handling, BeforeAwait: env.skipToEnd, CrashAtEveryStep: opts.CrashAtEveryStep}
-	if env.Client, err = keelson.Connect(worker.WithHarness(t.Context(), harness), keelson.Options{Addr: addr, Namespace: api.DefaultNamespace}); err != nil {
+	ctx := worker.WithHarness(t.Context(), harness)
+	env.Client, err = keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: api.DefaultNamespace})
+	if err != nil {
 		t.Fatalf("keelsontest: connect: %v", err)
 	}
 	t.Cleanup(func() {

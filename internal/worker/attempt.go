@@ -183,7 +183,7 @@ func (s *step) postponed(why string) *api.Command {
 	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 	cmd := s.command()
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
-	cmd.Step.Retry = &api.Retry{Error: storable(why), AfterMs: Millis(delay), Postponed: true}
+	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: Millis(delay), Postponed: true}
 	return cmd
 }
 

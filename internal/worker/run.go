@@ -6,7 +6,6 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -228,12 +227,7 @@ func (r *run) reviewLocked() {
 
 // NewFailure makes a failure whose message can be stored.
 func NewFailure(kind api.Failure_Kind, message string) *api.Failure {
-	return &api.Failure{Kind: kind, Message: storable(message)}
-}
-
-func storable(text string) string {
-	text = strings.ToValidUTF8(text, "?")
-	return strings.ToValidUTF8(text[:min(len(text), api.MaxTextBytes)], "")
+	return &api.Failure{Kind: kind, Message: api.CleanText(message)}
 }
 
 // refused is the failure of a step or run that Keelson would not accept. Its details are the refusal.

@@ -1,0 +1,30 @@
+package keelson
+
+import (
+	"keelson.dev/keelson/api"
+)
+
+// Child is a run that another has started.
+type Child[Out any] struct {
+	name, id string
+	err      error
+}
+
+// StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
+// parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
+func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
+	start, err := wf.start(id, input, lastOf(options))
+	if err == nil {
+		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start).Failure)
+	}
+	return Child[Out]{name, id, err}, err
+}
+
+// Wait is a step that ends with the child's result or error. If the parent is canceled while it
+// waits here, so is the child.
+func (c Child[Out]) Wait(run *Run) (out Out, err error) {
+	if c.err != nil {
+		return out, c.err
+	}
+	return outcomeOf[Out](run, run.branch.Wait(c.name, &api.Wait{ChildRunId: c.id}))
+}

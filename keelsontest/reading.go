@@ -1,0 +1,153 @@
+package keelsontest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson"
+)
+
+// reading is what the node says of all that decides whether the clock may skip, and how far.
+type reading struct {
+	runs      []keelson.RunInfo
+	schedules []keelson.ScheduleInfo
+	delayed   uint64
+	busy      bool
+	// paced says that work waits for a limit's rate, which counts real time.
+	paced bool
+}
+
+func (e *Env) read(ctx context.Context) (r reading, err error) {
+	e.mu.Lock()
+	queues := maps.Clone(e.queues)
+	e.mu.Unlock()
+	var held uint64
+	for _, queue := range queues {
+		if queue == "" {
+			continue
+		}
+		jobs, err := keelson.NewQueue[[]byte](queue).Describe(ctx, e.Client)
+		if err != nil {
+			return r, err
+		}
+		r.busy = r.busy || jobs.Ready > 0
+		r.delayed += jobs.Waiting
+		held += jobs.Held
+	}
+	for run, err := range e.Client.Runs(ctx) {
+		if err != nil {
+			return r, err
+		}
+		_, handled := queues[run.Workflow]
+		run.Served = handled // The node learns of the worker a moment later.
+		r.busy = r.busy || run.Status == keelson.RunRunning || run.Status == keelson.RunReady && handled
+		r.runs = append(r.runs, run)
+		if run.HeldBy != nil {
+			held++
+		}
+	}
+	stopped, err := e.stoppedByLimits(ctx, &r, queues)
+	if err != nil {
+		return r, err
+	}
+	r.busy = r.busy || held > stopped // The rest are about to go on.
+	for schedule, err := range e.Client.Schedules(ctx) {
+		if err != nil {
+			return r, err
+		}
+		r.schedules = append(r.schedules, schedule)
+	}
+	return r, nil
+}
+
+// stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
+// run's end a moment later, so one that counts more runs than there are has not.
+func (e *Env) stoppedByLimits(ctx context.Context, r *reading, queues map[string]string) (stopped uint64, err error) {
+	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
+		if err != nil {
+			return 0, err
+		}
+		var active uint64
+		for _, run := range r.runs {
+			under := run.Workflow == usage.Workflow || usage.Queue != "" && queues[run.Workflow] == usage.Queue
+			held := run.HeldBy != nil && *run.HeldBy == usage.LimitInfo
+			if under && !held && run.EndedAt.IsZero() && (usage.Key == "" || usage.Key == run.FairnessKey) {
+				active++
+			}
+		}
+		r.paced = r.paced || usage.AtRate
+		if usage.AtRate || usage.AtConcurrency && active >= usage.Active {
+			stopped += usage.Held
+		}
+	}
+	return stopped, nil
+}
+
+func (r reading) find(runID string) *keelson.RunInfo {
+	if i := slices.IndexFunc(r.runs, func(run keelson.RunInfo) bool { return run.ID == runID }); i >= 0 {
+		return &r.runs[i]
+	}
+	return nil
+}
+
+// whyNotEnded says why a run has not ended.
+func (r reading) whyNotEnded(runID string) string {
+	switch run := r.find(runID); {
+	case run == nil:
+		return "has not started"
+	case !run.Served:
+		return fmt.Sprintf("has no worker: call Handle for the workflow %q with env.Worker", run.Workflow)
+	case run.HeldBy != nil:
+		return "is held by a limit"
+	case len(run.OpenSteps) > 0 && run.OpenSteps[0].Signal != "":
+		return fmt.Sprintf("waits for the signal %q", run.OpenSteps[0].Signal)
+	case len(run.OpenSteps) > 0 && run.OpenSteps[0].ChildID != "":
+		return fmt.Sprintf("waits for its child %q", run.OpenSteps[0].ChildID)
+	default:
+		return "is " + string(run.Status)
+	}
+}
+
+// stuck tells of a run that only other code could move on.
+func (r reading) stuck() error {
+	for _, run := range r.runs {
+		if errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch) {
+			return fmt.Errorf("keelsontest: run %q is stuck: %w", run.ID, run.Err)
+		}
+		for _, step := range run.OpenSteps {
+			if step.Attempts >= maxAttempts {
+				return fmt.Errorf("keelsontest: step %q of run %q has failed %d times: %s", step.Name, run.ID, step.Attempts, step.LastError)
+			}
+		}
+	}
+	return nil
+}
+
+// nextTimer is zero if there is none. stride stands in for the time of a delayed job.
+func (r reading) nextTimer(stride time.Time) (next time.Time) {
+	if r.delayed > 0 {
+		next = stride
+	}
+	for _, run := range r.runs {
+		next = earliest(next, run.WakeAt)
+		for _, step := range run.OpenSteps {
+			next = earliest(next, step.WakeAt)
+		}
+	}
+	for _, schedule := range r.schedules {
+		next = earliest(next, schedule.NextAt)
+	}
+	return next
+}
+
+// earliest takes the zero time for never.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
