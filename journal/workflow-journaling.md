@@ -13,7 +13,7 @@ it is one lookup, and a run with 10,000 steps still rewrites no more than 2 KiB 
 
 Events are stored encoded as elements of `Activation.history`. A claim hands those bytes on without decoding them.
 Only the leader does even that: the reply that every replica stores has just the run ids and epochs, and
-`Machine.Complete` adds the rest.
+`Machine.CompleteReply` adds the rest.
 
 The rival is a row for each event, which is the same code with `tailBytes = 0`. `BenchmarkBooking` applies every
 command of the booking to stores on disk, with 50,000 runs asleep, and times only the machines. Three rounds, the

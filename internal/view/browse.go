@@ -16,7 +16,7 @@ func Browses(q *api.Query) bool {
 
 // Draft is a page that has run out of time.
 //
-// Each go at it is a whole query, which begins where the last one ended. So entries may be applied in
+// Each time slice is a whole query, which begins where the last one ended. So entries may be applied in
 // between, and the answer is what a client would have made of several short pages.
 type Draft struct {
 	reply *api.Reply

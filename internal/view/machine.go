@@ -1,12 +1,20 @@
 // Package view turns a partition's log into keys, streams, queues and workflows. It is a
 // deterministic function of the log: nothing here or below does I/O, reads a clock, starts a
 // goroutine or lets map order reach a result.
+//
+// This package only says which view handles what, and in which order. Begin with Machine.Apply.
+// commands.go leads from there to each effect, and background.go to the work that no client waits for.
+// queries.go and browse.go answer reads. polls.go and arrivals.go tell a leader what it needs to know
+// about requests that wait.
+//
+// The views are the subpackages, and package state is what they are written against. Users see kv,
+// stream, queue, workflow and limit. Under those, session applies each command once, relay carries
+// messages between partitions, and ready is the line in which work waits for a taker.
 package view
 
 import (
 	"cmp"
 	"fmt"
-	"runtime/debug"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -138,6 +146,7 @@ func (m *Machine) Leap(by uint64) {
 	m.tx.End()
 }
 
+// command applies one encoded command, and gives its encoded reply. That is nil for a poll that found no work.
 func (m *Machine) command(data []byte, poll bool) []byte {
 	tx := m.tx
 	tx.Enter("")
@@ -145,7 +154,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
 	}
-	if m.replyBytes >= replyBytesPerEntry || m.replyBytes >= replyBytesPerEntry/2 && slices.ContainsFunc(cmd.Effects, takesWork) {
+	if !m.hasRoomForReply(cmd) {
 		return noRoomForReply
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
@@ -154,10 +163,11 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
 	reply := m.sessions.Once(tx, cmd, func() []byte {
 		var reply *api.Reply
-		if err := guarded(tx, func() (err *api.Error) {
+		err := guarded(tx, func() (err *api.Error) {
 			reply, err = perform(tx, cmd)
 			return err
-		}); err != nil {
+		})
+		if err != nil {
 			return err.Encoded()
 		}
 		if poll && foundNoWork(reply) {
@@ -165,9 +175,13 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		}
 		return api.Encode(reply)
 	})
-	// A claim's reply is short until Complete has added what the claim took room for.
+	// A claim's reply is short until CompleteReply has added what the claim took room for.
 	m.replyBytes += max(len(reply), tx.Room.Bytes())
 	return reply
+}
+
+func (m *Machine) hasRoomForReply(cmd *api.Command) bool {
+	return m.replyBytes < replyBytesPerEntry/2 || m.replyBytes < replyBytesPerEntry && !slices.ContainsFunc(cmd.Effects, takesWork)
 }
 
 // decodeCommand decodes into borrowed memory, as far as the generated code allows.
@@ -194,87 +208,11 @@ func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
 	return cmd, err
 }
 
-func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
-
-func foundNoWork(reply *api.Reply) bool {
-	result := reply.Results[0]
-	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0
-}
-
-func (m *Machine) receive(data []byte) []byte {
-	tx, batch := m.tx, new(viewpb.RelayBatch)
-	if err := batch.UnmarshalVTUnsafe(data); err != nil {
-		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
-	}
-	err := relay.Receive(tx, batch, func(message *viewpb.RelayMessage) {
-		tx.Enter(message.Namespace)
-		deliver(tx, message)
-	})
-	return api.Encode(&api.Reply{Error: err})
-}
-
-// guarded makes fn all or nothing. A bug that panics would do so on every replica, and again at
-// every restart, so it costs only the one request, message or due row.
-func guarded(tx *state.Tx, fn func() *api.Error) *api.Error {
-	return tx.Atomically(func() (err *api.Error) {
-		defer recoverBug(&err)
-		return fn()
-	})
-}
-
-// OnBug hears of each panic in a view. It is set once, before any Machine runs.
-var OnBug = func(cause any, stack []byte) { panic(fmt.Sprintf("%v\n%s", cause, stack)) }
-
-func recoverBug(err **api.Error) {
-	switch cause := recover().(type) {
-	case nil:
-	case store.Failure:
-		panic(cause)
-	default:
-		OnBug(cause, debug.Stack())
-		// The reply is stored, so it must not hold anything that could differ between replicas.
-		*err = api.Errorf(api.Code_CODE_INTERNAL, "the request met a bug in Keelson: see the node's log")
-	}
-}
-
 func (m *Machine) owns(slot, end uint32) *api.Error {
 	if m.tx.Owns(slot) && m.tx.Owns(end-1) {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d", m.Config().Partition, slot, end-1)
-}
-
-// Query answers from the state as of the last entry. If the answer is only "nothing yet", it also
-// gives the topic to wait on, and may have changed the query so that the next try goes on from here.
-func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
-	m.tx.Enter(q.Namespace)
-	return m.query(q)
-}
-
-func (m *Machine) query(q *api.Query) (reply *api.Reply, wait state.Topic) {
-	err := m.owns(q.Slot, q.SlotEnd)
-	if err == nil {
-		err = guarded(m.tx, func() (err *api.Error) {
-			reply, wait, err = answer(m.tx, q)
-			return err
-		})
-	}
-	if err != nil {
-		return &api.Reply{Error: err}, 0
-	}
-	return reply, wait
-}
-
-// HasAnswer tells whether a poll would be answered without looking for work, as a retry is.
-func (m *Machine) HasAnswer(poll *api.Command) bool {
-	m.tx.Enter(poll.Namespace)
-	return !m.tx.Owns(poll.Slot) || session.HasAnswer(m.tx, poll)
-}
-
-// EstimateWork estimates how many jobs or runs a poll would find.
-func (m *Machine) EstimateWork(poll *api.Command) int {
-	m.tx.Enter(poll.Namespace)
-	return work(m.tx, poll)
 }
 
 // Unsent yields the outbox above a number, in order.

@@ -3,6 +3,7 @@ package queue
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // List lists the queues that have a job here.
@@ -28,4 +29,18 @@ func OldestPush(tx *state.Tx, queue string) int64 {
 	}
 	number := state.Parts(item.Subject)
 	return mustLoad(tx, number.Uint(), item.Slot).PushedAtMs
+}
+
+// Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.
+func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
+	var counts viewpb.QueueCounts
+	tx.Load(countsKey(tx, q.Queue), &counts)
+	info = &api.QueueInfo{
+		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
+		Held: uint64(counts.Held), Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),
+	}
+	if info.Ready == 0 {
+		wait = Topic(tx.Namespace, q.Queue)
+	}
+	return info, wait
 }

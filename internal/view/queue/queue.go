@@ -1,13 +1,13 @@
 // Package queue is the view of work queues: one partition's share of each queue's jobs.
 //
+// job.go has the states that a job goes through. queue.go pushes jobs and hands them out, lease.go has
+// what their holders can do, and dead.go deals with those that have used up their attempts.
+//
 // A lease is counted on the steady clock. It is judged whenever it is used, so it ends on time
 // however far behind the agenda is, and the job is handed out again only after that.
 package queue
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"iter"
 
 	"keelson.dev/keelson/api"
@@ -82,12 +82,6 @@ func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 	return result
 }
 
-// secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.
-func secret(origin []byte, token uint64) uint64 {
-	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), token), origin...))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
 // Taken is a job that has left its queue for good.
 type Taken struct {
 	Number uint64
@@ -123,17 +117,21 @@ func takeReady(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
 		return tx.Room.Fits(int(size.Uint()))
 	}
 	return func(yield func(*job) bool) {
-		for n, heldBack := n, 0; n > 0 && heldBack < state.StepRows; heldBack += n {
-			items := line(queue, route).TakeWhile(tx, n, fits)
-			n = 0
+		// Each round after the first makes up for the jobs that the last one has held back.
+		for wanted, heldBack := n, 0; wanted > 0 && heldBack < state.StepRows; heldBack += wanted {
+			items := line(queue, route).TakeWhile(tx, wanted, fits)
+			wanted = 0
 			for _, item := range items {
 				j := loadTaken(tx, item, route)
 				if !j.permitted(tx) {
-					n++
+					wanted++
 					j.enter(tx, stateHeld)
 					j.save(tx)
 					wake(tx, queue) // The poll may be parked again with jobs still ready.
-				} else if limit.Use(tx, j.Permits); !yield(j) {
+					continue
+				}
+				limit.Use(tx, j.Permits)
+				if !yield(j) {
 					return
 				}
 			}
@@ -158,7 +156,7 @@ func Offer(tx *state.Tx, grant *limit.Grant) bool {
 	return true
 }
 
-// loadTaken loads a job that next has taken from one line, and takes it from the other.
+// loadTaken loads a job that takeReady has taken from one line, and takes it from the other.
 func loadTaken(tx *state.Tx, item ready.Item, route string) *job {
 	number := state.Parts(item.Subject)
 	j := mustLoad(tx, number.Uint(), item.Slot)
@@ -169,110 +167,6 @@ func loadTaken(tx *state.Tx, item ready.Item, route string) *job {
 	}
 	j.leave(tx)
 	return j
-}
-
-// Judge says why a lease is not live, if it is not.
-func Judge(tx *state.Tx, c *api.LeaseCondition) *api.Error {
-	_, err := loadLeased(tx, c.Lease)
-	return err
-}
-
-// Ack removes a leased job for good.
-func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
-	j, err := loadLeased(tx, ack.Lease)
-	if err != nil {
-		return err
-	}
-	j.leave(tx)
-	limit.Return(tx, j.Permits)
-	j.finish(tx)
-	return nil
-}
-
-// Extend lengthens a lease. The job's time on the agenda stays, and Due moves it when it comes.
-func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
-	j, err := loadLeased(tx, extend.Lease)
-	if err != nil {
-		return err
-	}
-	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
-	j.save(tx)
-	return nil
-}
-
-// Release gives a leased job back.
-func Release(tx *state.Tx, release *api.Release) *api.Error {
-	j, err := loadLeased(tx, release.Lease)
-	if err != nil {
-		return err
-	}
-	const enoughDoublings = 20
-	delay := min(api.FirstJobBackOff<<min(j.Attempts-1, enoughDoublings), api.MaxJobBackOff).Milliseconds()
-	if release.DelayMs != nil {
-		delay = *release.DelayMs
-	}
-	j.LastError = release.Error
-	j.fail(tx, delay)
-	return nil
-}
-
-// Due ends a job's delay or lease.
-func Due(tx *state.Tx, key state.Key, at int64) int {
-	parts := key.Parts()
-	j, ok := load(tx, parts.Uint(), key.Slot())
-	if !ok || j.DueMs != at {
-		return 1
-	}
-	j.DueMs = 0 // It is already off the agenda.
-	switch {
-	case j.State == stateDelayed:
-		j.leave(tx)
-		j.advance(tx)
-		j.save(tx)
-	case tx.Steady < j.LeaseEndMs:
-		j.DueMs = tx.FromSteady(j.LeaseEndMs)
-		tx.Reschedule(state.Deadlines, key, 0, j.DueMs)
-		j.save(tx)
-	default:
-		j.fail(tx, 0)
-	}
-	return 1
-}
-
-func leaseEnd(tx *state.Tx, ms int64) int64 {
-	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
-}
-
-// loadLeased loads the job of a live lease.
-func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
-	shown, number, route, _ := api.ParseLease(lease)
-	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
-	var why string
-	switch {
-	case !ok || j.Route != route:
-		why = "the job has been acknowledged, or never existed"
-	case j.State != stateLeased || j.Secret != shown:
-		why = "it has ended, or was never given"
-	case tx.Steady >= j.LeaseEndMs:
-		why = "it has run out"
-	default:
-		return j, nil
-	}
-	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
-}
-
-// Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.
-func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
-	var counts viewpb.QueueCounts
-	tx.Load(countsKey(tx, q.Queue), &counts)
-	info = &api.QueueInfo{
-		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
-		Held: uint64(counts.Held), Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),
-	}
-	if info.Ready == 0 {
-		wait = Topic(tx.Namespace, q.Queue)
-	}
-	return info, wait
 }
 
 // Uncount takes a row that a split has given away out of the queue's counts, if it is in them.

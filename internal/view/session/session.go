@@ -29,7 +29,7 @@ const (
 	maxDeletes = 8 * state.StepRows
 )
 
-// Cache keeps the row of one session at hand, since a client's commands come in runs. The store is
+// Cache keeps the row of one session at hand, since a client's commands come several in a row. The store is
 // behind it until Close, which must come before anything else reads a session, and before the entry ends.
 type Cache struct {
 	key     state.Key // empty while closed
@@ -38,32 +38,32 @@ type Cache struct {
 }
 
 // Close writes the row at hand.
-func (l *Cache) Close(tx *state.Tx) {
-	if l.changed {
-		tx.Save(l.key, &l.session)
+func (c *Cache) Close(tx *state.Tx) {
+	if c.changed {
+		tx.Save(c.key, &c.session)
 	}
-	l.key, l.changed = l.key[:0], false
+	c.key, c.changed = c.key[:0], false
 }
 
-func (l *Cache) open(tx *state.Tx, key state.Key) *viewpb.Session {
-	if !bytes.Equal(key, l.key) {
-		l.Close(tx)
-		l.key = append(l.key, key...)
-		l.session = viewpb.Session{}
-		tx.Load(key, &l.session)
+func (c *Cache) open(tx *state.Tx, key state.Key) *viewpb.Session {
+	if !bytes.Equal(key, c.key) {
+		c.Close(tx)
+		c.key = append(c.key, key...)
+		c.session = viewpb.Session{}
+		tx.Load(key, &c.session)
 	}
-	return &l.session
+	return &c.session
 }
 
 // Once returns the command's first reply. If it has none yet, run makes it. If run returns nil, the
 // command has done nothing and leaves no record.
-func (l *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	id, key := cmd.Id, sessionKey(tx, cmd.Id)
-	session := l.open(tx, key)
+	session := c.open(tx, key)
 	if reply, ok := knownAnswer(tx, cmd, session); ok {
 		return reply
 	}
-	tx.Origin = binary.BigEndian.AppendUint64(append(tx.BareKey(0)[:0], id.Session...), id.Number)
+	tx.Origin = binary.BigEndian.AppendUint64(append(tx.Scratch(len(id.Session)+8), id.Session...), id.Number)
 	reply := oncePerKey(tx, cmd, run)
 	if reply == nil {
 		return nil
@@ -79,7 +79,7 @@ func (l *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		session.ScheduledMs = session.KeepUntilMs
 		tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
 	}
-	l.changed = true
+	c.changed = true
 	return reply
 }
 

@@ -33,8 +33,8 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 	}
 	if to != 0 {
 		tx.Insert(tx.agendaKey(agenda, to).Bytes(row...), nil)
-		floor := tx.agendaStart(agenda)
-		*floor = min(*floor, to)
+		start := tx.agendaStart(agenda)
+		*start = min(*start, to)
 	}
 }
 
@@ -58,15 +58,15 @@ func (tx *Tx) NextDue(agenda Table) int64 { return *tx.agendaStart(agenda) }
 
 // RunDue handles due rows, oldest first, until they have touched budget rows.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
-	floor := tx.agendaStart(agenda)
+	start := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
-	for budget > 0 && *floor <= tx.Now {
+	for budget > 0 && *start <= tx.Now {
 		due, next := tx.collectDue(agenda, budget)
-		*floor = next
+		*start = next
 		for _, key := range due {
-			at, row := dueTime(key), key[9:]
+			at, row := dueTime(key), dueRow(key)
 			if budget <= 0 {
-				*floor = min(*floor, at)
+				*start = min(*start, at)
 				return
 			}
 			tx.Enter(row.Namespace())
@@ -92,8 +92,15 @@ const (
 	idleLookAheadMs   = 3_600_000
 )
 
+func lookAheadMs(gapMs int64) int64 {
+	busy := max(min(gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs)
+	idle := min(gapMs*idleLookAheadGaps, idleLookAheadMs)
+	return max(busy, idle)
+}
+
+// collectDue copies up to limit of the agenda's keys that are due. No other is due before next.
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
-	horizon := tx.Now + max(min(tx.gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs, min(tx.gapMs*idleLookAheadGaps, idleLookAheadMs))
+	horizon := tx.Now + lookAheadMs(tx.gapMs)
 	if agenda == LeaseEnds { // It has few rows, and so need not cost an idle partition any looks.
 		horizon = math.MaxInt64
 	}
@@ -106,4 +113,6 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	return due, horizon
 }
 
+// An agenda's key is its table, a time, and the key of a row.
 func dueTime(key Key) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
+func dueRow(key Key) Key    { return key[1+8:] }

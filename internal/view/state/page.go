@@ -17,16 +17,16 @@ func (s Slots) Has(slot uint32) bool { return s.From <= slot && slot < s.End }
 // Page bounds one answer by its items, by its bytes, and by the rows that were passed over to find
 // them. It always has room for a first item.
 //
-// A query's page may be filled in several goes. To a view, the end of a go is like that of the page.
+// A query's page may be filled in several time slices. To a view, the end of one is like that of the page.
 type Page struct {
 	limit, items, bytes, skipped int
 	full                         bool
 
-	// late tells whether the present go has had its time. If whole is set, that counts only until it begins to read.
+	// late tells whether the present time slice is over. If unbroken is set, that counts only until it begins to read.
 	late             func() bool
 	unbroken, paused bool
 	considered       int
-	// scannedTo is how far earlier goes have come through deleted rows.
+	// scannedTo is how far earlier time slices have come through deleted rows.
 	scannedTo Key
 }
 
@@ -35,7 +35,7 @@ const (
 	maxSkipped = 8192
 	// itemBytes is more than what an item's numbers and framing add to its names and data.
 	itemBytes = 96
-	// minRowsPerSlice makes every go worth its seek.
+	// minRowsPerSlice makes every time slice worth its seek.
 	minRowsPerSlice = 8
 	// unseenRows is how many rows the store may sort or step over between two looks at the time.
 	unseenRows = 256
@@ -50,9 +50,9 @@ func (tx *Tx) Page(limit uint32) *Page {
 	return &tx.Room
 }
 
-// BeginSlice begins a go, which ends once it is late.
-func (p *Page) BeginSlice(late func() bool, whole bool) {
-	p.late, p.unbroken, p.paused, p.considered = late, whole, false, 0
+// BeginSlice begins a time slice, which ends once it is late.
+func (p *Page) BeginSlice(late func() bool, unbroken bool) {
+	p.late, p.unbroken, p.paused, p.considered = late, unbroken, false, 0
 }
 
 func (p *Page) pause() bool {
@@ -60,7 +60,7 @@ func (p *Page) pause() bool {
 	return p.paused
 }
 
-// Paused tells whether the go has ended before the page.
+// Paused tells whether the time slice has ended before the page.
 func (p *Page) Paused() bool { return p.paused }
 
 // Cut tells whether the answer ends before the rows that were asked for do.
@@ -79,14 +79,16 @@ func (p *Page) Fits(size int) bool {
 // Bytes is how much of the page is taken.
 func (p *Page) Bytes() int { return p.bytes }
 
-// Consider accounts for a row that a scan has come to. False means that the answer ends before it.
+// Consider accounts for a row that a scan has come to, and makes room for it if it is wanted. False
+// means that the answer ends before it.
 func (p *Page) Consider(wanted bool, size int) bool {
 	p.considered++
-	switch {
-	case p.considered > minRowsPerSlice && !p.unbroken && p.pause():
-	case wanted:
+	if p.considered > minRowsPerSlice && !p.unbroken && p.pause() {
+		return false
+	}
+	if wanted {
 		p.full = !p.Fits(size)
-	default:
+	} else {
 		p.skipped++
 		p.full = p.skipped > maxSkipped
 	}
@@ -123,13 +125,17 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 // It gives up sooner than sort many rows, or step over many deleted ones.
 func (tx *Tx) ScanFew(table Table, limit int, visit func(key Key, value []byte)) (all bool) {
 	from := tx.Key(table)
-	return tx.store.SortSome(from, unseenRows) && tx.store.ScanSome(from, from.End(), unseenRows, func(key, value []byte) bool {
+	if !tx.store.SortSome(from, unseenRows) {
+		return false
+	}
+	gaveUpAt := tx.store.ScanSome(from, from.End(), unseenRows, func(key, value []byte) bool {
 		limit--
 		if limit >= 0 {
 			visit(key, value)
 		}
 		return limit >= 0
-	}) == nil && limit >= 0
+	})
+	return gaveUpAt == nil && limit >= 0
 }
 
 // Named bounds the keys that go on from k with a name which begins with prefix, and is above after.

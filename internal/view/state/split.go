@@ -102,8 +102,8 @@ func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 			next = bytes.Clone(key)
 			break
 		}
-		rows = rows + 1
-		size = size + len(value)
+		rows++
+		size += len(value)
 		if tx.foreign(key) {
 			doomed = append(doomed, bytes.Clone(key))
 		}

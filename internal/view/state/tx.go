@@ -1,6 +1,11 @@
 // Package state is what every view is written against: rows, log time, an agenda of what is due,
 // and topics to wake waiting requests. Views keep nothing else, so all that they know is in the
 // store, and none of them has a clock, a socket or a goroutine.
+//
+// A view is given a Tx. It names its rows with a Key, reads and writes them with Load and Save, and
+// asks for later attention with Reschedule (agenda.go). page.go bounds the answers to queries,
+// census.go counts rows for operators, split.go hides and sweeps out what a split has given away, and
+// borrow.go lends memory for the length of one command.
 package state
 
 import (
@@ -10,50 +15,6 @@ import (
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
-
-// Time is an entry's stamp. Its clocks are in milliseconds.
-type Time struct {
-	// Now is log time: Unix time that never goes back, but may jump ahead.
-	Now int64
-	// Steady never advances faster than real time. Leases are counted on it, since their holders
-	// count on clocks of their own.
-	Steady int64
-	// Lag is how far Now may trail the true time, and so may yet jump with no time passing.
-	Lag int64
-	// Ceiling is no earlier than the true time. It lies beyond Lag while clocks disagree and no
-	// majority can tell which is wrong.
-	Ceiling int64
-	// Format says by which rules the entry is applied. Whatever a later format changes must look at it.
-	Format uint32
-}
-
-// After is the first log time by which a delay has surely passed. The stamp was rounded down.
-func (t Time) After(ms int64) int64 { return t.Now + t.Lag + ms + 1 }
-
-// Delay is After for a delay that must not end early even if Lag falls short. The doubt is nil
-// unless the clocks disagree. When the time comes, Proven says whether the delay is really over.
-func (t Time) Delay(ms int64) (at int64, doubt *viewpb.Doubt) {
-	if t.Ceiling > t.Now+t.Lag {
-		doubt = &viewpb.Doubt{SteadyMs: t.LeaseEnd(ms), LogMs: t.Ceiling + ms + 1}
-	}
-	return t.After(ms), doubt
-}
-
-// Proven is the log time at which a doubt ends, or 0 for none. It moves if log time jumps, but once
-// it has come it stays so.
-func (t Time) Proven(doubt *viewpb.Doubt) int64 {
-	if doubt == nil {
-		return 0
-	}
-	return min(doubt.LogMs, t.FromSteady(doubt.SteadyMs))
-}
-
-// LeaseEnd is the first steady time by which a lease that begins now has surely run out.
-func (t Time) LeaseEnd(ms int64) int64 { return t.Steady + ms + 1 }
-
-// FromSteady is the log time at which a steady time will come, unless log time jumps. So whoever
-// puts a lease on the agenda must look at the steady clock again when it is called.
-func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady }
 
 // Tx is a partition's state while one command, query or due item is handled.
 type Tx struct {
@@ -230,6 +191,17 @@ func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 			}
 		}
 	}
+}
+
+// Keys lists the keys of [from, to), up to limit, for a caller that goes on to write. They are valid until the next Enter.
+func (tx *Tx) Keys(from, to Key, limit int) (keys []Key) {
+	for key := range tx.Scan(from, to) {
+		keys = append(keys, tx.Copy(key))
+		if len(keys) == limit {
+			break
+		}
+	}
+	return keys
 }
 
 // Row is a generated message.

@@ -155,7 +155,7 @@ func (g *group) checkLimits(name string) *api.Error {
 	const framing = 32
 	size, longest := 0, 0
 	for _, m := range g.Members {
-		size = size + len(m.Name) + framing
+		size += len(m.Name) + framing
 		longest = max(longest, len(m.Name))
 	}
 	for _, s := range g.Streams {

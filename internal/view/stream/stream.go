@@ -78,8 +78,8 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	for _, data := range a.Records {
 		record.TimeMs, record.BytesBefore, record.Data = tx.Now, s.TotalBytes, data
 		tx.Create(s.recordKey(tx, s.End), record)
-		s.End = s.End + 1
-		s.TotalBytes = s.TotalBytes + uint64(len(data))
+		s.End++
+		s.TotalBytes += uint64(len(data))
 	}
 	s.save(tx)
 	tx.Wake(s.topic(tx))

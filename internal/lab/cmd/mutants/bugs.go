@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"relay-applies-twice", []edit{
 		{"internal/view/relay/relay.go", "message.Number > applied {\n\t\t\t\tapplied = message.Number", "true {\napplied = max(applied, message.Number)"},
 		// A node survives the view's own alarm at a second outcome, so the record alone has to tell.
-		{"internal/view/machine.go", `{ panic(fmt.Sprintf("%v\n%s", cause, stack)) }`, "{}"},
+		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
 	}},
 	{"old-disk-votes", []edit{
 		// It takes part at once, and still answers nothing before it has caught up.
@@ -68,7 +68,7 @@ var bugs = []bug{
 		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
 	}},
 	{"job-lease-ends-early", []edit{
-		{"internal/view/queue/queue.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
+		{"internal/view/queue/lease.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
 	}},
 	{"timer-fires-early", []edit{
 		{"internal/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
@@ -83,7 +83,7 @@ var bugs = []bug{
 		{"internal/view/workflow/visit.go", "tx.Delete(key)\n\t\trefusal :=", "refusal :="},
 		{"internal/view/workflow/visit.go", " || visit.UntilMs <= tx.Now", ""},
 		{"internal/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
-		{"internal/view/machine.go", `{ panic(fmt.Sprintf("%v\n%s", cause, stack)) }`, "{}"},
+		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
 	}},
 	{"claim-during-remote-step", []edit{
 		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},

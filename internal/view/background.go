@@ -1,0 +1,115 @@
+package view
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/kv"
+	"keelson.dev/keelson/internal/view/limit"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/relay"
+	"keelson.dev/keelson/internal/view/session"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/stream"
+	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view/workflow"
+)
+
+// This file has what an entry does besides its commands: relayed messages, new settings, rows that
+// have come due, and the sweep after a split.
+
+// receive applies a relay batch, and gives its encoded reply.
+func (m *Machine) receive(data []byte) []byte {
+	tx, batch := m.tx, new(viewpb.RelayBatch)
+	if err := batch.UnmarshalVTUnsafe(data); err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
+	}
+	err := relay.Receive(tx, batch, func(message *viewpb.RelayMessage) {
+		tx.Enter(message.Namespace)
+		deliver(tx, message)
+	})
+	return api.Encode(&api.Reply{Error: err})
+}
+
+// deliver drops a message that meets a bug, or its channel would be stuck for good.
+func deliver(tx *state.Tx, message *viewpb.RelayMessage) {
+	_ = guarded(tx, func() *api.Error {
+		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
+			limit.Deliver(tx, message.Body, offer)
+		} else {
+			workflow.Deliver(tx, message.Body, executeGuarded)
+		}
+		return nil
+	})
+}
+
+func offer(tx *state.Tx, grant *limit.Grant) bool {
+	if grant.Asker.RunId != "" {
+		return workflow.Offer(tx, grant)
+	}
+	return queue.Offer(tx, grant)
+}
+
+// executeGuarded turns a bug in a remote step's effects into a refusal, which its home will hear of.
+func executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
+	err = guarded(tx, func() (err *api.Error) {
+		results, err = execute(tx, conditions, effects)
+		return err
+	})
+	return results, err
+}
+
+func configure(tx *state.Tx, config *viewpb.Config) {
+	retention := tx.Settings().GetStreamRetentionMs()
+	recovered := tx.Config().Recovered
+	tx.Enter("")
+	tx.Configure(config)
+	if tx.Settings().GetStreamRetentionMs() != retention {
+		stream.DefaultChanged(tx, retention)
+	}
+	if tx.Config().Recovered != recovered {
+		workflow.OpenInquest(tx)
+		limit.AskAgain(tx)
+	}
+}
+
+// handleDue leaves a row that meets a bug off the agenda, so that it holds up no other.
+func handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
+	_ = guarded(tx, func() *api.Error {
+		rows = due(tx, row, at)
+		return nil
+	})
+	return rows
+}
+
+func due(tx *state.Tx, row state.Key, at int64) int {
+	switch row.Table() {
+	case state.Sessions:
+		return session.Expire(tx, row, at)
+	case state.IdempotencyKeys:
+		return session.ExpireKey(tx, row, at)
+	case kv.Values:
+		return kv.Expire(tx, row, at)
+	case kv.ChangeLogs:
+		return kv.Trim(tx, row, at)
+	case stream.Heads:
+		return stream.Trim(tx, row, at)
+	case stream.Defaults:
+		return stream.Sweep(tx, at)
+	case queue.Jobs:
+		return queue.Due(tx, row, at)
+	case limit.Gates, limit.Reviews, limit.Reminders:
+		return limit.Due(tx, row, at)
+	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Inquests:
+		return workflow.Due(tx, row, at, executeGuarded)
+	}
+	return 1
+}
+
+// uncount is for a row that a split has given away.
+func uncount(tx *state.Tx, row state.Key) {
+	_ = guarded(tx, func() *api.Error {
+		queue.Uncount(tx, row)
+		workflow.Uncount(tx, row)
+		limit.Uncount(tx, row)
+		return nil
+	})
+}

@@ -1,0 +1,87 @@
+package view
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/session"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/workflow"
+)
+
+// A poll is a pop or a claim that may wait for work. The leader keeps it out of the log until it would
+// find some, and asks here when that is.
+
+// PollTopic gives the topic that a poll waits on, and how many jobs or runs it would take.
+func PollTopic(poll *api.Command) (topic state.Topic, room int) {
+	if pop := poll.Effects[0].GetPop(); pop != nil {
+		return queue.Topic(poll.Namespace, pop.Queue), int(max(pop.Limit, 1))
+	}
+	return state.WorkTopic(poll.Namespace), int(max(poll.Effects[0].GetClaim().GetLimit(), 1))
+}
+
+// AppendFedTopics appends the topics for which a command will probably make work, so that a waiting poll can
+// go into the same entry.
+func AppendFedTopics(topics []state.Topic, cmd *api.Command) []state.Topic {
+	for _, effect := range cmd.Effects {
+		switch kind := effect.Kind.(type) {
+		case *api.Effect_Push:
+			topics = append(topics, queue.Topic(cmd.Namespace, kind.Push.Queue), state.WorkTopic(cmd.Namespace))
+		case *api.Effect_Start, *api.Effect_Signal:
+			topics = append(topics, state.WorkTopic(cmd.Namespace))
+		}
+	}
+	return topics
+}
+
+// CountsCrew tells whether a command needs to know which leases have a claim waiting on its namespace's WorkTopic.
+func CountsCrew(cmd *api.Command) bool {
+	if len(cmd.Effects) != 1 {
+		return false
+	}
+	renew := cmd.Effects[0].GetRenew()
+	return renew != nil && (renew.Lease == 0 || renew.Spare)
+}
+
+// HasAnswer tells whether a poll would be answered without looking for work, as a retry is.
+func (m *Machine) HasAnswer(poll *api.Command) bool {
+	m.tx.Enter(poll.Namespace)
+	return !m.tx.Owns(poll.Slot) || session.HasAnswer(m.tx, poll)
+}
+
+// EstimateWork estimates how many jobs or runs a poll would find.
+func (m *Machine) EstimateWork(poll *api.Command) int {
+	m.tx.Enter(poll.Namespace)
+	if pop := poll.Effects[0].GetPop(); pop != nil {
+		return queue.Ready(m.tx, pop.Queue, pop.Route)
+	}
+	return workflow.Work(m.tx, poll.Effects[0].GetClaim())
+}
+
+func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
+
+func foundNoWork(reply *api.Reply) bool {
+	result := reply.Results[0]
+	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0
+}
+
+// CompleteReply adds to a command's reply what was left out of the stored one because the leader can
+// read it when it answers: the histories of claimed runs.
+func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
+	var decoded api.Reply
+	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil {
+		return reply
+	}
+	if decoded.UnmarshalVTUnsafe(reply) != nil || len(decoded.Results) == 0 {
+		return reply
+	}
+	claimed := decoded.Results[0].GetClaim()
+	if claimed == nil { // The client has used the number of another request.
+		return reply
+	}
+	m.tx.Enter(cmd.Namespace)
+	if err := guarded(m.tx, func() *api.Error { return workflow.Complete(m.tx, claimed) }); err != nil {
+		err.OutcomeUnknown = true
+		return err.Encoded()
+	}
+	return api.Encode(&decoded)
+}

@@ -1,0 +1,107 @@
+package queue
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// Judge says why a lease is not live, if it is not.
+func Judge(tx *state.Tx, c *api.LeaseCondition) *api.Error {
+	_, err := loadLeased(tx, c.Lease)
+	return err
+}
+
+// Ack removes a leased job for good.
+func Ack(tx *state.Tx, ack *api.Ack) *api.Error {
+	j, err := loadLeased(tx, ack.Lease)
+	if err != nil {
+		return err
+	}
+	j.leave(tx)
+	limit.Return(tx, j.Permits)
+	j.finish(tx)
+	return nil
+}
+
+// Extend lengthens a lease. The job's time on the agenda stays, and Due moves it when it comes.
+func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
+	j, err := loadLeased(tx, extend.Lease)
+	if err != nil {
+		return err
+	}
+	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
+	j.save(tx)
+	return nil
+}
+
+// Release gives a leased job back.
+func Release(tx *state.Tx, release *api.Release) *api.Error {
+	j, err := loadLeased(tx, release.Lease)
+	if err != nil {
+		return err
+	}
+	const enoughDoublings = 20
+	delay := min(api.FirstJobBackOff<<min(j.Attempts-1, enoughDoublings), api.MaxJobBackOff).Milliseconds()
+	if release.DelayMs != nil {
+		delay = *release.DelayMs
+	}
+	j.LastError = release.Error
+	j.fail(tx, delay)
+	return nil
+}
+
+// Due ends a job's delay or lease.
+func Due(tx *state.Tx, key state.Key, at int64) int {
+	parts := key.Parts()
+	j, ok := load(tx, parts.Uint(), key.Slot())
+	if !ok || j.DueMs != at {
+		return 1
+	}
+	j.DueMs = 0 // It is already off the agenda.
+	switch {
+	case j.State == stateDelayed:
+		j.leave(tx)
+		j.advance(tx)
+		j.save(tx)
+	case tx.Steady < j.LeaseEndMs:
+		j.DueMs = tx.FromSteady(j.LeaseEndMs)
+		tx.Reschedule(state.Deadlines, key, 0, j.DueMs)
+		j.save(tx)
+	default:
+		j.fail(tx, 0)
+	}
+	return 1
+}
+
+func leaseEnd(tx *state.Tx, ms int64) int64 {
+	return tx.LeaseEnd(cmp.Or(ms, api.DefaultJobLease.Milliseconds()))
+}
+
+// loadLeased loads the job of a live lease.
+func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
+	shown, number, route, _ := api.ParseLease(lease)
+	j, ok := load(tx, number, api.RouteSlot(tx.Namespace, route))
+	var why string
+	switch {
+	case !ok || j.Route != route:
+		why = "the job has been acknowledged, or never existed"
+	case j.State != stateLeased || j.Secret != shown:
+		why = "it has ended, or was never given"
+	case tx.Steady >= j.LeaseEndMs:
+		why = "it has run out"
+	default:
+		return j, nil
+	}
+	return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "the lease %q is not live: %s", lease, why)
+}
+
+// secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.
+func secret(origin []byte, token uint64) uint64 {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), token), origin...))
+	return binary.BigEndian.Uint64(sum[:])
+}
