@@ -52,7 +52,8 @@ func (b *Branch) catchUpAndFinish(finish *api.Finish) (finished bool) {
 	}
 	call.cmd.Step.Finish = finish
 	outcome := call.do(call.cmd)
-	if call.cmd.Step.Finish = nil; outcome.Refusal != nil {
+	call.cmd.Step.Finish = nil
+	if outcome.Refusal != nil {
 		call.record() // Sent apart, they show which of the two was refused.
 		return false
 	}

@@ -86,7 +86,8 @@ func (s *step) awaitRerun(conflict *api.Error, lost func(context.Context, *api.E
 	ctx, cancel := context.WithTimeout(s.run.ctx, rerunPatience)
 	defer cancel()
 	lost(ctx, conflict)
-	if s.run.leaveIfStopped(); ctx.Err() != nil {
+	s.run.leaveIfStopped()
+	if ctx.Err() != nil {
 		return "too many others wait to try again after a conflict: " + conflict.Message
 	}
 	return ""
@@ -168,7 +169,10 @@ func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
 	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
 	case attempt.Failure == nil:
-		cmd.Step.Result, cmd.Conditions, cmd.Effects, cmd.Step.Sent = attempt.Result, attempt.Conditions, attempt.Effects, attempt.Sent
+		cmd.Step.Result = attempt.Result
+		cmd.Conditions = attempt.Conditions
+		cmd.Effects = attempt.Effects
+		cmd.Step.Sent = attempt.Sent
 	case attempt.Permanent || last:
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:

@@ -44,7 +44,8 @@ func TestDelayDoublesUpToItsBoundAndIsSpread(t *testing.T) {
 		delays := map[time.Duration]bool{}
 		for range 100 {
 			delay := policy.delay(failures)
-			if delays[delay] = true; delay < most/2 || delay > most {
+			delays[delay] = true
+			if delay < most/2 || delay > most {
 				t.Fatalf("after %d failures the delay is %v, want %v to %v", failures, delay, most/2, most)
 			}
 		}

@@ -153,7 +153,9 @@ func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *ap
 }
 
 func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
-	r, joined, running := b.run, b.joined || b.track.next() != nil, n
+	r := b.run
+	joined := b.joined || b.track.next() != nil
+	running := n
 	r.mu.Lock()
 	r.live += max(n-1, 0)
 	r.mu.Unlock()
@@ -170,7 +172,8 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 				r.mu.Lock()
 				defer r.mu.Unlock()
 				// The last arm passes its life back to the branch that forked.
-				if running--; running > 0 {
+				running--
+				if running > 0 {
 					r.live--
 					r.reviewLocked()
 				}

@@ -77,7 +77,8 @@ func (s site) startVictim(point, signal string) victim {
 // until gives the points that the victim passes, up to and including one.
 func (v victim) until(t *testing.T, point string) (passed []string) {
 	for v.output.Scan() {
-		if passed = append(passed, v.output.Text()); v.output.Text() == point {
+		passed = append(passed, v.output.Text())
+		if v.output.Text() == point {
 			return passed
 		}
 	}

@@ -76,7 +76,8 @@ func (c *callSlots) give(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.free++
-	if c.used[name]--; c.used[name] == 0 {
+	c.used[name]--
+	if c.used[name] == 0 {
 		delete(c.used, name)
 	}
 }
@@ -91,7 +92,8 @@ type runCount struct {
 func (c *runCount) add(n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.n += n; c.n == 0 && c.emptied != nil {
+	c.n += n
+	if c.n == 0 && c.emptied != nil {
 		close(c.emptied)
 		c.emptied = nil
 	}

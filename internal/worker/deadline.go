@@ -27,7 +27,8 @@ func (c *lazyDeadline) context() context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.made == nil {
-		if c.made, c.cancel = context.WithDeadline(c.parent, c.deadline); c.ended {
+		c.made, c.cancel = context.WithDeadline(c.parent, c.deadline)
+		if c.ended {
 			c.cancel()
 		}
 	}
@@ -37,7 +38,8 @@ func (c *lazyDeadline) context() context.Context {
 func (c *lazyDeadline) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ended = true; c.made != nil {
+	c.ended = true
+	if c.made != nil {
 		c.cancel()
 	}
 }

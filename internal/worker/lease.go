@@ -71,7 +71,9 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 	if err != nil {
 		return nil, false, err
 	}
-	l.id, l.slot, l.slotEnd = result.GetLease(), result.GetSlot(), result.GetSlotEnd()
+	l.id = result.GetLease()
+	l.slot = result.GetSlot()
+	l.slotEnd = result.GetSlotEnd()
 	l.early = l.slot != slot
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
@@ -130,7 +132,8 @@ func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait ti
 func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
 	for slot := l.slot; ; {
 		result, err := l.do(ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
-		if slot = result.GetRenew().GetSlotEnd(); err != nil || slot >= l.slotEnd || renew.Spare && result.GetRenew().GetLease() == 0 {
+		slot = result.GetRenew().GetSlotEnd()
+		if err != nil || slot >= l.slotEnd || renew.Spare && result.GetRenew().GetLease() == 0 {
 			return result.GetRenew(), err
 		}
 		l.noteSplit.Do(func() { close(l.split) })
@@ -158,12 +161,15 @@ const leaseSlack = 50 * time.Millisecond
 func (l *lease) keepRenewing(canSpare func() bool) error {
 	for idle := dozeAfter; ; { // It counts renewals, and a lease is opened dozing.
 		l.awaitRenewal(idle >= dozeAfter && !l.early)
-		claimed, empty := l.claimed.Swap(0), isClosed(l.runs.none())
-		if idle++; claimed > 0 || !empty || l.early {
+		claimed := l.claimed.Swap(0)
+		empty := isClosed(l.runs.none())
+		idle++
+		if claimed > 0 || !empty || l.early {
 			idle = 0
 		}
 		renew := &api.Renew{Lease: l.id, Spare: claimed < busyRuns && empty && !isClosed(l.split) && canSpare()}
-		if l.offered.Store(renew.Spare); idle >= dozeAfter {
+		l.offered.Store(renew.Spare)
+		if idle >= dozeAfter {
 			renew.DozeMs = Millis(dozeTime)
 		}
 		if _, err := l.renew(l.ctx, renew); err != nil {
@@ -237,7 +243,8 @@ func (l *lease) keepClaiming() {
 		activations := result.GetClaim().GetRuns()
 		l.credit.add(limit - len(activations))
 		l.runs.add(len(activations))
-		if l.claimed.Add(int64(len(activations))); len(activations) > 0 {
+		l.claimed.Add(int64(len(activations)))
+		if len(activations) > 0 {
 			nudge(l.roused)
 		}
 		for _, activation := range activations {
@@ -278,7 +285,8 @@ func (l *lease) release(r *run) {
 		r.traceOutcome("halt", failure)
 	}
 	_, err := l.do(l.ctx, l.slot, r.parting, 0)
-	finish, refusal := r.parting.GetFinish(), driver.Refusal(err)
+	finish := r.parting.GetFinish()
+	refusal := driver.Refusal(err)
 	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {
 		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
 		_, err = l.do(l.ctx, l.slot, r.parting, 0)

@@ -78,7 +78,8 @@ func (s site) brawl(ctx context.Context, id string) error {
 	}
 	for p := range meleeSites {
 		entry, err := counts.Lookup(c.With(ctx), "{"+s.name("site", p)+"}"+id)
-		if applied += entry.Value; err != nil {
+		applied += entry.Value
+		if err != nil {
 			return err
 		}
 	}

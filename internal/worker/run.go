@@ -154,7 +154,8 @@ func (r *run) failure() *api.Failure {
 func (r *run) matched() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.history.unmatched--; r.history.unmatched == 0 && r.replayed != nil {
+	r.history.unmatched--
+	if r.history.unmatched == 0 && r.replayed != nil {
 		close(r.replayed)
 	}
 }

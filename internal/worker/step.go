@@ -90,7 +90,11 @@ func (s *step) command() *api.Command {
 	})
 	cmd, step := &both.cmd, &both.step
 	cmd.Namespace, cmd.Step, cmd.Trace = s.run.worker.Namespace, step, s.run.Trace
-	step.Hold, step.Place, step.Name, step.Kind, step.Compensating = s.run.Hold, &s.place, s.name, s.kind, s.compensating
+	step.Hold = s.run.Hold
+	step.Place = &s.place
+	step.Name = s.name
+	step.Kind = s.kind
+	step.Compensating = s.compensating
 	return cmd
 }
 
@@ -102,7 +106,8 @@ func (s *step) record(cmd *api.Command) *api.Event {
 // settle gives the event of an outcome, which for a refusal it has to record first.
 func (s *step) settle(outcome *api.StepOutcome) *api.Event {
 	if refusal := outcome.Refusal; refusal != nil {
-		if outcome = s.send(s.failed(refused(refusal))); outcome.Refusal != nil {
+		outcome = s.send(s.failed(refused(refusal)))
+		if outcome.Refusal != nil {
 			s.abandon(outcome.Refusal)
 		}
 	}

@@ -108,7 +108,8 @@ func (t *tour) move(ctx context.Context, all []*api.Partition) {
 			rand.Shuffle(len(all), func(i, j int) { t.ahead[i], t.ahead[j] = t.ahead[j], t.ahead[i] })
 		}
 		next := t.ahead[0]
-		if t.ahead = t.ahead[1:]; t.join(ctx, next, false) {
+		t.ahead = t.ahead[1:]
+		if t.join(ctx, next, false) {
 			return
 		}
 	}
@@ -159,7 +160,8 @@ func (t *tour) serve(ctx context.Context, p *api.Partition, spare bool) error {
 		if ctx.Err() != nil || errors.Is(err, errSpare) {
 			return nil
 		}
-		if spare = false; errors.Is(err, errSplit) {
+		spare = false
+		if errors.Is(err, errSplit) {
 			continue
 		}
 		code := driver.Refusal(err).GetCode()

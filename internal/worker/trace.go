@@ -76,7 +76,8 @@ func (s *step) beginAttempt() (ctx context.Context) {
 	if s.run.worker.Tracer == nil {
 		return s.run.ctx
 	}
-	if ctx, s.span = s.startSpan(); s.span.IsRecording() {
+	ctx, s.span = s.startSpan()
+	if s.span.IsRecording() {
 		s.span.SetAttributes(attribute.Int("keelson.attempt", int(s.failures)+1))
 	}
 	return ctx

@@ -130,7 +130,8 @@ func errand(ship func()) func(*keelson.Run, string) (string, error) {
 		_, charged := keelson.Call(run, "charge", func(ctx context.Context, _ string) (string, error) {
 			_, span := trace.SpanFromContext(ctx).TracerProvider().Tracer("gateway").Start(ctx, "POST")
 			defer span.End()
-			if charges++; charges == 1 {
+			charges++
+			if charges == 1 {
 				return "", errors.New("declined")
 			}
 			return "", nil
@@ -181,7 +182,8 @@ func TestATraceFollowsARunPastItsWorkersDeath(t *testing.T) {
 	})
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		var ended span
-		if check(t, json.Unmarshal(lines.Bytes(), &ended)); ended.Name == "" {
+		check(t, json.Unmarshal(lines.Bytes(), &ended))
+		if ended.Name == "" {
 			break
 		}
 		s.add(ended)

@@ -43,7 +43,8 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 	}
 	s.turn.Pass()
 	outcome := s.await(s.run.News, remotePatience)
-	if s.site = ""; outcome.Event == nil {
+	s.site = ""
+	if outcome.Event == nil {
 		return nil
 	}
 	return outcome

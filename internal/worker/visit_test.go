@@ -37,7 +37,8 @@ func TestLargeAndSmallStepsInEveryPartitionApplyOnceAndInOrder(t *testing.T) {
 	s.await(id)
 	for p := range 3 {
 		end, err := notes.End(s.client.With(t.Context()), "{"+s.name("site", p)+"}")
-		if check(t, err); end != steps/3-1 {
+		check(t, err)
+		if end != steps/3-1 {
 			t.Errorf("the stream in partition %d has %d records", p, end)
 		}
 	}

@@ -87,7 +87,8 @@ func (s site) until(id string, wanted func(keelson.RunInfo) bool) keelson.RunInf
 	s.t.Helper()
 	for {
 		info, err := s.client.DescribeRun(s.t.Context(), id)
-		if check(s.t, err); wanted(info) {
+		check(s.t, err)
+		if wanted(info) {
 			return info
 		}
 		time.Sleep(time.Millisecond)
@@ -403,7 +404,8 @@ func TestARunThatRousesADozingLeaseStaysWithItsWorker(t *testing.T) {
 		for id, delay := range map[string]time.Duration{"late": 4 * time.Second, "clock": 6 * time.Second} {
 			check(t, flow.Start(s.client.With(t.Context()), s.name(id, 1), id, keelson.StartOptions{Delay: delay}).Err())
 		}
-		if s.await(s.name("late", 1)); activations.Load() == 1 {
+		s.await(s.name("late", 1))
+		if activations.Load() == 1 {
 			return
 		}
 	}

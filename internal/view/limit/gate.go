@@ -39,8 +39,10 @@ func gateSlot(tx *state.Tx, scope *api.LimitScope) uint32 {
 // loadGate gives an empty gate if there is no row.
 func loadGate(tx *state.Tx, scope *api.LimitScope) *gate {
 	g := state.Borrow[gate](tx)
-	g.tx, g.key = tx, scopeKey(tx, Gates, scope).In(gateSlot(tx, scope))
-	if g.stored = tx.Load(g.key, &g.Gate); !g.stored {
+	g.tx = tx
+	g.key = scopeKey(tx, Gates, scope).In(gateSlot(tx, scope))
+	g.stored = tx.Load(g.key, &g.Gate)
+	if !g.stored {
 		g.Scope = scope
 	}
 	g.catchUp()
@@ -51,7 +53,8 @@ func loadGate(tx *state.Tx, scope *api.LimitScope) *gate {
 func gateAt(tx *state.Tx, key state.Key) *gate {
 	g := state.Borrow[gate](tx)
 	g.tx, g.key = tx, key
-	if g.stored = tx.Load(key, &g.Gate); g.stored {
+	g.stored = tx.Load(key, &g.Gate)
+	if g.stored {
 		g.catchUp()
 	}
 	return g
@@ -61,10 +64,14 @@ func gateAt(tx *state.Tx, key state.Key) *gate {
 func (g *gate) catchUp() {
 	l := ruleFor(g.tx, g.Scope).Limit
 	interval, burst := l.Pace()
-	g.version, g.concurrency, g.interval, g.burst = versionOf(g.tx), int64(l.GetConcurrency()), int64(interval), burst
+	g.version = versionOf(g.tx)
+	g.concurrency = int64(l.GetConcurrency())
+	g.interval = int64(interval)
+	g.burst = burst
 	passed := min(max(g.tx.Steady-g.AsOfMs, 0), g.OwedNs/nsPerMs+1) * nsPerMs
 	// A debt from a slower rate would keep the gate shut for longer than this one ever can.
-	g.OwedNs, g.AsOfMs = min(max(g.OwedNs-passed, 0), g.burst*g.interval), g.tx.Steady
+	g.OwedNs = min(max(g.OwedNs-passed, 0), g.burst*g.interval)
+	g.AsOfMs = g.tx.Steady
 }
 
 func (g *gate) line() ready.Line {
@@ -84,7 +91,8 @@ func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
 }
 
 func (g *gate) used(p *viewpb.Permit) {
-	if g.OwedNs += g.interval; p.Recovered == g.Recovered {
+	g.OwedNs += g.interval
+	if p.Recovered == g.Recovered {
 		g.Unused--
 	}
 	g.save()
@@ -94,7 +102,8 @@ func (g *gate) returned(p *viewpb.Permit) {
 	if p.Recovered != g.Recovered {
 		return
 	}
-	if g.Out--; p.Unused {
+	g.Out--
+	if p.Unused {
 		g.Unused--
 	}
 	g.save()
@@ -127,7 +136,8 @@ func (g *gate) save() (rows int) {
 	held -= granted
 	due := g.nextDue(held)
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
-	switch g.DueMs = due; {
+	g.DueMs = due
+	switch {
 	case held == 0 && g.Out == 0 && g.OwedNs == 0:
 		if g.stored {
 			tx.Delete(g.key)
@@ -150,7 +160,8 @@ func (g *gate) grant(line ready.Line, n int) int {
 		grant := &Grant{Permit: permit, Asker: new(viewpb.Asker)}
 		state.Decode(item.Subject, grant.Asker)
 		send(g.tx, grant.Asker.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Grant_{Grant: grant}})
-		if g.Out++; permit.Unused {
+		g.Out++
+		if permit.Unused {
 			g.Unused++
 		}
 	}
@@ -181,18 +192,21 @@ func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsage
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	result, page := &api.ListUsageResult{After: q.After}, tx.Page(q.Limit)
+	result := &api.ListUsageResult{After: q.After}
+	page := tx.Page(q.Limit)
 	for key := range tx.Browse(from, prefix.End()) {
 		usage := gateAt(tx, key).usage()
 		wanted := slots.Has(key.Slot()) && (usage.Held > 0 || usage.Active > 0 && !q.Held)
 		if !page.Consider(wanted, usage.SizeVT()) {
 			break
 		}
-		if result.After = usage.Limit.Scope; wanted {
+		result.After = usage.Limit.Scope
+		if wanted {
 			result.Usages = append(result.Usages, usage)
 		}
 	}
-	if result.More = page.Cut(); !result.More {
+	result.More = page.Cut()
+	if !result.More {
 		result.After = nil
 	}
 	return result

@@ -57,7 +57,8 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 	case *viewpb.LimitMessage_Ask_:
 		loadGate(tx, kind.Ask.Scope).ask(kind.Ask)
 	case *viewpb.LimitMessage_Grant_:
-		if tx.Delete(askKey(tx, kind.Grant.Asker)); !offer(tx, kind.Grant) {
+		tx.Delete(askKey(tx, kind.Grant.Asker))
+		if !offer(tx, kind.Grant) {
 			giveBack(tx, kind.Grant.Permit)
 		}
 	case *viewpb.LimitMessage_Used:

@@ -34,7 +34,8 @@ func remind(tx *state.Tx, row state.Key) (rows int) {
 	keys := firstKeys(tx, state.Key(parts), tx.BareKey(asks).End())
 	for _, key := range keys {
 		ask := new(viewpb.LimitMessage_Ask)
-		if tx.Load(key, ask); ask.Recovered < recovered {
+		tx.Load(key, ask)
+		if ask.Recovered < recovered {
 			tx.Namespace = key.Namespace()
 			sendAsk(tx, ask)
 		}
@@ -48,7 +49,8 @@ func remind(tx *state.Tx, row state.Key) (rows int) {
 // firstKeys lists one step's worth of a range, for a caller that goes on to write.
 func firstKeys(tx *state.Tx, from, to state.Key) (keys []state.Key) {
 	for key := range tx.Scan(from, to) {
-		if keys = append(keys, bytes.Clone(key)); len(keys) == state.StepRows {
+		keys = append(keys, bytes.Clone(key))
+		if len(keys) == state.StepRows {
 			break
 		}
 	}

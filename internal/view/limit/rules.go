@@ -89,12 +89,14 @@ func applying(tx *state.Tx, scope *api.LimitScope) *api.Limit {
 
 // List lists the rules. Until the partition has the version that was asked for, it also gives the topic to wait on.
 func List(tx *state.Tx, q *api.ListLimits) (result *api.ListLimitsResult, wait state.Topic) {
-	result, page := &api.ListLimitsResult{Version: versionOf(tx)}, tx.Page(q.Limit)
+	result = &api.ListLimitsResult{Version: versionOf(tx)}
+	page := tx.Page(q.Limit)
 	if result.Version < q.MinVersion {
 		return result, changed(tx)
 	}
 	for _, value := range tx.Scan(scopeKey(tx, rules, q.After).End(), tx.Key(rules).End()) {
-		if result.More = !page.Fits(len(value)); result.More {
+		result.More = !page.Fits(len(value))
+		if result.More {
 			break
 		}
 		rule := new(viewpb.Rule)

@@ -25,7 +25,8 @@ func BenchmarkLine(b *testing.B) {
 			add := func() {
 				tx.Enter("default")
 				var key string
-				if added++; c.keys > 0 {
+				added++
+				if c.keys > 0 {
 					key = strconv.Itoa(added % c.keys)
 				}
 				line.Add(tx, 0, key, ready.Item{Subject: make([]byte, 16)})

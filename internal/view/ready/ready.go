@@ -55,7 +55,8 @@ func (t Ticket) place() place {
 // Add puts an item in the line. It copies the subject, and wakes nobody.
 func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) Ticket {
 	h := l.load(tx, make(head, 0, usualLevels))
-	existed, arrival := len(h) > 0, tx.Next()
+	existed := len(h) > 0
+	arrival := tx.Next()
 	i, ok := h.find(uint64(priority))
 	if !ok {
 		// No turn is above its arrival, so this is beyond the deleted rows of the level's earlier lives.
@@ -63,7 +64,8 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	}
 	level := &h[i]
 	share := l.share(tx, level, fairnessKey)
-	share.count, share.lastTurn = share.count+1, max(share.lastTurn, level.served.turn)+1
+	share.count++
+	share.lastTurn = max(share.lastTurn, level.served.turn) + 1
 	l.setShare(tx, level, fairnessKey, share, share.count > 1)
 	level.count++
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), existed)
@@ -155,7 +157,8 @@ func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) boo
 		if !accept(row{key, value}.item()) {
 			return rows, false
 		}
-		if rows = append(rows, row{tx.Copy(key), bytes.Clone(value)}); len(rows) == limit {
+		rows = append(rows, row{tx.Copy(key), bytes.Clone(value)})
+		if len(rows) == limit {
 			return rows, false
 		}
 	}

@@ -137,7 +137,8 @@ func checkTurn(t *rapid.T, waiting []*waiter, i, removed int) {
 			continue
 		}
 		seen[w.key] = true
-		if w.passedBy[taken.key]++; w.passedBy[taken.key] > 2+removed {
+		w.passedBy[taken.key]++
+		if w.passedBy[taken.key] > 2+removed {
 			t.Fatalf("%v is starved", w)
 		}
 	}

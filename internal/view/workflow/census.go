@@ -58,10 +58,13 @@ func PopulationOf(c state.Counts) Population {
 
 // CountRuns counts the runs that have not ended, by workflow.
 func CountRuns(tx *state.Tx, slots state.Slots, q *api.CountRuns) *api.CountRunsResult {
-	result, page, w := &api.CountRunsResult{After: q.After}, tx.Page(q.Limit), liveWorkers(tx)
+	result := &api.CountRunsResult{After: q.After}
+	page := tx.Page(q.Limit)
+	w := liveWorkers(tx)
 	for name, counts := range tx.Counted(Runs, "", q.After) {
 		p := PopulationOf(counts)
-		result.After, result.Workflows = name, append(result.Workflows, &api.CountRunsResult_Entry{
+		result.After = name
+		result.Workflows = append(result.Workflows, &api.CountRunsResult_Entry{
 			Workflow: name, Ready: uint64(p.Ready), Running: uint64(p.Running), Waiting: uint64(p.Waiting), Paused: uint64(p.Paused),
 			Failing: uint64(p.Failing), Stuck: uint64(p.Stuck), Served: w.served[name], Overcounted: tx.Overcounts(Runs, slots),
 		})

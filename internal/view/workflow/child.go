@@ -70,13 +70,15 @@ func (r *run) parent() *pb.Follower {
 func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
 	parent := notice.Follower
 	if r.started() {
-		if limit.Return(r.tx, notice.Permits); parent != nil {
+		limit.Return(r.tx, notice.Permits)
+		if parent != nil {
 			r.turnAway(parent, "the child could not start, since the run id %q is taken", r.id)
 		}
 		return
 	}
 	r.start(start, origin)
-	if r.Permits = notice.Permits; parent != nil {
+	r.Permits = notice.Permits
+	if parent != nil {
 		r.IsChild, r.Followers = true, []*pb.Follower{parent}
 	}
 	r.save()
@@ -123,7 +125,8 @@ func (r *run) child(id string) *pb.Child {
 func (r *run) follow(notice *pb.Notice, origin []byte) {
 	notice.Follower = &pb.Follower{RunId: r.id, Ticket: r.tx.Next()}
 	r.tx.Save(r.childKey(notice.RunId), &pb.Child{Ticket: notice.Follower.Ticket})
-	r.HasChildren, r.outbox = true, append(r.outbox, noticeMessage(notice, origin))
+	r.HasChildren = true
+	r.outbox = append(r.outbox, noticeMessage(notice, origin))
 }
 
 func (r *run) startChild(start *api.Start, origin []byte) {

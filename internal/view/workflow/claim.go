@@ -41,7 +41,8 @@ func (r *run) requeue() {
 
 // Uncount takes a row that a split has given away out of its line, or out of the census and its cohort.
 func Uncount(tx *state.Tx, row state.Key) {
-	if ready.Uncount(tx, readyRuns, row); row.Table() == Runs {
+	ready.Uncount(tx, readyRuns, row)
+	if row.Table() == Runs {
 		tx.Namespace = row.Namespace()
 		parts := row.Parts()
 		r := load(tx, parts.Name())
@@ -103,7 +104,8 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
 	}
-	c, room := &claim{tx: tx, lease: req.Lease}, int(min(max(req.Limit, 1), api.MaxPage))
+	c := &claim{tx: tx, lease: req.Lease}
+	room := int(min(max(req.Limit, 1), api.MaxPage))
 	all := supplies(tx, req)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
@@ -113,7 +115,8 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 		s, left := all[0], room-len(c.result.Runs)
 		share := min(s.size, (left+len(all)-1)/len(all))
 		taken := c.take(s, share)
-		if s.size -= taken; taken == share && s.size > 0 {
+		s.size -= taken
+		if taken == share && s.size > 0 {
 			all = append(all, s)
 		}
 	}
@@ -174,7 +177,8 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 
 // hold gives the claim a run, unless that has yet to begin and lacks a permit.
 func (c *claim) hold(r *run) {
-	if r.settlePermits(); limit.Asking(r.Permits) {
+	r.settlePermits()
+	if limit.Asking(r.Permits) {
 		r.save()
 		c.passed++
 		return
@@ -215,8 +219,15 @@ func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		if err != nil {
 			return true
 		}
-		a.Workflow, a.Incarnation, a.Input, a.OpenSteps = r.Workflow, r.Incarnation, r.read(r.Input), r.openSteps()
-		a.CancelRequested, a.News, a.Panics, a.CreatedAtMs, a.Trace = r.Cancel != nil, r.News, r.Panics, r.CreatedAtMs, r.Trace
+		a.Workflow = r.Workflow
+		a.Incarnation = r.Incarnation
+		a.Input = r.read(r.Input)
+		a.OpenSteps = r.openSteps()
+		a.CancelRequested = r.Cancel != nil
+		a.News = r.News
+		a.Panics = r.Panics
+		a.CreatedAtMs = r.CreatedAtMs
+		a.Trace = r.Trace
 		a.DueSinceMs = r.DueSinceMs
 		// Unknown fields are encoded as they are, and the worker decodes these as the history.
 		if history := r.read(r.History); len(history) > 0 {

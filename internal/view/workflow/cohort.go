@@ -24,7 +24,8 @@ func cohortKey(tx *state.Tx, createdAtMs int64) state.Key {
 func loadCohort(tx *state.Tx, key state.Key) (c cohort) {
 	if value, ok := tx.Get(key); ok {
 		numbers := state.Parts(value)
-		c.live, c.liveAfterMs = numbers.Uint(), int64(numbers.Uint())
+		c.live = numbers.Uint()
+		c.liveAfterMs = int64(numbers.Uint())
 	}
 	return c
 }

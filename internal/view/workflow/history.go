@@ -54,7 +54,8 @@ func encodedEvents(data []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for len(data) > 0 {
 			event, n := protowire.ConsumeBytes(data[1:])
-			if data = data[1+n:]; !yield(event) {
+			data = data[1+n:]
+			if !yield(event) {
 				return
 			}
 		}

@@ -41,8 +41,10 @@ func OpenInquest(tx *state.Tx) {
 	var inquest pb.Inquest
 	tx.Load(inquestKey, &inquest)
 	tx.Reschedule(state.Deadlines, inquestKey, inquest.ScheduledMs, tx.Now)
-	inquest.From, inquest.ScheduledMs = state.Key{byte(inquired[0])}, tx.Now
-	if tx.Save(inquestKey, &inquest); inquest.Bereaved {
+	inquest.From = state.Key{byte(inquired[0])}
+	inquest.ScheduledMs = tx.Now
+	tx.Save(inquestKey, &inquest)
+	if inquest.Bereaved {
 		voidLeases(tx)
 	}
 }
@@ -61,7 +63,8 @@ func voidLeases(tx *state.Tx) {
 // inquire looks at the next rows.
 func inquire(tx *state.Tx, at int64) (rows int) {
 	var inquest pb.Inquest
-	if tx.Load(inquestKey, &inquest); inquest.ScheduledMs != at {
+	tx.Load(inquestKey, &inquest)
+	if inquest.ScheduledMs != at {
 		return 1
 	}
 	keys := keysFrom(tx, inquest.From, state.StepRows)
@@ -98,7 +101,8 @@ func tableAfter(table state.Table) state.Key {
 // keysFrom lists keys from one on to the end of its table, whatever their namespaces.
 func keysFrom(tx *state.Tx, from state.Key, limit int) (keys []state.Key) {
 	for key := range tx.Scan(from, from[:1].End()) {
-		if keys = append(keys, bytes.Clone(key)); len(keys) == limit {
+		keys = append(keys, bytes.Clone(key))
+		if len(keys) == limit {
 			break
 		}
 	}
@@ -147,7 +151,8 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 	}
 	o.Step.Remote, o.ReservedBytes = false, 0
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
-	if r.tell(); o.Doubtful {
+	r.tell()
+	if o.Doubtful {
 		r.pauseInDoubt(o.Step.Name, "may have")
 	}
 	r.save()

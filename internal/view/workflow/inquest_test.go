@@ -230,9 +230,11 @@ func TestNoLimitStaysShutAfterARecovery(t *testing.T) {
 				scope, recoverVictim := &api.LimitScope{Workflow: flow}, func() {}
 				start := func(name string) { c.do(&api.Start{RunId: in(site, name), Workflow: flow}) }
 				finishAll := func() (most int) {
-					for c.settle(); ; c.settle() {
+					c.settle()
+					for ; ; c.settle() {
 						runs := c.worker(site, longLease).claim(10)
-						if most = max(most, len(runs)); len(runs) == 0 {
+						most = max(most, len(runs))
+						if len(runs) == 0 {
 							return most
 						}
 						for _, h := range runs {
@@ -251,7 +253,8 @@ func TestNoLimitStaysShutAfterARecovery(t *testing.T) {
 					func() { c.worker(site, 5*second).take().finish("") },
 					c.settle,
 				} {
-					if act(); i == stage {
+					act()
+					if i == stage {
 						recoverVictim = c.survivor(victim)
 					}
 				}

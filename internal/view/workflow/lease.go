@@ -69,10 +69,14 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	case req.LeaseMs == 0:
 		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
 	case number == 0:
-		if result.ShortHanded = !fullCrewAfter(tx, 0, req.Crew); req.Spare && !result.ShortHanded {
+		result.ShortHanded = !fullCrewAfter(tx, 0, req.Crew)
+		if req.Spare && !result.ShortHanded {
 			return result, nil
 		}
-		number, lease.Worker, lease.Workflows, lease.Crew = tx.Next(), req.Worker, req.Workflows, req.Crew
+		number = tx.Next()
+		lease.Worker = req.Worker
+		lease.Workflows = req.Workflows
+		lease.Crew = req.Crew
 	case !lives:
 		return nil, errLeaseEnded(number)
 	}
@@ -90,7 +94,9 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 	// One that stays awake keeps its place on the agenda, which finds the later end when it calls.
 	moves := lease.ScheduledMs == 0 || lease.DozeMs != 0 || dozeMs != 0
-	if lease.EndsMs, lease.DozeMs = max(lease.EndsMs, tx.LeaseEnd(ms)), dozeMs; moves {
+	lease.EndsMs = max(lease.EndsMs, tx.LeaseEnd(ms))
+	lease.DozeMs = dozeMs
+	if moves {
 		at := tx.FromSteady(lease.EndsMs + dozeMs)
 		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, at)
 		lease.ScheduledMs = at
@@ -101,7 +107,8 @@ func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 // rouse is for a lease that has just been given runs.
 func rouse(tx *state.Tx, number uint64) {
 	lease := state.Borrow[pb.Lease](tx)
-	if tx.Load(leaseKey(tx, number), lease); lease.DozeMs != 0 {
+	tx.Load(leaseKey(tx, number), lease)
+	if lease.DozeMs != 0 {
 		prolong(tx, number, lease, lease.LengthMs/rousedFraction, 0)
 	}
 }
@@ -116,10 +123,12 @@ func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 	var read, found int
 	for key, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
 		var lease pb.Lease
-		if state.Decode(value, &lease); lease.Crew == crew && attended(tx, key, &lease) {
+		state.Decode(value, &lease)
+		if lease.Crew == crew && attended(tx, key, &lease) {
 			found++
 		}
-		if read++; found == api.CrewSize || read == maxWorkersRead {
+		read++
+		if found == api.CrewSize || read == maxWorkersRead {
 			break
 		}
 	}

@@ -27,7 +27,9 @@ func Start(tx *state.Tx, s *api.Start) *api.StartResult {
 }
 
 func (r *run) start(s *api.Start, origin []byte) {
-	r.Workflow, r.FairnessKey, r.Incarnation = s.Workflow, s.FairnessKey, hash(origin, r.id)
+	r.Workflow = s.Workflow
+	r.FairnessKey = s.FairnessKey
+	r.Incarnation = hash(origin, r.id)
 	r.CreatedAtMs, r.ExpiresAtMs, r.Wanted, r.Trace = r.tx.Now, 0, true, r.tx.Trace
 	r.tx.Tally.Started++
 	r.extend(r.Input, s.Input)
@@ -101,7 +103,9 @@ func (r *run) conclude() {
 		r.continueAsNew()
 		return
 	}
-	r.Wanted, r.EndedAtMs, r.ExpiresAtMs = false, r.tx.Now, r.tx.After(r.tx.Settings().RunRetentionMs)
+	r.Wanted = false
+	r.EndedAtMs = r.tx.Now
+	r.ExpiresAtMs = r.tx.After(r.tx.Settings().RunRetentionMs)
 	r.tx.Tally.Ended[r.Ending.Status]++
 	r.forgetSignals()
 	for _, follower := range r.Followers {
@@ -210,7 +214,8 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
 	r.save()
 	if slices.ContainsFunc(events, couldBeUndone) {
-		if source.Heir = r.id; !source.ended() {
+		source.Heir = r.id
+		if !source.ended() {
 			why := failure(api.Failure_KIND_TERMINATED, "its fork "+r.id+" has taken over its effects")
 			source.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
 		}

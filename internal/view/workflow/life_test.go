@@ -188,7 +188,8 @@ func TestListRuns(t *testing.T) {
 			for _, run := range result.Runs {
 				names = append(names, strings.TrimPrefix(run.RunId, in(home, "")))
 			}
-			if q.Page = result.NextPage; len(q.Page) == 0 {
+			q.Page = result.NextPage
+			if len(q.Page) == 0 {
 				return strings.Join(names, " ")
 			}
 		}

@@ -25,14 +25,18 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	if q.Failing || q.Stuck || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
 		table = troubled
 	}
-	from, to, prefix := listKey(tx, table, math.MaxInt64), listKey(tx, table, q.CreatedAfterMs), len(tx.Key(table))
+	from := listKey(tx, table, math.MaxInt64)
+	to := listKey(tx, table, q.CreatedAfterMs)
+	prefix := len(tx.Key(table))
 	if len(q.Page) > 0 {
 		from = tx.Key(table).Bytes(q.Page...)
 	} else if q.CreatedBeforeMs != 0 {
 		from = listKey(tx, table, q.CreatedBeforeMs-1)
 	}
 
-	result, page, w := new(api.ListRunsResult), tx.Page(q.Limit), liveWorkers(tx)
+	result := new(api.ListRunsResult)
+	page := tx.Page(q.Limit)
+	w := liveWorkers(tx)
 	next, mayMatch := bytes.Clone(from[prefix:]), sieve(tx, q)
 	for key, workflow := range listings(tx, q.Status, from, to) {
 		var info *api.RunInfo
@@ -45,7 +49,8 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 		if !page.Consider(info != nil, info.SizeVT()) {
 			break
 		}
-		if next = append(append(next[:0], key[prefix:]...), 0); info != nil {
+		next = append(append(next[:0], key[prefix:]...), 0)
+		if info != nil {
 			result.Runs = append(result.Runs, info)
 		}
 	}
@@ -73,7 +78,8 @@ func sieve(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow [
 			return true
 		}
 		if createdAtMs/cohortMs != second {
-			c, second = loadCohort(tx, cohortKey(tx, createdAtMs)), createdAtMs/cohortMs
+			c = loadCohort(tx, cohortKey(tx, createdAtMs))
+			second = createdAtMs / cohortMs
 		}
 		return c.mayHave(live, createdAtMs)
 	}

@@ -26,7 +26,8 @@ func TestRandomRuns(t *testing.T) {
 			s := newSimulation(t, seed)
 			for i := range 2000 {
 				s.disturb()
-				if s.work(); i%20 == 0 {
+				s.work()
+				if i%20 == 0 {
 					s.checkCensus()
 					s.checkSearches()
 				}
@@ -153,7 +154,8 @@ func (s *simulation) work() {
 		}
 	case n < 7 && len(s.inFlight) > 0:
 		i := s.rand.IntN(len(s.inFlight))
-		if s.receive(s.inFlight[i]); !s.oneIn(3) {
+		s.receive(s.inFlight[i])
+		if !s.oneIn(3) {
 			s.acknowledge(s.inFlight[i])
 			s.inFlight = slices.Delete(s.inFlight, i, i+1)
 		}
@@ -195,7 +197,8 @@ func replay(a *api.Activation, name string) *branch {
 	b := &branch{name: name, news: a.News}
 	var places []*api.Place
 	for _, e := range a.History {
-		if places = append(places, e.Place); e.Place.Branch == name {
+		places = append(places, e.Place)
+		if e.Place.Branch == name {
 			b.next++
 		}
 	}

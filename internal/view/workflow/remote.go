@@ -58,10 +58,13 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	o.Step.Remote, o.Site = true, site
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
-	message.Origin, message.Trace, message.Kind = r.origin(step.Place), r.Trace, &pb.Message_Request{Request: request}
+	message.Origin = r.origin(step.Place)
+	message.Trace = r.Trace
+	message.Kind = &pb.Message_Request{Request: request}
 	relay.Send(r.tx, site, r.tx.Encode(message))
 	outcome := r.leaveOpen(step)
-	if outcome.OpenAtSite = step.OpenAt != ""; !outcome.OpenAtSite {
+	outcome.OpenAtSite = step.OpenAt != ""
+	if !outcome.OpenAtSite {
 		r.tx.Awaited = stepTopic(r.tx.Namespace, r.id)
 	}
 	return outcome
@@ -104,7 +107,8 @@ func serve(tx *state.Tx, request *pb.Request, execute Executor) {
 
 // attempt applies a request, or else changes nothing.
 func attempt(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
-	outcome, step := state.Borrow[pb.Outcome](tx), state.Borrow[api.Step](tx)
+	outcome := state.Borrow[pb.Outcome](tx)
+	step := state.Borrow[api.Step](tx)
 	outcome.Step, step.Hold, step.Place = step, request.Step.Hold, request.Step.Place
 	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
 		outcome.Event, outcome.ExcessBytes, err = applyAtSite(tx, request, execute)

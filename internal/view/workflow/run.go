@@ -49,7 +49,10 @@ func (s standing) live() bool { return s.columns != 0 }
 func load(tx *state.Tx, id string) *run {
 	r := state.Borrow[run](tx)
 	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
-	r.Input, r.History, r.SignalKeys, r.Open = &r.tapes[0], &r.tapes[1], &r.tapes[2], r.opens[:0]
+	r.Input = &r.tapes[0]
+	r.History = &r.tapes[1]
+	r.SignalKeys = &r.tapes[2]
+	r.Open = r.opens[:0]
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
 	if tx.Load(r.key, &r.Run) {
 		r.was = r.standing()

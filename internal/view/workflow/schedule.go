@@ -95,7 +95,8 @@ func sendStart(tx *state.Tx, start *api.Start, origin []byte, permits []*viewpb.
 
 // ListSchedules lists the schedules of some slots by name.
 func ListSchedules(tx *state.Tx, slots state.Slots, q *api.ListSchedules) *api.ListSchedulesResult {
-	result, page := new(api.ListSchedulesResult), tx.Page(q.Limit)
+	result := new(api.ListSchedulesResult)
+	page := tx.Page(q.Limit)
 	for key, value := range tx.Scan(tx.Key(Schedules).Name(q.After).End(), tx.Key(Schedules).End()) {
 		if !slots.Has(key.Slot()) {
 			continue

@@ -96,7 +96,8 @@ func (r *run) markRead(key state.Key, signal *pb.Arrival) {
 }
 
 func (r *run) forgetSignals() (rows int) {
-	if rows = int(r.UnreadSignals); rows > 0 {
+	rows = int(r.UnreadSignals)
+	if rows > 0 {
 		for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id), rows) {
 			r.tx.Delete(key)
 		}

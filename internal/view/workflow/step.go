@@ -107,7 +107,8 @@ func (r *run) checkJoin(step *api.Step) *api.Error {
 		}
 	}
 	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
-		inner, markers := innerPrefix(step.Place), placeName(step.Place)+api.MarkerSuffix
+		inner := innerPrefix(step.Place)
+		markers := placeName(step.Place) + api.MarkerSuffix
 		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) && b.Name != markers }) {
 			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
 				step.Name, r.id, placeName(step.Place))
@@ -135,7 +136,11 @@ func (r *run) open(step *api.Step) *pb.Open {
 	}
 	opened := state.Borrow[api.OpenStep](r.tx)
 	*opened = api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
-	o.Step, o.Compensating, o.Refusal, o.Probe, o.Doubtful = opened, step.Compensating, nil, 0, false
+	o.Step = opened
+	o.Compensating = step.Compensating
+	o.Refusal = nil
+	o.Probe = 0
+	o.Doubtful = false
 	r.Undoing = r.Undoing || step.Compensating
 	return o
 }
@@ -162,7 +167,9 @@ func (r *run) outcome(event *api.Event) *api.StepOutcome {
 }
 
 func (r *run) fill(outcome *api.StepOutcome, event *api.Event) *api.StepOutcome {
-	outcome.Event, outcome.CancelRequested, outcome.News = event, r.Cancel != nil, r.News
+	outcome.Event = event
+	outcome.CancelRequested = r.Cancel != nil
+	outcome.News = r.News
 	return outcome
 }
 
@@ -269,7 +276,8 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 	outcome := r.fill(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
 	switch o := r.openAt(q.Place); {
 	case o == nil:
-		if outcome.Event = r.eventAt(q.Place); outcome.Event == nil {
+		outcome.Event = r.eventAt(q.Place)
+		if outcome.Event == nil {
 			return nil, 0, api.Errorf(api.Code_CODE_NOT_FOUND, "run %q has no step at %s", r.id, placeName(q.Place))
 		}
 	case o.Step.Remote && o.Refusal != nil && !q.PastSite:

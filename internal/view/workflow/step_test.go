@@ -146,7 +146,8 @@ func TestAPopThatWouldNotFitInTheHistoryTakesNothing(t *testing.T) {
 			}
 			c.do(&api.Push{Queue: "q", Route: routes[p], Payload: large})
 			refusal := h.try("7", commit("pop", &api.Pop{Queue: "q", Route: routes[p]})).Error
-			if c.settle(); p == site {
+			c.settle()
+			if p == site {
 				refusal = h.await("7").GetStep().Refusal
 			}
 			want(t, "refusal", refusal.GetCode(), api.Code_CODE_TOO_LARGE)

@@ -32,7 +32,9 @@ func (r *run) setTail(t *pb.Tape, tail []byte) {
 		t.Number = r.tx.Next()
 	}
 	r.tx.Insert(r.chunkKey(t, t.End), tail)
-	t.Tail, t.End, t.ChunkBytes = nil, t.End+1, t.ChunkBytes+uint64(len(tail))
+	t.Tail = nil
+	t.End++
+	t.ChunkBytes += uint64(len(tail))
 }
 
 func (r *run) chunk(t *pb.Tape, index uint32) []byte {

@@ -15,8 +15,11 @@ var timedOut = &pb.Arrival{Failure: failure(api.Failure_KIND_TIMEOUT, "timed out
 func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline, doubt := r.deadline(wait)
-	o.Step.Signal, o.Step.ChildRunId, o.Step.WakeAtMs = wait.Signal, wait.ChildRunId, deadline
-	if o.Doubt = doubt; r.Trace != nil {
+	o.Step.Signal = wait.Signal
+	o.Step.ChildRunId = wait.ChildRunId
+	o.Step.WakeAtMs = deadline
+	o.Doubt = doubt
+	if r.Trace != nil {
 		o.BeganMs = r.tx.Now
 	}
 
@@ -64,7 +67,8 @@ func (r *run) resolve(o *pb.Open, outcome *pb.Arrival) *api.Event {
 // that the winner depends on the stamps alone, and not on how far behind the agenda is.
 func (r *run) fireTimers() {
 	if r.WakeAtMs != 0 && r.WakeAtMs <= r.tx.Now {
-		if r.WakeAtMs = r.tx.Proven(r.WakeDoubt); r.WakeAtMs <= r.tx.Now {
+		r.WakeAtMs = r.tx.Proven(r.WakeDoubt)
+		if r.WakeAtMs <= r.tx.Now {
 			r.WakeAtMs, r.WakeDoubt = 0, nil
 		}
 	}

@@ -60,7 +60,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 // keysIn lists up to limit of the keys that begin with prefix, for a caller that goes on to write.
 func keysIn(tx *state.Tx, prefix state.Key, limit int) (keys []state.Key) {
 	for key := range tx.Scan(prefix, prefix.End()) {
-		if keys = append(keys, tx.Copy(key)); len(keys) == limit {
+		keys = append(keys, tx.Copy(key))
+		if len(keys) == limit {
 			break
 		}
 	}

@@ -117,7 +117,7 @@ var bugs = []bug{
 		{"internal/view/workflow/lease.go", "SlotEnd: tx.Config().SlotEnd}", "SlotEnd: max(tx.Config().SlotEnd, tx.Config().Ceded.GetSlotEnd())}"},
 	}},
 	{"rousing-cuts-the-lease-short", []edit{
-		{"internal/view/workflow/lease.go", "max(lease.EndsMs, tx.LeaseEnd(ms)), dozeMs", "tx.LeaseEnd(ms), dozeMs"},
+		{"internal/view/workflow/lease.go", "max(lease.EndsMs, tx.LeaseEnd(ms))", "tx.LeaseEnd(ms)"},
 	}},
 	{"stale-read-in-the-wrong-half", []edit{
 		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
