@@ -127,7 +127,7 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 
 // Sleep is a step that ends after d, by the cluster's clock. It fails only with [ErrCanceled].
 func Sleep(run *Run, name string, d time.Duration) error {
-	return sleep(run, name, &api.Wait{ForMs: new(worker.Millis(d))})
+	return sleep(run, name, &api.Wait{ForMs: new(worker.TimerMillis(d))})
 }
 
 // SleepUntil is a Sleep that ends at t.

@@ -40,7 +40,7 @@ func (sig Signal[T]) Send(s Scope, runID string, payload T, options ...SignalOpt
 func (sig Signal[T]) Wait(run *Run, timeout time.Duration) (T, error) {
 	wait := &api.Wait{Signal: sig.name}
 	if timeout != Forever {
-		wait.ForMs = new(worker.Millis(timeout))
+		wait.ForMs = new(worker.TimerMillis(timeout))
 	}
 	return sig.wait(run, wait)
 }

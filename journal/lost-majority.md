@@ -81,7 +81,7 @@ Two rougher trials are not kept. In both, the command and random survivors were 
 with splits under way, and let one old node restart and another thaw: all promises held in 18 runs. The other lost writes during a split or a drain, and every run ended in all 49.
 
 The simulator kills one node, lets the others commit, and kills a second. Nothing is then lost, so all six promises must hold: 600 seeds passed. It plays the
-operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `inquest_test.go`, and in `trials/majority_test.go` with processes.
+operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `recheck_test.go`, and in `trials/majority_test.go` with processes.
 
 ## Limits
 

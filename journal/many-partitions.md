@@ -30,7 +30,7 @@ Options, of which only the last was built:
 
 - **A lease only while there is work**, and a waiting read everywhere else. That is still W × P requests, on links that cannot rest.
 - **A roster of workers, and hashing.** The roster needs a home, whose outage stops all recovery. And a busy partition would get no more workers than a quiet one.
-- **A tour** (`worker/tour.go`). Each second a worker joins one more partition. A lease that holds no run, and claimed fewer than 16 in its last second, is
+- **A tour** (`worker/chooser.go`). Each second a worker joins one more partition. A lease that holds no run, and claimed fewer than 16 in its last second, is
   renewed as *spare*. The partition ends it if it has three newer leases with the same sources. A worker keeps any 8, so a cluster of up to 8 partitions works as before.
 
 Nobody keeps a list. A quiet partition has its last three visitors, and a busy one keeps all who come, so further renewals are paid for by work.

@@ -26,7 +26,7 @@ func Arrivals(data []byte) (arrivals []Arrival) {
 		if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
 			continue
 		}
-		if outcome, topic := workflow.Arriving(message.Namespace, message.Body); outcome != nil {
+		if outcome, topic := workflow.PeekOutcome(message.Namespace, message.Body); outcome != nil {
 			arrivals = append(arrivals, Arrival{topic, outcome.Event, outcome.Step})
 		}
 	}

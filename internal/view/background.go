@@ -66,7 +66,7 @@ func configure(tx *state.Tx, config *viewpb.Config) {
 		stream.DefaultChanged(tx, retention)
 	}
 	if tx.Config().Recovered != recovered {
-		workflow.OpenInquest(tx)
+		workflow.BeginRecheck(tx)
 		limit.AskAgain(tx)
 	}
 }
@@ -98,7 +98,7 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 		return queue.Due(tx, row, at)
 	case limit.Gates, limit.Reviews, limit.Reminders:
 		return limit.Due(tx, row, at)
-	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Inquests:
+	case workflow.Runs, workflow.Listed, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Rechecks:
 		return workflow.Due(tx, row, at, executeGuarded)
 	}
 	return 1

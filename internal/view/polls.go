@@ -54,7 +54,7 @@ func (m *Machine) EstimateWork(poll *api.Command) int {
 	if pop := poll.Effects[0].GetPop(); pop != nil {
 		return queue.Ready(m.tx, pop.Queue, pop.Route)
 	}
-	return workflow.Work(m.tx, poll.Effects[0].GetClaim())
+	return workflow.CountClaimable(m.tx, poll.Effects[0].GetClaim())
 }
 
 func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
@@ -79,7 +79,7 @@ func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
 		return reply
 	}
 	m.tx.Enter(cmd.Namespace)
-	if err := guarded(m.tx, func() *api.Error { return workflow.Complete(m.tx, claimed) }); err != nil {
+	if err := guarded(m.tx, func() *api.Error { return workflow.CompleteClaim(m.tx, claimed) }); err != nil {
 		err.OutcomeUnknown = true
 		return err.Encoded()
 	}

@@ -6,14 +6,14 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// unrecorded is a call of the main line whose outcome the code has been given ahead of its record.
+// pendingCall is a call of the main line whose outcome the code has been given ahead of its record.
 //
 // The partition records a call's outcome as it is sent, and code between steps may do nothing that
 // can be seen. So the code goes on until it shows what comes next. If that is the run's end, the
 // record and the end are one command. Anything else waits for the record first: the next step, a
 // panic, a mismatch. If the record is refused, the code has gone on from an outcome that will never
 // be, and the run is replayed.
-type unrecorded struct {
+type pendingCall struct {
 	*step
 	cmd *api.Command
 }
@@ -21,32 +21,32 @@ type unrecorded struct {
 // runAhead puts off the command that would record a call, and gives the event that it will make.
 // It gives nil for any other command, and if the call has outlasted what is known of the lease.
 func (s *step) runAhead(cmd *api.Command) *api.Event {
-	if s.kind != api.StepKind_STEP_KIND_CALL || cmd.Step.Retry != nil || s.path != "" || s.run.lease.left() <= 0 || s.run.crashes() {
+	if s.kind != api.StepKind_STEP_KIND_CALL || cmd.Step.Retry != nil || s.path != "" || s.run.lease.timeLeft() <= 0 || s.run.crashes() {
 		return nil
 	}
 	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be an Encoder's own memory, which the code can reach.
-	s.ahead.Store(&unrecorded{s, cmd})
+	s.pending.Store(&pendingCall{s, cmd})
 	return &api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
 }
 
-// catchUp returns once all that the branch's code has been given is recorded.
-func (b *Branch) catchUp() {
-	if call := b.ahead.Swap(nil); call != nil {
+// recordPending returns once all that the branch's code has been given is recorded.
+func (b *Branch) recordPending() {
+	if call := b.pending.Swap(nil); call != nil {
 		call.record()
 	}
 }
 
-func (u *unrecorded) record() {
-	outcome := u.send(u.cmd)
-	u.lastMs = max(u.lastMs, u.settle(outcome).TimeMs)
+func (p *pendingCall) record() {
+	outcome := p.send(p.cmd)
+	p.lastMs = max(p.lastMs, p.eventOf(outcome).TimeMs)
 	if outcome.Refusal != nil {
-		u.run.leave(u.run.handBack())
+		p.run.leave(p.run.handBack())
 	}
 }
 
-// catchUpAndFinish is catchUp for code that has ended. It tells whether it has ended the run too.
-func (b *Branch) catchUpAndFinish(finish *api.Finish) (finished bool) {
-	call := b.ahead.Swap(nil)
+// recordPendingAndFinish is recordPending for code that has ended. It tells whether it has ended the run too.
+func (b *Branch) recordPendingAndFinish(finish *api.Finish) (finished bool) {
+	call := b.pending.Swap(nil)
 	if call == nil {
 		return false
 	}
@@ -57,6 +57,6 @@ func (b *Branch) catchUpAndFinish(finish *api.Finish) (finished bool) {
 		call.record() // Sent apart, they show which of the two was refused.
 		return false
 	}
-	call.settle(outcome)
+	call.eventOf(outcome)
 	return outcome.Yielded
 }

@@ -64,16 +64,16 @@ func (b *Branch) Commit(
 	name string, policy Policy, code func(ctx context.Context, slot uint32) Attempt, lost func(context.Context, *api.Error),
 ) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
-	return b.take(s, func() *api.Event {
+	return b.doStep(s, func() *api.Event {
 		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
-		return s.persist(func(conflict *api.Error) *api.Command {
+		return s.attemptUntilRecorded(func(conflict *api.Error) *api.Command {
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
 					return s.postponed(why)
 				}
 			}
 			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))
-			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) }))
+			return s.commandFor(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) }))
 		})
 	})
 }
@@ -96,21 +96,21 @@ func (s *step) awaitRerun(conflict *api.Error, lost func(context.Context, *api.E
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
 func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
-	return b.take(s, func() *api.Event {
+	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
-		return s.persist(func(*api.Error) *api.Command {
+		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
 			if !b.run.beginCall(name) {
 				return s.postponed("the worker has too many calls in progress")
 			}
 			defer b.run.endCall(name)
 			defer s.watchHold()()
-			return s.judge(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
+			return s.commandFor(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
 		})
 	})
 }
 
-// persist sends attempts until one is recorded, or is sure to be.
-func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Event {
+// attemptUntilRecorded sends attempts until one is recorded, or is sure to be.
+func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) *api.Command) *api.Event {
 	defer s.endAttempt(nil) // The run may stop in the middle of one.
 	var outcome *api.StepOutcome
 	switch {
@@ -124,7 +124,7 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 		if refusal.GetCode() == api.Code_CODE_CONFLICT {
 			s.conflicts++
 		} else if refusal != nil || outcome.GetEvent() != nil {
-			return s.settle(outcome)
+			return s.eventOf(outcome)
 		}
 		s.leaveIfStopping()
 		if s.Canceled() && !s.compensating {
@@ -144,7 +144,7 @@ func (s *step) persist(attempt func(conflict *api.Error) *api.Command) *api.Even
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.checked = time.Now()
-	if !r.lease.check(r.ctx) {
+	if !r.lease.awaitLive(r.ctx) {
 		r.leave(nil)
 	}
 	s.observe(Starting, nil)
@@ -153,7 +153,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	// A workflow that recovered from this panic would go on past a step that has no record.
 	defer func() {
 		if cause := recover(); cause != nil {
-			r.caught(cause)
+			r.stopAfterUnwinding(cause)
 			r.leave(nil)
 		}
 	}()
@@ -164,8 +164,8 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	return attempt
 }
 
-// judge gives the command that records an attempt: as the step's outcome, or as one more failure.
-func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
+// commandFor gives the command that records an attempt: as the step's outcome, or as one more failure.
+func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
 	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
 	case attempt.Failure == nil:
@@ -177,8 +177,8 @@ func (s *step) judge(policy Policy, attempt Attempt) *api.Command {
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:
 		s.failures++
-		s.complain(attempt.Failure)
-		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: Millis(policy.delay(s.failures))}
+		s.logFailure(attempt.Failure)
+		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: TimerMillis(policy.delay(s.failures))}
 	}
 	return cmd
 }
@@ -187,7 +187,7 @@ func (s *step) postponed(why string) *api.Command {
 	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 	cmd := s.command()
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
-	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: Millis(delay), Postponed: true}
+	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
 	return cmd
 }
 

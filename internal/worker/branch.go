@@ -31,8 +31,8 @@ type Branch struct {
 	lastMs int64
 	// busy is the step in progress, or ended.
 	busy atomic.Pointer[step]
-	// ahead is atomic only for code that misuses its Run from another goroutine.
-	ahead atomic.Pointer[unrecorded]
+	// pending is atomic only for code that misuses its Run from another goroutine.
+	pending atomic.Pointer[pendingCall]
 }
 
 var ended = new(step)
@@ -48,7 +48,7 @@ func (b *Branch) BeginCompensating() { b.compensating = true }
 
 // Mismatch pauses the run, because its code does not fit its history. It does not return.
 func (b *Branch) Mismatch(what string) {
-	b.catchUp()
+	b.recordPending()
 	b.run.leave(b.run.mismatch(what))
 }
 
@@ -70,8 +70,8 @@ func misuse(what string, busy *step) *api.Failure {
 	return refused(api.Errorf(api.Code_CODE_INVALID, "%s %s", what, problem))
 }
 
-// take does one step: it returns the recorded event if there is one, and otherwise what live gives.
-func (b *Branch) take(s *step, live func() *api.Event) *api.Event {
+// doStep does one step: it returns the recorded event if there is one, and otherwise what live gives.
+func (b *Branch) doStep(s *step, live func() *api.Event) *api.Event {
 	return b.occupy(s, func() *api.Event {
 		b.assign(s)
 		if event := b.replay(s); event != nil {
@@ -92,7 +92,7 @@ func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 		}
 	}
 	s.Branch = b
-	b.catchUp()
+	b.recordPending()
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.busy.Store(nil)
@@ -167,7 +167,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		arms.Go(func() {
 			defer func() {
 				if cause := recover(); cause != nil || arm.busy.Load() != ended {
-					r.caught(cause)
+					r.stopAfterUnwinding(cause)
 				}
 				r.mu.Lock()
 				defer r.mu.Unlock()
@@ -175,7 +175,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 				running--
 				if running > 0 {
 					r.live--
-					r.reviewLocked()
+					r.stopIfBlockedLocked()
 				}
 			}()
 			code(i, arm)
@@ -200,7 +200,7 @@ func (b *Branch) Version(name string, latest []byte) *api.Event {
 		if i := slices.IndexFunc(markers.events, func(e *api.Event) bool { return e.Name == name }); i >= 0 {
 			return markers.events[i]
 		}
-		if b.passed() || b.run.lease == nil {
+		if b.passedBefore() || b.run.lease == nil {
 			return new(api.Event)
 		}
 		s.place.Number = uint32(len(markers.events))
@@ -212,8 +212,8 @@ func (b *Branch) Version(name string, latest []byte) *api.Event {
 	})
 }
 
-// passed tells whether the history shows that an earlier activation went on from here.
-func (b *Branch) passed() bool {
+// passedBefore tells whether the history shows that an earlier activation went on from here.
+func (b *Branch) passedBefore() bool {
 	if b.joined || b.track.next() != nil {
 		return true
 	}

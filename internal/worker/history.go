@@ -149,14 +149,14 @@ func Replay(handlers map[string]Handler, h *api.HistoryResult) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		defer func() { r.caught(recover()) }()
+		defer func() { r.stopAfterUnwinding(recover()) }()
 		r.play()
 	}()
 	<-done
 	if failure := r.failure(); failure != nil {
 		return errors.New(strings.TrimSuffix(failure.Message, pausedAdvice))
 	}
-	if r.parting.GetFinish() == nil && info.Status.Ended() && info.Status != api.RunStatus_RUN_STATUS_TERMINATED {
+	if r.exit.GetFinish() == nil && info.Status.Ended() && info.Status != api.RunStatus_RUN_STATUS_TERMINATED {
 		return fmt.Errorf("run %s/%s: history has ended, code asked for %s", info.Workflow, info.RunId, r.asked)
 	}
 	return nil

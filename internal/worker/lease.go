@@ -30,9 +30,9 @@ type lease struct {
 	// The partition had the slots from slot to below slotEnd when the lease was opened. That is its own
 	// word, since the worker's layout may be ahead of it.
 	slot, slotEnd uint32
-	// early says that it was meant for the upper half of a split that has yet to happen. Only a renewal
+	// aheadOfSplit says that it was meant for the upper half of a split that has yet to happen. Only a renewal
 	// will tell when that half needs a lease of its own, so this one never dozes.
-	early bool
+	aheadOfSplit bool
 	// split is closed once it is known to have fewer.
 	split     chan struct{}
 	noteSplit sync.Once
@@ -42,18 +42,18 @@ type lease struct {
 	end context.CancelCauseFunc
 
 	opened time.Time
-	// good is how long after opened the lease is sure to be live.
-	good atomic.Int64
+	// liveUntil is how long after opened the lease is sure to be live.
+	liveUntil atomic.Int64
 	// renewed is closed and replaced at each renewal.
 	renewed atomic.Pointer[chan struct{}]
 
 	credit credit
 	runs   runCount
 	// claimed counts the runs since the last renewal, and offered says whether that called the lease spare.
-	claimed atomic.Int64
-	offered atomic.Bool
-	// roused holds a token if a claim has brought runs, which ends a doze.
-	roused chan struct{}
+	claimed     atomic.Int64
+	calledSpare atomic.Bool
+	// gotRuns holds a token if a claim has brought runs, which ends a doze.
+	gotRuns chan struct{}
 }
 
 var (
@@ -63,10 +63,10 @@ var (
 
 // openLease takes out a lease on the partition that owns a slot, and tells whether that was short-handed.
 func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew) (l *lease, shortHanded bool, err error) {
-	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{}), roused: make(chan struct{}, 1)}
+	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
-	opening.DozeMs = Millis(dozeTime)
+	opening.DozeMs = TimerMillis(dozeTime)
 	result, err := l.renew(ctx, opening)
 	if err != nil {
 		return nil, false, err
@@ -74,7 +74,7 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 	l.id = result.GetLease()
 	l.slot = result.GetSlot()
 	l.slotEnd = result.GetSlotEnd()
-	l.early = l.slot != slot
+	l.aheadOfSplit = l.slot != slot
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
 }
@@ -112,7 +112,7 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 // cause is why the lease has ended. A waiting claim may hear that it was spare before the renewal does.
 func (l *lease) cause() error {
 	err := context.Cause(l.ctx)
-	if l.offered.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
+	if l.calledSpare.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
 		return errSpare
 	}
 	return err
@@ -120,7 +120,7 @@ func (l *lease) cause() error {
 
 func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait time.Duration) (*api.Result, error) {
 	reply, err := l.Driver.Do(ctx, &api.Command{
-		Namespace: l.Namespace, Slot: slot, WaitMs: uint32(Millis(wait)), Effects: []*api.Effect{effect},
+		Namespace: l.Namespace, Slot: slot, WaitMs: uint32(TimerMillis(wait)), Effects: []*api.Effect{effect},
 	})
 	if err != nil {
 		return nil, err
@@ -128,8 +128,8 @@ func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait ti
 	return reply.Results[0], nil
 }
 
-// tellAll sends a Renew to each partition that has some of the lease's slots.
-func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
+// sendToAllHalves sends a Renew to each partition that has some of the lease's slots.
+func (l *lease) sendToAllHalves(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
 	for slot := l.slot; ; {
 		result, err := l.do(ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
 		slot = result.GetRenew().GetSlotEnd()
@@ -142,14 +142,14 @@ func (l *lease) tellAll(ctx context.Context, renew *api.Renew) (*api.RenewResult
 }
 
 func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
-	renew.LeaseMs = Millis(leaseTime)
+	renew.LeaseMs = TimerMillis(leaseTime)
 	sent := time.Since(l.opened)
-	result, err := l.tellAll(ctx, renew)
+	result, err := l.sendToAllHalves(ctx, renew)
 	if err == nil && result.GetLease() == 0 {
 		err = errSpare
 	}
 	if err == nil {
-		l.good.Store(int64(sent + leaseTime - leaseSlack))
+		l.liveUntil.Store(int64(sent + leaseTime - leaseSlack))
 		close(*l.renewed.Swap(new(make(chan struct{}))))
 	}
 	return result, err
@@ -160,17 +160,17 @@ const leaseSlack = 50 * time.Millisecond
 
 func (l *lease) keepRenewing(canSpare func() bool) error {
 	for idle := dozeAfter; ; { // It counts renewals, and a lease is opened dozing.
-		l.awaitRenewal(idle >= dozeAfter && !l.early)
+		l.awaitRenewal(idle >= dozeAfter && !l.aheadOfSplit)
 		claimed := l.claimed.Swap(0)
 		empty := isClosed(l.runs.none())
 		idle++
-		if claimed > 0 || !empty || l.early {
+		if claimed > 0 || !empty || l.aheadOfSplit {
 			idle = 0
 		}
 		renew := &api.Renew{Lease: l.id, Spare: claimed < busyRuns && empty && !isClosed(l.split) && canSpare()}
-		l.offered.Store(renew.Spare)
+		l.calledSpare.Store(renew.Spare)
 		if idle >= dozeAfter {
-			renew.DozeMs = Millis(dozeTime)
+			renew.DozeMs = TimerMillis(dozeTime)
 		}
 		if _, err := l.renew(l.ctx, renew); err != nil {
 			return err
@@ -182,23 +182,23 @@ func (l *lease) keepRenewing(canSpare func() bool) error {
 func (l *lease) awaitRenewal(dozing bool) {
 	if dozing {
 		select {
-		case <-time.After(l.untilMoment(dozeTime, 0)):
-		case <-l.roused:
+		case <-time.After(l.untilOwnMoment(dozeTime, 0)):
+		case <-l.gotRuns:
 		case <-l.ctx.Done():
 		}
 		return
 	}
-	overdue := l.left() - (leaseTime - renewEvery - 2*leaseSlack)
-	sleep(l.ctx, min(l.untilMoment(renewEvery, 0), overdue))
+	overdue := l.timeLeft() - (leaseTime - renewEvery - 2*leaseSlack)
+	sleep(l.ctx, min(l.untilOwnMoment(renewEvery, 0), overdue))
 	select {
-	case <-l.roused:
+	case <-l.gotRuns:
 	default:
 	}
 }
 
-// untilMoment gives each partition its own moment in each period of the wall clock. So its workers' requests
+// untilOwnMoment gives each partition its own moment in each period of the wall clock. So its workers' requests
 // share an entry, or at least a waking, and a worker's requests to many partitions do not all come at once.
-func (l *lease) untilMoment(period, lag time.Duration) time.Duration {
+func (l *lease) untilOwnMoment(period, lag time.Duration) time.Duration {
 	return period - (time.Duration(time.Now().UnixNano())-lag+period*time.Duration(l.slot)/api.Slots)%period
 }
 
@@ -206,18 +206,18 @@ func (l *lease) untilMoment(period, lag time.Duration) time.Duration {
 func (l *lease) giveUp() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(l.ctx), stopGrace)
 	defer cancel()
-	_, _ = l.tellAll(ctx, &api.Renew{Lease: l.id, GiveUp: true})
+	_, _ = l.sendToAllHalves(ctx, &api.Renew{Lease: l.id, GiveUp: true})
 }
 
-func (l *lease) left() time.Duration {
-	return time.Duration(l.good.Load()) - time.Since(l.opened)
+func (l *lease) timeLeft() time.Duration {
+	return time.Duration(l.liveUntil.Load()) - time.Since(l.opened)
 }
 
-// check returns true at a moment when the lease is sure to be live, or false once it or ctx has ended.
-func (l *lease) check(ctx context.Context) bool {
+// awaitLive returns true at a moment when the lease is sure to be live, or false once it or ctx has ended.
+func (l *lease) awaitLive(ctx context.Context) bool {
 	for ctx.Err() == nil && l.ctx.Err() == nil {
 		renewed := *l.renewed.Load()
-		if l.left() > 0 {
+		if l.timeLeft() > 0 {
 			return true
 		}
 		select {
@@ -235,7 +235,7 @@ func (l *lease) keepClaiming() {
 			return
 		}
 		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
-		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, l.untilMoment(dozeTime, claimLag))
+		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, l.untilOwnMoment(dozeTime, claimLag))
 		if err != nil {
 			l.end(err) // The claim may have taken runs that this worker will never hear of.
 			return
@@ -245,7 +245,7 @@ func (l *lease) keepClaiming() {
 		l.runs.add(len(activations))
 		l.claimed.Add(int64(len(activations)))
 		if len(activations) > 0 {
-			nudge(l.roused)
+			nudge(l.gotRuns)
 		}
 		for _, activation := range activations {
 			go l.execute(activation)
@@ -258,7 +258,7 @@ func (l *lease) execute(activation *api.Activation) {
 	growStack()
 	r := newRun(l.ctx, l.worker, l, activation)
 	defer func() {
-		r.caught(recover())
+		r.stopAfterUnwinding(recover())
 		l.release(r)
 		l.credit.add(1)
 		l.runs.add(-1)
@@ -277,19 +277,19 @@ func growStack() {
 
 // release tells the partition how the worker's hold on a run has ended.
 func (l *lease) release(r *run) {
-	if r.parting == nil || l.ctx.Err() != nil {
+	if r.exit == nil || l.ctx.Err() != nil {
 		return
 	}
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
 		r.traceOutcome("halt", failure)
 	}
-	_, err := l.do(l.ctx, l.slot, r.parting, 0)
-	finish := r.parting.GetFinish()
+	_, err := l.do(l.ctx, l.slot, r.exit, 0)
+	finish := r.exit.GetFinish()
 	refusal := driver.Refusal(err)
 	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {
 		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
-		_, err = l.do(l.ctx, l.slot, r.parting, 0)
+		_, err = l.do(l.ctx, l.slot, r.exit, 0)
 	}
 	if finish != nil && err != nil {
 		_, err = l.do(l.ctx, l.slot, r.handBack(), 0)

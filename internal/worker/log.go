@@ -10,15 +10,15 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// A worker tells of a step that has failed complainAfter times, but of only one in complainEvery.
+// A worker tells of a step that has failed logAfterFailures times, but of only one in logFailureEvery.
 const (
-	complainAfter = 5
-	complainEvery = 10 * time.Second
+	logAfterFailures = 5
+	logFailureEvery  = 10 * time.Second
 )
 
-func (s *step) complain(failure *api.Failure) {
-	if w := s.run.worker; s.failures >= complainAfter {
-		w.complaints.Do(func() {
+func (s *step) logFailure(failure *api.Failure) {
+	if w := s.run.worker; s.failures >= logAfterFailures {
+		w.failureLogs.Do(func() {
 			w.Logger.Warn("keelson: a step keeps failing; `keelson workflow ls --stuck` lists all that do",
 				"workflow", s.run.Workflow, "run", s.RunID(), "step", s.name, "attempts", s.failures, "error", failure.Message)
 		})
@@ -44,7 +44,7 @@ type unlessReplaying struct {
 }
 
 func (h unlessReplaying) Enabled(ctx context.Context, level slog.Level) bool {
-	return !h.branch.passed() && h.Handler.Enabled(ctx, level)
+	return !h.branch.passedBefore() && h.Handler.Enabled(ctx, level)
 }
 
 func (h unlessReplaying) WithAttrs(attrs []slog.Attr) slog.Handler {

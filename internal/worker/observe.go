@@ -48,7 +48,7 @@ func (s *step) observeReplayed(event *api.Event) {
 		return
 	}
 	s.ready = time.Now()
-	if s.passed() {
+	if s.passedBefore() {
 		s.observe(Replayed, event)
 	} else {
 		s.observe(Found, event)

@@ -17,9 +17,9 @@ import (
 //  1. Replay. Steps that are in the history return what was recorded. A branch that comes to a new
 //     step stalls until all of the history has been matched, so code that does not fit applies nothing.
 //  2. Live steps, until the run stops: its code ends or panics, every branch waits, or the hold is lost.
-//     The first reason counts, and decides the parting.
+//     The first reason counts, and decides the exit.
 //  3. Unwinding. Each branch leaves through runtime.Goexit, which user code cannot recover from.
-//  4. When the main line's goroutine, which is the last, has unwound, it sends the parting.
+//  4. When the main line's goroutine, which is the last, has unwound, it sends the exit.
 type run struct {
 	*api.Activation
 	worker *worker
@@ -37,8 +37,8 @@ type run struct {
 
 	mu      sync.Mutex
 	stopped bool
-	// parting is the Yield or Finish to send, or nil if the partition has already taken the run back.
-	parting *api.Effect
+	// exit is the Yield or Finish to send, or nil if the partition has already taken the run back.
+	exit *api.Effect
 	// live counts the branches that have neither ended nor forked. Of those, stalled wait for the
 	// replay to end, and idle have nothing to do that is worth staying in memory for.
 	live, stalled int
@@ -61,16 +61,16 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 	return r
 }
 
-// play runs the workflow's code. Its caller must defer r.caught(recover()).
+// play runs the workflow's code. Its caller must defer r.stopAfterUnwinding(recover()).
 func (r *run) play() {
-	defer r.main.catchUp() // The code may panic, and that must not make it repeat a call.
+	defer r.main.recordPending() // The code may panic, and that must not make it repeat a call.
 	r.observeTake()
 	finish := r.worker.Handlers[r.Workflow](&r.main, r.Input)
 	r.main.end()
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")
 	}
-	if r.main.catchUpAndFinish(finish) {
+	if r.main.recordPendingAndFinish(finish) {
 		r.traceOutcome("end", finish.GetFailure())
 		r.stop(nil)
 	} else {
@@ -79,22 +79,22 @@ func (r *run) play() {
 }
 
 // stop ends the activation, unless it has already ended.
-func (r *run) stop(parting *api.Effect) {
+func (r *run) stop(exit *api.Effect) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.stopLocked(parting)
+	r.stopLocked(exit)
 }
 
-func (r *run) stopLocked(parting *api.Effect) {
+func (r *run) stopLocked(exit *api.Effect) {
 	if !r.stopped {
-		r.stopped, r.parting = true, parting
+		r.stopped, r.exit = true, exit
 		r.cancel()
 	}
 }
 
 // leave stops the run and unwinds the calling branch.
-func (r *run) leave(parting *api.Effect) {
-	r.stop(parting)
+func (r *run) leave(exit *api.Effect) {
+	r.stop(exit)
 	runtime.Goexit()
 }
 
@@ -125,8 +125,8 @@ func (r *run) mismatch(what string) *api.Effect {
 	return r.yield(&api.Yield{Reason: &api.Yield_Pause{Pause: NewFailure(api.Failure_KIND_MISMATCH, message)}})
 }
 
-// caught stops the run if a branch is unwinding for a reason of its own.
-func (r *run) caught(cause any) {
+// stopAfterUnwinding stops the run if a branch is unwinding for a reason of its own.
+func (r *run) stopAfterUnwinding(cause any) {
 	if r.ctx.Err() != nil {
 		r.stop(nil)
 		return
@@ -144,10 +144,10 @@ func (r *run) panicked(cause any) *api.Effect {
 
 // failure is the panic or mismatch that stopped the run, if one did.
 func (r *run) failure() *api.Failure {
-	if pause := r.parting.GetYield().GetPause(); pause != nil {
+	if pause := r.exit.GetYield().GetPause(); pause != nil {
 		return pause
 	}
-	return r.parting.GetYield().GetPanic()
+	return r.exit.GetYield().GetPanic()
 }
 
 // matched notes that the code has asked for one more step of the history.
@@ -169,7 +169,7 @@ func (r *run) awaitReplay(s *step) {
 			r.replayed = make(chan struct{})
 		}
 		r.stalled++
-		r.reviewLocked()
+		r.stopIfBlockedLocked()
 		r.mu.Unlock()
 		select {
 		case <-r.replayed:
@@ -185,18 +185,18 @@ func (r *run) awaitReplay(s *step) {
 	}
 }
 
-// rest marks a branch as idle, having taken news into account.
-func (r *run) rest(b *Branch, news uint64) {
+// markIdle marks a branch as idle, having taken news into account.
+func (r *run) markIdle(b *Branch, news uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.idle == nil {
 		r.idle = map[*Branch]uint64{}
 	}
 	r.idle[b] = news
-	r.reviewLocked()
+	r.stopIfBlockedLocked()
 }
 
-func (r *run) wake(b *Branch) {
+func (r *run) markBusy(b *Branch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.idle, b)
@@ -208,8 +208,8 @@ func (r *run) alone() bool {
 	return r.live == 1
 }
 
-// reviewLocked stops the run if no branch can move it on.
-func (r *run) reviewLocked() {
+// stopIfBlockedLocked stops the run if no branch can move it on.
+func (r *run) stopIfBlockedLocked() {
 	switch {
 	case r.stopped:
 	case r.stalled == r.live && r.history.unmatched > 0:

@@ -40,7 +40,7 @@ type step struct {
 // Record does a step whose result is known at once: a value, or the start of a child.
 func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*api.Effect) *api.Event {
 	s := &step{identity: identity{kind, name}}
-	return b.take(s, func() *api.Event {
+	return b.doStep(s, func() *api.Event {
 		cmd := s.command()
 		cmd.Step.Result, cmd.Step.Sent = result, sent
 		return s.record(cmd)
@@ -50,9 +50,9 @@ func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*
 // Wait does a step that ends with a signal, a timer or a child.
 func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 	s := &step{identity: identity{api.StepKind_STEP_KIND_WAIT, name}}
-	event := b.take(s, func() *api.Event {
+	event := b.doStep(s, func() *api.Event {
 		if s.open != nil {
-			return s.settle(s.await(b.run.News, s.patienceUntil(s.open.WakeAtMs)))
+			return s.eventOf(s.await(b.run.News, s.patienceUntil(s.open.WakeAtMs)))
 		}
 		cmd := s.command()
 		cmd.Step.Wait = wait
@@ -77,7 +77,7 @@ func (s *step) goLive() {
 // leaveIfStopping hands the run back, once its other branches have finished their steps too.
 func (s *step) leaveIfStopping() {
 	if r := s.run; r.worker.isStopping() {
-		r.rest(s.Branch, 0)
+		r.markIdle(s.Branch, 0)
 		<-r.ctx.Done()
 		r.leave(nil)
 	}
@@ -100,11 +100,11 @@ func (s *step) command() *api.Command {
 
 // record sends a step that needs no second attempt, and returns its event.
 func (s *step) record(cmd *api.Command) *api.Event {
-	return s.settle(s.send(cmd))
+	return s.eventOf(s.send(cmd))
 }
 
-// settle gives the event of an outcome, which for a refusal it has to record first.
-func (s *step) settle(outcome *api.StepOutcome) *api.Event {
+// eventOf gives the event of an outcome, which for a refusal it has to record first.
+func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 	if refusal := outcome.Refusal; refusal != nil {
 		outcome = s.send(s.failed(refused(refusal)))
 		if outcome.Refusal != nil {
@@ -201,12 +201,12 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 	r := s.run
 	for until := time.Now().Add(patience); ; patience = time.Until(until) {
 		if patience <= 0 {
-			r.rest(s.Branch, news)
+			r.markIdle(s.Branch, news)
 			r.leaveIfStopped()
 			patience = api.MaxWait
 		}
 		reply, err := s.askOutcome(r.ctx, patience, s.site != "" || s.open.GetRemote())
-		r.wake(s.Branch)
+		r.markBusy(s.Branch)
 		r.leaveIfStopped()
 		if err != nil {
 			r.leave(r.handBack()) // Even "lease lost" is only a hint here.
@@ -221,7 +221,7 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 func (s *step) askOutcome(ctx context.Context, wait time.Duration, pastSite bool) (*api.Reply, error) {
 	w := s.run.worker
 	return w.Driver.Ask(ctx, &api.Query{
-		Namespace: w.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(Millis(wait)),
+		Namespace: w.Namespace, Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: uint32(TimerMillis(wait)),
 		Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.run.Hold, Place: &s.place, PastSite: pastSite}},
 	})
 }

@@ -69,8 +69,8 @@ type worker struct {
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
 	stopping <-chan struct{}
-	// complaints keeps an outage that fails every run from flooding the log.
-	complaints rate.Sometimes
+	// failureLogs keeps an outage that fails every run from flooding the log.
+	failureLogs rate.Sometimes
 }
 
 // Run serves workflows until ctx ends, and then hands its runs over. It fails only if the cluster
@@ -78,9 +78,9 @@ type worker struct {
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	w := &worker{Config: config, stopping: ctx.Done(), complaints: rate.Sometimes{Interval: complainEvery}}
+	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
-	return newTour(w, stop).run(ctx)
+	return newChooser(w, stop).run(ctx)
 }
 
 func (w *worker) isStopping() bool { return isClosed(w.stopping) }
@@ -109,7 +109,7 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// Millis rounds up, so that no timer fires early.
-func Millis(d time.Duration) int64 {
+// TimerMillis rounds up, so that no timer fires early.
+func TimerMillis(d time.Duration) int64 {
 	return int64((min(max(d, 0), api.MaxDuration) + time.Millisecond - 1) / time.Millisecond)
 }

@@ -54,11 +54,11 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 	a.leave(t, &api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
 }
 
-// leave sends the parting, unless the worker has left already.
-func (a *activation) leave(t *task, parting *api.Effect) {
+// leave sends the exit, unless the worker has left already.
+func (a *activation) leave(t *task, exit *api.Effect) {
 	if !a.left {
 		a.left = true
-		if t.do(command(parting), leaseLost).Error != nil && parting.GetFinish() != nil {
+		if t.do(command(exit), leaseLost).Error != nil && exit.GetFinish() != nil {
 			a.left = false
 			a.handBack(t)
 		}

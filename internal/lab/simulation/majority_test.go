@@ -16,7 +16,7 @@ import (
 var recoveries = flag.Uint64("recoveries", 6, "how many seeds, from the first, TestARecoveryThatLosesNothingBreaksNoPromise plays")
 
 // One node of three dies, and once the other two have committed without it, so does a second. The last has
-// every write, so the leaps, the void leases and the inquests must cost nothing but time.
+// every write, so the leaps, the void leases and the rechecks must cost nothing but time.
 func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 	for seed := *first; seed < *first+*recoveries; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)

@@ -40,7 +40,7 @@ func (c *cluster) startWorker(id uint32) {
 				t.holdLease(&lease{slot: p.Slot, users: 1})
 			}
 		})
-		// There are too few workers for any to be spare, so each also plays one who comes by on a tour.
+		// There are too few workers for any to be spare, so each also plays one who is just passing through.
 		worker.spawn(func(t *task) {
 			for !c.winding {
 				t.sleep(renewEvery)

@@ -45,7 +45,7 @@ func loadGate(tx *state.Tx, scope *api.LimitScope) *gate {
 	if !g.stored {
 		g.Scope = scope
 	}
-	g.catchUp()
+	g.refresh()
 	return g
 }
 
@@ -55,13 +55,13 @@ func gateAt(tx *state.Tx, key state.Key) *gate {
 	g.tx, g.key = tx, key
 	g.stored = tx.Load(key, &g.Gate)
 	if g.stored {
-		g.catchUp()
+		g.refresh()
 	}
 	return g
 }
 
-// catchUp reads the rule, and takes off the debt what time has made up for.
-func (g *gate) catchUp() {
+// refresh reads the rule, and takes off the debt what time has made up for.
+func (g *gate) refresh() {
 	l := ruleFor(g.tx, g.Scope).Limit
 	interval, burst := l.Pace()
 	g.version = versionOf(g.tx)
@@ -109,8 +109,8 @@ func (g *gate) returned(p *viewpb.Permit) {
 	g.save()
 }
 
-// places is how many more permits the concurrency allows.
-func (g *gate) places() int64 {
+// freePlaces is how many more permits the concurrency allows.
+func (g *gate) freePlaces() int64 {
 	switch {
 	case g.Version > g.version:
 		return 0
@@ -120,8 +120,8 @@ func (g *gate) places() int64 {
 	return g.concurrency - g.Out
 }
 
-// tokens is how many more permits the rate allows.
-func (g *gate) tokens() int64 {
+// freeTokens is how many more permits the rate allows.
+func (g *gate) freeTokens() int64 {
 	if g.interval == 0 {
 		return math.MaxInt64
 	}
@@ -132,7 +132,7 @@ func (g *gate) save() (rows int) {
 	tx, line := g.tx, g.line()
 	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
 	held := line.Len(tx)
-	granted := g.grant(line, int(min(g.places(), g.tokens(), int64(held), state.StepRows)))
+	granted := g.grant(line, int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows)))
 	held -= granted
 	due := g.nextDue(held)
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
@@ -174,9 +174,9 @@ func (g *gate) nextDue(held int) int64 {
 	switch {
 	case held == 0 && g.Out == 0 && g.OwedNs > 0:
 		wait = g.OwedNs
-	case held == 0 || g.places() <= 0:
+	case held == 0 || g.freePlaces() <= 0:
 		return 0
-	case g.tokens() > 0:
+	case g.freeTokens() > 0:
 	case g.Unused < g.burst:
 		wait = g.OwedNs - (g.burst-g.Unused-1)*g.interval
 	default:
@@ -213,12 +213,12 @@ func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsage
 }
 
 func (g *gate) usage() *api.Usage {
-	usage := &api.Usage{Limit: applying(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(g.line().Len(g.tx))}
+	usage := &api.Usage{Limit: shownLimit(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(g.line().Len(g.tx))}
 	switch {
 	case usage.Held == 0:
 	case g.concurrency > 0 && g.Out >= g.concurrency:
 		usage.Cause = api.Usage_CAUSE_CONCURRENCY
-	case g.tokens() <= 0:
+	case g.freeTokens() <= 0:
 		usage.Cause = api.Usage_CAUSE_RATE
 	}
 	return usage

@@ -53,7 +53,7 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 	}
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Change:
-		change(tx, kind.Change)
+		applyChange(tx, kind.Change)
 	case *viewpb.LimitMessage_Ask_:
 		loadGate(tx, kind.Ask.Scope).ask(kind.Ask)
 	case *viewpb.LimitMessage_Grant_:

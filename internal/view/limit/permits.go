@@ -60,7 +60,7 @@ func HeldBy(tx *state.Tx, permits []*viewpb.Permit) *api.Limit {
 	if !Asking(permits) {
 		return nil
 	}
-	return applying(tx, permits[len(permits)-1].Scope)
+	return shownLimit(tx, permits[len(permits)-1].Scope)
 }
 
 // Accept puts a grant in the place of its ask. It reports false if the work no longer waits for it.

@@ -15,15 +15,15 @@ import (
 func Set(tx *state.Tx, l *api.Limit) *api.SetLimitResult {
 	// By the time, it rises even if this partition has been recovered without its last entries.
 	version := max(versionOf(tx)+1, uint64(tx.Now))
-	change(tx, &viewpb.Rule{Limit: l, Version: version})
+	applyChange(tx, &viewpb.Rule{Limit: l, Version: version})
 	return &api.SetLimitResult{Version: version}
 }
 
-// change also passes the rule on to the partition with the next slots. So all apply the same changes
+// applyChange also passes the rule on to the partition with the next slots. So all apply the same changes
 // in the same order, and the new half of a split has either inherited one, or is next in line for it.
-func change(tx *state.Tx, rule *viewpb.Rule) {
+func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 	tx.Put(versionKey(tx), binary.BigEndian.AppendUint64(nil, rule.Version))
-	tx.Wake(changed(tx))
+	tx.Wake(rulesTopic(tx))
 	if next := tx.Config().SlotEnd; next < api.Slots {
 		send(tx, next, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Change{Change: rule}})
 	}
@@ -81,8 +81,8 @@ func ruleFor(tx *state.Tx, scope *api.LimitScope) *viewpb.Rule {
 	return rule
 }
 
-// applying is the limit of a gate's scope as users are shown it.
-func applying(tx *state.Tx, scope *api.LimitScope) *api.Limit {
+// shownLimit is the limit of a gate's scope as users are shown it.
+func shownLimit(tx *state.Tx, scope *api.LimitScope) *api.Limit {
 	l := ruleFor(tx, scope).Limit
 	return &api.Limit{Scope: scope, Concurrency: l.GetConcurrency(), Rate: l.GetRate(), Burst: l.GetBurst()}
 }
@@ -92,7 +92,7 @@ func List(tx *state.Tx, q *api.ListLimits) (result *api.ListLimitsResult, wait s
 	result = &api.ListLimitsResult{Version: versionOf(tx)}
 	page := tx.Page(q.Limit)
 	if result.Version < q.MinVersion {
-		return result, changed(tx)
+		return result, rulesTopic(tx)
 	}
 	for _, value := range tx.Scan(scopeKey(tx, rules, q.After).End(), tx.Key(rules).End()) {
 		result.More = !page.Fits(len(value))
@@ -106,7 +106,7 @@ func List(tx *state.Tx, q *api.ListLimits) (result *api.ListLimitsResult, wait s
 	return result, 0
 }
 
-func changed(tx *state.Tx) state.Topic { return state.TopicOf(versions, tx.Namespace, "") }
+func rulesTopic(tx *state.Tx) state.Topic { return state.TopicOf(versions, tx.Namespace, "") }
 
 // versionOf is that of the last change to the namespace's rules.
 func versionOf(tx *state.Tx) uint64 {

@@ -17,8 +17,8 @@ import (
 // itself ends or continues as new. Every start or follow is answered with exactly one end, if only
 // to say why there will be no other, so no wait is left hanging.
 
-// notify sends a message with a notice.
-func notify(tx *state.Tx, message *pb.Message) {
+// sendNotice sends a message with a notice.
+func sendNotice(tx *state.Tx, message *pb.Message) {
 	notice := message.GetNotice()
 	to := notice.RunId
 	if notice.GetEnded() != nil {
@@ -28,7 +28,7 @@ func notify(tx *state.Tx, message *pb.Message) {
 		message.Trace = tx.Trace
 	}
 	if slot := api.NameSlot(tx.Namespace, to); tx.Owns(slot) {
-		hear(tx, notice, message.Origin)
+		takeNotice(tx, notice, message.Origin)
 	} else {
 		relay.Send(tx, slot, api.Encode(message))
 	}
@@ -43,7 +43,7 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: ended}, nil)
 }
 
-func hear(tx *state.Tx, notice *pb.Notice, origin []byte) {
+func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
 		load(tx, notice.RunId).startFor(notice, kind.Start, origin)
@@ -51,7 +51,7 @@ func hear(tx *state.Tx, notice *pb.Notice, origin []byte) {
 		load(tx, notice.RunId).addFollower(notice.Follower)
 	case *pb.Notice_Cancel:
 		r := load(tx, notice.RunId)
-		if parent := r.parent(); !r.over() && parent.GetRunId() == notice.Follower.RunId && parent.Ticket == notice.Follower.Ticket {
+		if parent := r.parent(); !r.endDecided() && parent.GetRunId() == notice.Follower.RunId && parent.Ticket == notice.Follower.Ticket {
 			r.cancel(kind.Cancel)
 			r.save()
 		}
@@ -72,7 +72,7 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
 	if r.started() {
 		limit.Return(r.tx, notice.Permits)
 		if parent != nil {
-			r.turnAway(parent, "the child could not start, since the run id %q is taken", r.id)
+			r.refuseFollower(parent, "the child could not start, since the run id %q is taken", r.id)
 		}
 		return
 	}
@@ -87,9 +87,9 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
 func (r *run) addFollower(follower *pb.Follower) {
 	switch {
 	case !r.started():
-		r.turnAway(follower, "there is no run %q to wait for", r.id)
+		r.refuseFollower(follower, "there is no run %q to wait for", r.id)
 	case r.ended():
-		notify(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
+		sendNotice(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
 	default:
 		// A follower that has continued as new takes the place of its former self.
 		i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool { return f.RunId == follower.RunId })
@@ -98,15 +98,15 @@ func (r *run) addFollower(follower *pb.Follower) {
 		} else if len(r.Followers) < api.MaxFollowers {
 			r.Followers = append(r.Followers, follower)
 		} else {
-			r.turnAway(follower, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id)
+			r.refuseFollower(follower, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id)
 			return
 		}
 		r.save()
 	}
 }
 
-func (r *run) turnAway(follower *pb.Follower, format string, args ...any) {
-	notify(r.tx, endMessage(r.id, follower, nil, failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...))))
+func (r *run) refuseFollower(follower *pb.Follower, format string, args ...any) {
+	sendNotice(r.tx, endMessage(r.id, follower, nil, failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...))))
 }
 
 func (r *run) childKey(id string) state.Key {
@@ -150,7 +150,7 @@ func (r *run) childsEnd(id string) *pb.Arrival {
 
 func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
 	child := r.child(id)
-	if child.GetTicket() != ticket || child.End != nil { // an inquest may have asked again
+	if child.GetTicket() != ticket || child.End != nil { // a recheck may have asked again
 		return
 	}
 	end.TimeMs, child.End = r.tx.Now, end
@@ -158,8 +158,8 @@ func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
 		if o.Step.ChildRunId == id {
-			r.resolve(o, end)
-			r.tell()
+			r.recordWinner(o, end)
+			r.addNews()
 		}
 	}
 	r.save()

@@ -47,7 +47,7 @@ func Uncount(tx *state.Tx, row state.Key) {
 		parts := row.Parts()
 		r := load(tx, parts.Name())
 		tx.Count(Runs, r.Workflow, r.was.columns, 0)
-		r.enrol(r.was.live(), false)
+		r.updateCohort(r.was.live(), false)
 	}
 }
 
@@ -77,8 +77,8 @@ func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
 	return all
 }
 
-// Work tells how many runs a claim could take. It is 1 for a claim that would be refused.
-func Work(tx *state.Tx, c *api.Claim) (n int) {
+// CountClaimable tells how many runs a claim could take. It is 1 for a claim that would be refused.
+func CountClaimable(tx *state.Tx, c *api.Claim) (n int) {
 	if !leaseLives(tx, c.Lease) {
 		return 1
 	}
@@ -93,11 +93,11 @@ type claim struct {
 	tx     *state.Tx
 	lease  uint64
 	result api.ClaimResult
-	// passed counts what it has taken that gave it no run.
-	passed int
+	// skipped counts what it has taken that gave it no run.
+	skipped int
 }
 
-// Claim gives a worker runs to hold. Its result has only the holds, and Complete adds the rest.
+// Claim gives a worker runs to hold. Its result has only the holds, and CompleteClaim adds the rest.
 //
 // Supplies share the limit equally, and what a small one leaves goes to the others.
 func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
@@ -111,7 +111,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
 	all = slices.Concat(all[first:], all[:first])
-	for ; len(all) > 0 && len(c.result.Runs) < room && c.passed < state.StepRows; all = all[1:] {
+	for ; len(all) > 0 && len(c.result.Runs) < room && c.skipped < state.StepRows; all = all[1:] {
 		s, left := all[0], room-len(c.result.Runs)
 		share := min(s.size, (left+len(all)-1)/len(all))
 		taken := c.take(s, share)
@@ -121,8 +121,8 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 		}
 	}
 	if len(c.result.Runs) > 0 {
-		rouse(tx, req.Lease)
-	} else if c.passed > 0 { // It is parked, and must look again.
+		endDoze(tx, req.Lease)
+	} else if c.skipped > 0 { // It is parked, and must look again.
 		tx.Wake(state.WorkTopic(tx.Namespace))
 	}
 	return &c.result, nil
@@ -147,7 +147,7 @@ func (c *claim) take(s supply, n int) int {
 	})
 	for _, r := range taken {
 		r.Ticket = nil
-		c.hold(r)
+		c.give(r)
 	}
 	return len(taken)
 }
@@ -160,27 +160,27 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 		if !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
 			sendStart(c.tx, start, job.Origin, job.Permits)
-			c.passed++
+			c.skipped++
 			return
 		}
 	}
 	r := load(c.tx, start.RunId)
 	if r.started() {
 		limit.Return(c.tx, job.Permits)
-		c.passed++
+		c.skipped++
 		return
 	}
 	r.start(start, job.Origin)
 	r.Permits = job.Permits
-	c.hold(r)
+	c.give(r)
 }
 
-// hold gives the claim a run, unless that has yet to begin and lacks a permit.
-func (c *claim) hold(r *run) {
+// give gives the claim a run, unless that has yet to begin and lacks a permit.
+func (c *claim) give(r *run) {
 	r.settlePermits()
 	if limit.Asking(r.Permits) {
 		r.save()
-		c.passed++
+		c.skipped++
 		return
 	}
 	limit.Use(c.tx, r.Permits)
@@ -198,7 +198,7 @@ func (c *claim) hold(r *run) {
 // forgetAnswers drops what was meant for an earlier holder. The new one tries those places afresh,
 // and must meet no trace of them that its activation does not show.
 func (r *run) forgetAnswers() {
-	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !shown(o) })
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !isShown(o) })
 	for _, o := range r.Open {
 		o.Refusal = nil
 	}
@@ -207,10 +207,10 @@ func (r *run) forgetAnswers() {
 	})
 }
 
-// Complete fills in a claim's activations from the present state. It leaves out a run that has
+// CompleteClaim fills in a claim's activations from the present state. It leaves out a run that has
 // moved on from its hold, as one may have before a retry gets the stored reply. One that has gone to
 // the other half of a split is still held there, and only the end of the lease can free it.
-func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
+func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 	if slices.ContainsFunc(result.Runs, func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }) {
 		return api.Errorf(api.Code_CODE_LEASE_LOST, "the claim took runs that have since gone in a split: give the lease up, and open a new one")
 	}
@@ -221,7 +221,7 @@ func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		a.Workflow = r.Workflow
 		a.Incarnation = r.Incarnation
-		a.Input = r.read(r.Input)
+		a.Input = r.readTape(r.Input)
 		a.OpenSteps = r.openSteps()
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
@@ -230,7 +230,7 @@ func Complete(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.Trace = r.Trace
 		a.DueSinceMs = r.DueSinceMs
 		// Unknown fields are encoded as they are, and the worker decodes these as the history.
-		if history := r.read(r.History); len(history) > 0 {
+		if history := r.readTape(r.History); len(history) > 0 {
 			a.ProtoReflect().SetUnknown(history)
 		}
 		return false

@@ -30,8 +30,8 @@ func loadCohort(tx *state.Tx, key state.Key) (c cohort) {
 	return c
 }
 
-// enrol follows a run's start or its end.
-func (r *run) enrol(wasLive, isLive bool) {
+// updateCohort follows a run's start or its end.
+func (r *run) updateCohort(wasLive, isLive bool) {
 	if wasLive == isLive {
 		return
 	}

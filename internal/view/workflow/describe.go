@@ -50,12 +50,12 @@ func (r *run) info(w workers) *api.RunInfo {
 	return info
 }
 
-// shown leaves out a place that is open only to keep an answer for the holder, such as a refusal.
-func shown(o *pb.Open) bool { return pending(o) || o.Step.Attempts > 0 }
+// isShown leaves out a place that is open only to keep an answer for the holder, such as a refusal.
+func isShown(o *pb.Open) bool { return pending(o) || o.Step.Attempts > 0 }
 
 func (r *run) openSteps() (steps []*api.OpenStep) {
 	for _, o := range r.Open {
-		if shown(o) {
+		if isShown(o) {
 			steps = append(steps, o.Step)
 		}
 	}
@@ -71,5 +71,5 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	if size := r.activationBytes(); size > maxActivationBytes {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
-	return &api.HistoryResult{Run: r.describe(), Incarnation: r.Incarnation, Input: r.read(r.Input), Events: r.events()}, nil
+	return &api.HistoryResult{Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events()}, nil
 }

@@ -69,7 +69,7 @@ func decodeEvent(data []byte) *api.Event {
 }
 
 func (r *run) events() (events []*api.Event) {
-	for data := range encodedEvents(r.read(r.History)) {
+	for data := range encodedEvents(r.readTape(r.History)) {
 		events = append(events, decodeEvent(data))
 	}
 	return events
@@ -77,8 +77,8 @@ func (r *run) events() (events []*api.Event) {
 
 // eventAt finds what was recorded at a place, or nil. An encoded event begins with its place.
 func (r *run) eventAt(place *api.Place) *api.Event {
-	prefix := api.Encode(&api.Event{Place: plain(r.tx, place)})
-	for piece := range r.backward(r.History) {
+	prefix := api.Encode(&api.Event{Place: barePlace(r.tx, place)})
+	for piece := range r.piecesBackward(r.History) {
 		for data := range encodedEvents(piece) {
 			if bytes.HasPrefix(data, prefix) {
 				return decodeEvent(data)
@@ -88,8 +88,8 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 	return nil
 }
 
-// plain copies a place without any fields that a newer client may have added.
-func plain(tx *state.Tx, p *api.Place) *api.Place {
+// barePlace copies a place without any fields that a newer client may have added.
+func barePlace(tx *state.Tx, p *api.Place) *api.Place {
 	place := state.Borrow[api.Place](tx)
 	place.Branch, place.Number = p.Branch, p.Number
 	return place
@@ -136,9 +136,9 @@ func (r *run) setNext(branch string, next uint32) {
 	}
 }
 
-// limits are higher for the steps that a run needs to wind up: failures, among them the one that
+// historyLimits are higher for the steps that a run needs to wind up: failures, among them the one that
 // says that the history is full, compensations, and the steps whose code cannot take an error.
-func limits(step *api.Step) (steps, bytes int) {
+func historyLimits(step *api.Step) (steps, bytes int) {
 	switch kind := step.Kind; {
 	case step.Failure != nil, step.Compensating,
 		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_VERSION, kind == api.StepKind_STEP_KIND_JOIN:
@@ -149,7 +149,7 @@ func limits(step *api.Step) (steps, bytes int) {
 
 // room is how many more bytes a step may add to the history.
 func (r *run) room(step *api.Step) int {
-	_, room := limits(step)
+	_, room := historyLimits(step)
 	room -= tapeSize(r.History)
 	for _, o := range r.Open {
 		room -= int(o.ReservedBytes)
@@ -157,13 +157,13 @@ func (r *run) room(step *api.Step) int {
 	return room
 }
 
-// admit refuses a step that would take the run over a limit.
-func (r *run) admit(step *api.Step, isOpen bool) *api.Error {
+// checkLimits refuses a step that would take the run over a limit.
+func (r *run) checkLimits(step *api.Step, isOpen bool) *api.Error {
 	if branch := step.Place.Branch; branch != "" && len(r.Branches) >= api.MaxBranches && r.branch(branch) == nil {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would open more than %d parallel branches: "+
 			"run them in batches, or as children", step.Name, r.id, api.MaxBranches)
 	}
-	if steps, _ := limits(step); !isOpen && int(r.Steps)+len(r.Open) >= steps {
+	if steps, _ := historyLimits(step); !isOpen && int(r.Steps)+len(r.Open) >= steps {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
 			"continue as new before that", step.Name, r.id, api.MaxHistorySteps)
 	}

@@ -17,7 +17,7 @@ import (
 
 // A lease that is roused has this fraction of its length left. Its worker has begun none of the
 // runs, so an early end costs little, and a late one would keep them with a worker that has died.
-const rousedFraction = 3
+const afterDozeFraction = 3
 
 func leaseKey(tx *state.Tx, number uint64) state.Key {
 	return tx.Key(Leases).Uint(number).In(state.WholePartition)
@@ -104,18 +104,18 @@ func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 	tx.Save(leaseKey(tx, number), lease)
 }
 
-// rouse is for a lease that has just been given runs.
-func rouse(tx *state.Tx, number uint64) {
+// endDoze is for a lease that has just been given runs.
+func endDoze(tx *state.Tx, number uint64) {
 	lease := state.Borrow[pb.Lease](tx)
 	tx.Load(leaseKey(tx, number), lease)
 	if lease.DozeMs != 0 {
-		prolong(tx, number, lease, lease.LengthMs/rousedFraction, 0)
+		prolong(tx, number, lease, lease.LengthMs/afterDozeFraction, 0)
 	}
 }
 
 // holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
 func holdsRuns(tx *state.Tx, number uint64) bool {
-	return len(keysIn(tx, tx.Key(held).Uint(number), 1)) > 0
+	return len(keysIn(tx, tx.Key(heldRuns).Uint(number), 1)) > 0
 }
 
 // fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
@@ -124,7 +124,7 @@ func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 	for key, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
 		var lease pb.Lease
 		state.Decode(value, &lease)
-		if lease.Crew == crew && attended(tx, key, &lease) {
+		if lease.Crew == crew && workerIsThere(tx, key, &lease) {
 			found++
 		}
 		read++
@@ -135,8 +135,8 @@ func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 	return found == api.CrewSize
 }
 
-// attended is false of a dozing lease whose worker may have died: only a waiting claim shows that it has not.
-func attended(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
+// workerIsThere is false of a dozing lease whose worker may have died: only a waiting claim shows that it has not.
+func workerIsThere(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
 	parts := key.Parts()
 	_, claiming := slices.BinarySearch(tx.Claiming, parts.Uint())
 	return claiming || lease.DozeMs == 0 || tx.Steady < lease.EndsMs
@@ -169,7 +169,7 @@ func endLease(tx *state.Tx, number uint64) (rows int) {
 }
 
 func releaseHeld(tx *state.Tx, number uint64) (rows int) {
-	keys := keysIn(tx, tx.Key(held).Uint(number), state.StepRows)
+	keys := keysIn(tx, tx.Key(heldRuns).Uint(number), state.StepRows)
 	for _, key := range keys {
 		parts := key.Parts()
 		parts.Uint()

@@ -32,7 +32,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.Incarnation = hash(origin, r.id)
 	r.CreatedAtMs, r.ExpiresAtMs, r.Wanted, r.Trace = r.tx.Now, 0, true, r.tx.Trace
 	r.tx.Tally.Started++
-	r.extend(r.Input, s.Input)
+	r.extendTape(r.Input, s.Input)
 	if s.DelayMs > 0 {
 		r.WakeAtMs, r.WakeDoubt = r.tx.Delay(s.DelayMs)
 		r.DueSinceMs = r.WakeAtMs
@@ -99,7 +99,7 @@ func (r *run) end(ending *pb.Ending) {
 func (r *run) conclude() {
 	r.Open, r.Branches = nil, nil
 	r.forgetChildren()
-	if !r.over() {
+	if !r.endDecided() {
 		r.continueAsNew()
 		return
 	}
@@ -117,9 +117,9 @@ func (r *run) conclude() {
 // continueAsNew keeps all that others have said to the run: unread signals, their keys, and a cancel.
 // It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
-	r.erase(r.History)
-	r.erase(r.Input)
-	r.extend(r.Input, r.Ending.Result)
+	r.eraseTape(r.History)
+	r.eraseTape(r.Input)
+	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
 	r.DueSinceMs = r.tx.Now
@@ -135,7 +135,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	if err != nil {
 		return err
 	}
-	if r.over() {
+	if r.endDecided() {
 		if c.Action == api.Control_ACTION_CANCEL && r.Cancel != nil ||
 			c.Action == api.Control_ACTION_TERMINATE && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
 			return nil
@@ -160,7 +160,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 func (r *run) pause(why *api.Failure) {
 	if r.Lease != 0 {
 		r.Revoked = true
-		r.tell()
+		r.addNews()
 	}
 	if !r.Paused {
 		r.Paused, r.Trouble = true, why
@@ -186,10 +186,10 @@ func (r *run) cancel(why *api.Failure) {
 		// An attempt that may be under way must still be able to record what it did.
 		if !o.Compensating && !o.Step.Remote && pending(o) {
 			r.passCancel(o.Step.ChildRunId)
-			r.resolve(o, &pb.Arrival{Failure: why})
+			r.recordWinner(o, &pb.Arrival{Failure: why})
 		}
 	}
-	r.tell()
+	r.addNews()
 }
 
 // Fork starts a new run from the beginning of a stopped run's history. Only one run may be able to
@@ -207,7 +207,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if r.started() {
 		return api.Errorf(api.Code_CODE_CONFLICT, "the run id %q is taken: fork to another", r.id)
 	}
-	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.read(source.Input)}, tx.Origin)
+	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.readTape(source.Input)}, tx.Origin)
 	for _, event := range events {
 		r.extendHistory(event)
 	}

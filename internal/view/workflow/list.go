@@ -15,7 +15,7 @@ import (
 // So a search judges what it can from that row and from the run's cohort. And it walks the shortest list
 // that has all that it could find.
 
-// fewRuns is how many a search will load and sort, in each of its goes, to spare itself the long list.
+// fewRuns is how many a search will load and sort, in each of its time slices, to spare itself the long list.
 const fewRuns = 64
 
 // ListRuns lists the runs of some slots, newest first. A page token is the part of a key
@@ -37,7 +37,7 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 	result := new(api.ListRunsResult)
 	page := tx.Page(q.Limit)
 	w := liveWorkers(tx)
-	next, mayMatch := bytes.Clone(from[prefix:]), sieve(tx, q)
+	next, mayMatch := bytes.Clone(from[prefix:]), prefilter(tx, q)
 	for key, workflow := range listings(tx, q.Status, from, to) {
 		var info *api.RunInfo
 		parts := key.Parts()
@@ -64,8 +64,8 @@ func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsRes
 // listedAt takes what listKey added.
 func listedAt(parts *state.Parts) int64 { return math.MaxInt64 - int64(parts.Uint()) }
 
-// sieve gives a function that is false of a listing whose run need not be loaded.
-func sieve(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow []byte) bool {
+// prefilter gives a function that is false of a listing whose run need not be loaded.
+func prefilter(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workflow []byte) bool {
 	live := q.Failing || q.Stuck || q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && !q.Status.Ended()
 	completed := q.Status == api.RunStatus_RUN_STATUS_COMPLETED
 	text, second := []byte(q.IdContains), int64(-1)
@@ -91,7 +91,7 @@ func (r *run) matches(q *api.ListRuns) bool {
 
 // listings yields the rows of a list in [from, to), or at least those whose runs have the status.
 func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[state.Key, []byte] {
-	ids, few := fewWith(tx, status)
+	ids, few := fewRunsWith(tx, status)
 	if !few {
 		return tx.Browse(from, to)
 	}
@@ -110,13 +110,13 @@ func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[
 	}
 }
 
-// fewWith names the runs that are ready, or those that are running, if a glance shows them all.
-func fewWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
+// fewRunsWith names the runs that are ready, or those that are running, if they are few.
+func fewRunsWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
 	switch status {
 	case api.RunStatus_RUN_STATUS_READY:
-		all = ready.Glance(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
+		all = ready.ScanFew(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
 	case api.RunStatus_RUN_STATUS_RUNNING:
-		all = tx.ScanFew(held, fewRuns, func(key state.Key, _ []byte) {
+		all = tx.ScanFew(heldRuns, fewRuns, func(key state.Key, _ []byte) {
 			parts := key.Parts()
 			parts.Uint()
 			ids = append(ids, parts.Name())

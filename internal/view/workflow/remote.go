@@ -15,7 +15,7 @@ import (
 // or refuses it, and sends the outcome in the same entry. Home records the outcome. After the first,
 // nothing can stop the other two, and so whatever would end the run waits for them.
 //
-// So the event is final after the second, and the worker may be told of it then: see Arriving. If its
+// So the event is final after the second, and the worker may be told of it then: see PeekOutcome. If its
 // next step reaches home before the outcome does, it is too early, and is sent again.
 //
 // A message for a slot of this partition is handled at once. All messages for one slot go the same
@@ -30,13 +30,13 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	tx.Origin, tx.Trace = message.Origin, message.Trace
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
-		serve(tx, kind.Request, execute)
+		serveRequest(tx, kind.Request, execute)
 	case *pb.Message_Outcome:
-		settle(tx, kind.Outcome, execute)
+		takeOutcome(tx, kind.Outcome, execute)
 	case *pb.Message_Sent:
 		applySent(tx, kind.Sent, execute)
 	case *pb.Message_Notice:
-		hear(tx, kind.Notice, message.Origin)
+		takeNotice(tx, kind.Notice, message.Origin)
 	case *pb.Message_Probe:
 		passProbe(tx, kind.Probe)
 	}
@@ -92,12 +92,12 @@ func mayReserveMore(o *pb.Open) bool {
 
 var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs more room in the history than was kept for it")
 
-func serve(tx *state.Tx, request *pb.Request, execute Executor) {
+func serveRequest(tx *state.Tx, request *pb.Request, execute Executor) {
 	if route := request.Step.OpenAt; route != "" {
 		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route))
 		return
 	}
-	outcome := attempt(tx, request, execute)
+	outcome := attemptRequest(tx, request, execute)
 	if lost := outcome.Refusal.GetCurrent(); lost != nil && outcome.Refusal.Code == api.Code_CODE_CONFLICT && len(request.Conditions) > 0 {
 		beginVisit(tx, request, api.NameSlot(tx.Namespace, lost.Key))
 		outcome.OpenAtSite = true
@@ -105,8 +105,8 @@ func serve(tx *state.Tx, request *pb.Request, execute Executor) {
 	sendHome(tx, outcome, execute)
 }
 
-// attempt applies a request, or else changes nothing.
-func attempt(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
+// attemptRequest applies a request, or else changes nothing.
+func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
 	outcome := state.Borrow[pb.Outcome](tx)
 	step := state.Borrow[api.Step](tx)
 	outcome.Step, step.Hold, step.Place = step, request.Step.Hold, request.Step.Place
@@ -120,9 +120,9 @@ func attempt(tx *state.Tx, request *pb.Request, execute Executor) *pb.Outcome {
 	return outcome
 }
 
-// Arriving reads a message that is on its way into home's log. If it is a step's outcome, it gives
+// PeekOutcome reads a message that is on its way into home's log. If it is a step's outcome, it gives
 // that, and the topic that the step was awaited on when it was sent.
-func Arriving(namespace string, body []byte) (*pb.Outcome, state.Topic) {
+func PeekOutcome(namespace string, body []byte) (*pb.Outcome, state.Topic) {
 	// An outcome has no origin in front of it, so other messages need not be decoded.
 	const outcomeTag = 3<<3 | 2
 	var message pb.Message
@@ -135,7 +135,7 @@ func Arriving(namespace string, body []byte) (*pb.Outcome, state.Topic) {
 
 func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	if home := api.NameSlot(tx.Namespace, outcome.Step.Hold.RunId); tx.Owns(home) {
-		settle(tx, outcome, execute)
+		takeOutcome(tx, outcome, execute)
 	} else {
 		message := state.Borrow[pb.Message](tx)
 		message.Kind = &pb.Message_Outcome{Outcome: outcome}
@@ -143,17 +143,17 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	}
 }
 
-// settle needs no hold: the step was accepted when it was sent.
-func settle(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
+// takeOutcome needs no hold: the step was accepted when it was sent.
+func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
 	o := r.openAt(outcome.Step.Place)
 	if !o.GetStep().GetRemote() || r.Epoch != 0 && r.Epoch != outcome.Step.Hold.Epoch {
-		r.meetStray(outcome)
+		r.takeStrayOutcome(outcome)
 		return
 	}
-	r.tell()
+	r.addNews()
 	if outcome.Refusal == nil {
-		r.succeed(outcome.Event, outcome.Step.Sent, execute)
+		r.recordSuccess(outcome.Event, outcome.Step.Sent, execute)
 		return
 	}
 	o.Refusal = outcome.Refusal

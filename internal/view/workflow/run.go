@@ -26,15 +26,15 @@ type run struct {
 	id     string
 	slot   uint32
 	key    state.Key
-	was    standing
+	was    indexState
 	outbox []*pb.Message
 	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
 	tapes [3]pb.Tape
 	opens [1]*pb.Open
 }
 
-// standing is what other rows say about a run.
-type standing struct {
+// indexState is what other rows say about a run.
+type indexState struct {
 	stored, started, troubled bool
 	agenda                    state.Table
 	byListing                 bool // its row in the list stands on the agenda in place of its own
@@ -43,7 +43,7 @@ type standing struct {
 }
 
 // live is true from a run's start to its end.
-func (s standing) live() bool { return s.columns != 0 }
+func (s indexState) live() bool { return s.columns != 0 }
 
 // load gives an empty run if there is no row.
 func load(tx *state.Tx, id string) *run {
@@ -55,7 +55,7 @@ func load(tx *state.Tx, id string) *run {
 	r.Open = r.opens[:0]
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
 	if tx.Load(r.key, &r.Run) {
-		r.was = r.standing()
+		r.was = r.indexState()
 	}
 	return r
 }
@@ -76,8 +76,8 @@ func (r *run) started() bool { return r.Workflow != "" }
 
 func (r *run) ended() bool { return r.EndedAtMs != 0 }
 
-// over tells whether the run has ended, or is only waiting for a remote step to do so.
-func (r *run) over() bool { return r.Ending.GetStatus().Ended() }
+// endDecided tells whether the run has ended, or is only waiting for a remote step to do so.
+func (r *run) endDecided() bool { return r.Ending.GetStatus().Ended() }
 
 func (r *run) hasRemoteStep() bool {
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote })
@@ -116,8 +116,8 @@ func (r *run) activationBytes() int {
 	return size
 }
 
-// tell notes that something has happened which the run's code must see.
-func (r *run) tell() {
+// addNews notes that something has happened which the run's code must see.
+func (r *run) addNews() {
 	r.News++
 	r.Wanted = true
 }
@@ -127,10 +127,10 @@ func (r *run) release(wanted bool) {
 	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
 }
 
-func (r *run) standing() standing {
-	s := standing{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+func (r *run) indexState() indexState {
+	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
 	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED ||
-		r.Lease == 0 && r.hasRemoteStep() // so that an inquest finds it
+		r.Lease == 0 && r.hasRemoteStep() // so that a recheck finds it
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0
@@ -147,7 +147,7 @@ func (r *run) save() {
 			"fork the run from an earlier step, or terminate it"))
 	}
 	r.settlePermits()
-	now := r.standing()
+	now := r.indexState()
 	r.reindex(now)
 	r.reschedule(now, r.nextDue())
 	r.requeue()
@@ -163,11 +163,11 @@ func (r *run) save() {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}
 	for _, message := range r.outbox {
-		notify(r.tx, message)
+		sendNotice(r.tx, message)
 	}
 }
 
-func (r *run) reindex(now standing) {
+func (r *run) reindex(now indexState) {
 	if r.was.lease != now.lease {
 		if r.was.lease != 0 {
 			r.tx.Delete(r.heldKey(r.was.lease))
@@ -177,13 +177,13 @@ func (r *run) reindex(now standing) {
 		}
 	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
-	r.enrol(r.was.live(), now.live())
+	r.updateCohort(r.was.live(), now.live())
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
 }
 
 func (r *run) heldKey(lease uint64) state.Key {
-	return r.tx.Key(held).Uint(lease).Name(r.id).In(r.slot)
+	return r.tx.Key(heldRuns).Uint(lease).Name(r.id).In(r.slot)
 }
 
 func (r *run) relist(table state.Table, was, is bool) {
@@ -215,7 +215,7 @@ func (r *run) nextDue() int64 {
 	return due
 }
 
-func (r *run) reschedule(now standing, at int64) {
+func (r *run) reschedule(now indexState, at int64) {
 	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing) {
 		r.tx.Reschedule(r.was.agenda, r.dueRow(r.was), r.ScheduledMs, 0)
 		r.ScheduledMs = 0
@@ -224,7 +224,7 @@ func (r *run) reschedule(now standing, at int64) {
 	r.ScheduledMs = at
 }
 
-func (r *run) dueRow(s standing) state.Key {
+func (r *run) dueRow(s indexState) state.Key {
 	if s.byListing {
 		return r.listing(Listed)
 	}
@@ -246,9 +246,9 @@ func (r *run) due(at int64) (rows int) {
 
 // remove deletes all that is left of a run that has ended, or that never started.
 func (r *run) remove() (rows int) {
-	r.reindex(standing{})
+	r.reindex(indexState{})
 	r.tx.Delete(r.key)
-	return 1 + r.erase(r.Input) + r.erase(r.History) + r.forgetSignals()
+	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.forgetSignals()
 }
 
 // removeListed is remove for the usual run, which has left only its own row and that in the list. The

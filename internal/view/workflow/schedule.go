@@ -90,7 +90,7 @@ func usableID(id, route string) string {
 
 // sendStart starts a run in whichever partition is its home.
 func sendStart(tx *state.Tx, start *api.Start, origin []byte, permits []*viewpb.Permit) {
-	notify(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, Permits: permits}, origin))
+	sendNotice(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, Permits: permits}, origin))
 }
 
 // ListSchedules lists the schedules of some slots by name.

@@ -13,11 +13,11 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	signals:   {Name: "signals", Parts: "nnnu", Value: new(pb.Arrival)},
 	children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
 	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
-	held:      {Name: "held", Parts: "nun"},
+	heldRuns:  {Name: "held", Parts: "nun"},
 	Listed:    {Name: "listed", Parts: "nun"},
 	troubled:  {Name: "troubled", Parts: "nun"},
 	Schedules: {Name: "schedules", Parts: "nn", Value: new(pb.Schedule)},
 	Visits:    {Name: "visits", Parts: "nnnu", Value: new(pb.Visit)},
-	Inquests:  {Name: "inquest", Parts: "n", Value: new(pb.Inquest)},
+	Rechecks:  {Name: "recheck", Parts: "n", Value: new(pb.Recheck)},
 	cohorts:   {Name: "cohorts", Parts: "nu"},
 })

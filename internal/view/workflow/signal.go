@@ -33,13 +33,13 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 
 // signal saves the run if it accepts the signal.
 func (r *run) signal(s *api.Signal) (accepted bool) {
-	if r.over() || s.Key != "" && !r.rememberKey(s.Key) {
+	if r.endDecided() || s.Key != "" && !r.rememberKey(s.Key) {
 		return false
 	}
 	r.fireTimers()
 	if i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name }); i >= 0 {
-		r.resolve(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace})
-		r.tell()
+		r.recordWinner(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace})
+		r.addNews()
 	} else {
 		key := r.tx.Key(signals).Name(r.id).Name(s.Name).Uint(r.tx.Next()).In(r.slot)
 		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload, Trace: r.tx.Trace})
@@ -56,14 +56,14 @@ func (r *run) signal(s *api.Signal) (accepted bool) {
 // rememberKey tells whether a signal's key is new.
 func (r *run) rememberKey(key string) bool {
 	sum := hash(nil, key)
-	for piece := range r.backward(r.SignalKeys) {
+	for piece := range r.piecesBackward(r.SignalKeys) {
 		for known := range slices.Chunk(piece, hashBytes) {
 			if bytes.Equal(known, sum) {
 				return false
 			}
 		}
 	}
-	r.extend(r.SignalKeys, sum)
+	r.extendTape(r.SignalKeys, sum)
 	if tapeSize(r.SignalKeys) > maxSignalKeyBytes {
 		r.dropOldestChunk(r.SignalKeys)
 	}
@@ -103,5 +103,5 @@ func (r *run) forgetSignals() (rows int) {
 		}
 	}
 	r.UnreadSignals, r.UnreadSignalBytes = 0, 0
-	return rows + r.erase(r.SignalKeys)
+	return rows + r.eraseTape(r.SignalKeys)
 }

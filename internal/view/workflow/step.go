@@ -16,7 +16,7 @@ import (
 func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
 	if step.AtSite {
-		return revisit(tx, cmd, execute)
+		return attemptInVisit(tx, cmd, execute)
 	}
 	r, err := loadHeld(tx, step.Hold)
 	if err != nil {
@@ -32,7 +32,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
 			step.Name, r.id, placeName(step.Place))
 	}
-	step.Place, r.Panics, r.Trouble = plain(tx, step.Place), 0, nil
+	step.Place, r.Panics, r.Trouble = barePlace(tx, step.Place), 0, nil
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
@@ -43,7 +43,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if err := r.checkJoin(step); err != nil {
 		return nil, err
 	}
-	if err := r.admit(step, r.openAt(step.Place) != nil); err != nil {
+	if err := r.checkLimits(step, r.openAt(step.Place) != nil); err != nil {
 		return nil, err
 	}
 
@@ -163,10 +163,10 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 }
 
 func (r *run) outcome(event *api.Event) *api.StepOutcome {
-	return r.fill(state.Borrow[api.StepOutcome](r.tx), event)
+	return r.fillOutcome(state.Borrow[api.StepOutcome](r.tx), event)
 }
 
-func (r *run) fill(outcome *api.StepOutcome, event *api.Event) *api.StepOutcome {
+func (r *run) fillOutcome(outcome *api.StepOutcome, event *api.Event) *api.StepOutcome {
 	outcome.Event = event
 	outcome.CancelRequested = r.Cancel != nil
 	outcome.News = r.News
@@ -208,7 +208,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if signalsItself {
 		r = load(tx, r.id)
 	}
-	r.succeed(event, step.Sent, execute)
+	r.recordSuccess(event, step.Sent, execute)
 	return r.outcome(event), nil
 }
 
@@ -239,8 +239,8 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *ap
 	return event, 0, nil
 }
 
-// succeed records a step that its site has accepted, saves the run, and sends what the step sends.
-func (r *run) succeed(event *api.Event, sent []*api.Effect, execute Executor) {
+// recordSuccess records a step that its site has accepted, saves the run, and sends what the step sends.
+func (r *run) recordSuccess(event *api.Event, sent []*api.Effect, execute Executor) {
 	r.record(event)
 	if len(sent) == 0 {
 		r.save()
@@ -273,7 +273,7 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 	if err != nil {
 		return nil, 0, err
 	}
-	outcome := r.fill(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
+	outcome := r.fillOutcome(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
 	switch o := r.openAt(q.Place); {
 	case o == nil:
 		outcome.Event = r.eventAt(q.Place)
@@ -293,4 +293,4 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 }
 
 // stepTopic is woken when a held run gets news, or the hold ends.
-func stepTopic(namespace, id string) state.Topic { return state.TopicOf(held, namespace, id) }
+func stepTopic(namespace, id string) state.Topic { return state.TopicOf(heldRuns, namespace, id) }

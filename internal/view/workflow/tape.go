@@ -18,7 +18,7 @@ func (r *run) chunkKey(t *pb.Tape, index uint32) state.Key {
 	return r.tx.Key(chunks).Uint(t.Number).Uint(uint64(index)).In(r.slot)
 }
 
-func (r *run) extend(t *pb.Tape, data []byte) {
+func (r *run) extendTape(t *pb.Tape, data []byte) {
 	r.setTail(t, append(append(r.tx.Scratch(len(t.Tail)+len(data)), t.Tail...), data...))
 }
 
@@ -42,8 +42,8 @@ func (r *run) chunk(t *pb.Tape, index uint32) []byte {
 	return data
 }
 
-// read gives the whole tape, which must not be changed.
-func (r *run) read(t *pb.Tape) []byte {
+// readTape gives the whole tape, which must not be changed.
+func (r *run) readTape(t *pb.Tape) []byte {
 	if t.First == t.End {
 		return t.Tail
 	}
@@ -54,8 +54,8 @@ func (r *run) read(t *pb.Tape) []byte {
 	return append(data, t.Tail...)
 }
 
-// backward yields the tail, and then the chunks from the newest to the oldest.
-func (r *run) backward(t *pb.Tape) iter.Seq[[]byte] {
+// piecesBackward yields the tail, and then the chunks from the newest to the oldest.
+func (r *run) piecesBackward(t *pb.Tape) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		more := yield(t.Tail)
 		for i := t.End; more && i > t.First; i-- {
@@ -70,8 +70,8 @@ func (r *run) dropOldestChunk(t *pb.Tape) {
 	t.First++
 }
 
-// erase empties a tape, and returns how many rows it had.
-func (r *run) erase(t *pb.Tape) int {
+// eraseTape empties a tape, and returns how many rows it had.
+func (r *run) eraseTape(t *pb.Tape) int {
 	rows := int(t.End - t.First)
 	for i := t.First; i < t.End; i++ {
 		r.tx.Delete(r.chunkKey(t, i))

@@ -32,19 +32,19 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	tx.Reschedule(state.Deadlines, key, 0, visit.UntilMs)
 }
 
-// revisit is an attempt at a step that is open here.
-func revisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
+// attemptInVisit is an attempt at a step that is open here.
+func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step, key := cmd.Step, visitKey(tx, cmd.Step, cmd.Slot)
 	var visit pb.Visit
 	if !tx.Load(key, &visit) || visit.Step.Hold.Epoch != step.Hold.Epoch || visit.UntilMs <= tx.Now {
 		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
-	step.Place, tx.Origin = plain(tx, step.Place), visit.Origin
+	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin
 	var outcome *pb.Outcome
 	if room := int(visit.Room) - eventBytes(step); room < 0 {
 		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
 	} else {
-		outcome = attempt(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
+		outcome = attemptRequest(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	}
 	if outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 		return nil, outcome.Refusal

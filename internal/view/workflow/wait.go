@@ -29,11 +29,11 @@ func (r *run) wait(step *api.Step) *api.Event {
 	switch {
 	case inTime(signal) && (end == nil || signal.TimeMs <= end.TimeMs):
 		r.markRead(key, signal)
-		return r.resolve(o, signal)
+		return r.recordWinner(o, signal)
 	case inTime(end):
-		return r.resolve(o, end)
+		return r.recordWinner(o, end)
 	case deadline != 0 && deadline <= r.tx.Now:
-		return r.resolve(o, timedOut)
+		return r.recordWinner(o, timedOut)
 	}
 	return nil
 }
@@ -52,8 +52,8 @@ func (r *run) deadline(wait *api.Wait) (at int64, doubt *viewpb.Doubt) {
 	return at, doubt
 }
 
-// resolve records an open step's outcome.
-func (r *run) resolve(o *pb.Open, outcome *pb.Arrival) *api.Event {
+// recordWinner records an open step's outcome.
+func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	event := state.Borrow[api.Event](r.tx)
 	*event = api.Event{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
@@ -81,10 +81,10 @@ func (r *run) fireTimers() {
 			continue
 		}
 		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {
-			r.resolve(o, timedOut)
+			r.recordWinner(o, timedOut)
 		} else {
 			o.Step.WakeAtMs = 0
 		}
-		r.tell()
+		r.addNews()
 	}
 }

@@ -23,12 +23,12 @@ const (
 	signals                                 // run id, name, number
 	children                                // run id, child's run id
 	Leases                                  // number
-	held                                    // lease, run id
+	heldRuns                                // lease, run id
 	Listed                                  // creation time reversed, run id
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
 	Visits                                  // run id, branch, number
-	Inquests                                // none: it has one row
+	Rechecks                                // none: it has one row
 	cohorts                                 // the second of creation
 	readyRuns                               // and the rest of ready.Tables
 )
@@ -48,8 +48,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Visits:
 		visitDue(tx, row, at, execute)
 		return 1
-	case Inquests:
-		return inquire(tx, at)
+	case Rechecks:
+		return recheckDue(tx, at)
 	case Schedules:
 		scheduleDue(tx, parts.Name(), at)
 		return 1

@@ -3,7 +3,7 @@ import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
-import { Execution, PAUSED_ADVICE, troubleOf, type Parting } from "./engine/execution.js";
+import { Execution, PAUSED_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { kindName, placeName } from "./engine/history.js";
 import { servePartitions } from "./engine/serve.js";
 import { invalid } from "./errors.js";
@@ -121,13 +121,13 @@ export async function checkHistory(workflow: Implementation<any, any>, history: 
   const { runId, openSteps, cancelRequested, createdAtMs, status } = run;
   const known = { incarnation, input, history: events, openSteps, cancelRequested, createdAtMs };
   let execution!: Execution;
-  const parting = await new Promise<Parting>((ended) => {
+  const exit = await new Promise<Exit>((ended) => {
     execution = new Execution(create(ActivationSchema, { ...known, hold: { runId }, workflow: workflow.name }), undefined, ended);
     void execution.play((main) => workflow.play(undefined, main, input));
   });
-  const trouble = troubleOf(parting);
+  const trouble = troubleOf(exit);
   if (trouble) throw new Error(trouble.message.replace(PAUSED_ADVICE, ""));
-  if (!(parting && "finish" in parting) && status >= RunStatus.COMPLETED && status !== RunStatus.TERMINATED) {
+  if (!(exit && "finish" in exit) && status >= RunStatus.COMPLETED && status !== RunStatus.TERMINATED) {
     throw new Error(`run ${workflow.name}/${runId}: history has ended, code asked for ${execution.asked}`);
   }
 }

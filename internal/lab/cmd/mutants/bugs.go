@@ -31,7 +31,7 @@ var bugs = []bug{
 	}},
 	{"effects-in-a-later-entry", []edit{
 		{"internal/view/workflow/step.go", "event, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
-		{"internal/view/workflow/remote.go", "func serve(", `
+		{"internal/view/workflow/remote.go", "func serveRequest(", `
 			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (event *api.Event, err *api.Error) {
 				_ = tx.Atomically(func() *api.Error { event, err = applyAtSite(tx, request, execute); return new(api.Error) })
 				for _, effect := range request.Effects {
@@ -40,7 +40,7 @@ var bugs = []bug{
 				}
 				return event, err
 			}
-			func serve(`},
+			func serveRequest(`},
 	}},
 	{"relay-applies-twice", []edit{
 		{"internal/view/relay/relay.go", "message.Number > applied {\n\t\t\t\tapplied = message.Number", "true {\napplied = max(applied, message.Number)"},

@@ -1040,32 +1040,32 @@ func (x *Schedule) GetNextAtMs() int64 {
 	return 0
 }
 
-// Inquest is the search, after a recovery, for runs that wait for a message which was lost.
-type Inquest struct {
+// Recheck is the search, after a recovery, for runs that wait for a message which was lost.
+type Recheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key to go on from.
 	From        []byte `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	ScheduledMs int64  `protobuf:"varint,2,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	// This partition has lost entries itself.
-	Bereaved      bool `protobuf:"varint,3,opt,name=bereaved,proto3" json:"bereaved,omitempty"`
+	LostEntries   bool `protobuf:"varint,3,opt,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Inquest) Reset() {
-	*x = Inquest{}
+func (x *Recheck) Reset() {
+	*x = Recheck{}
 	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Inquest) String() string {
+func (x *Recheck) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Inquest) ProtoMessage() {}
+func (*Recheck) ProtoMessage() {}
 
-func (x *Inquest) ProtoReflect() protoreflect.Message {
+func (x *Recheck) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1077,28 +1077,28 @@ func (x *Inquest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Inquest.ProtoReflect.Descriptor instead.
-func (*Inquest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
+func (*Recheck) Descriptor() ([]byte, []int) {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Inquest) GetFrom() []byte {
+func (x *Recheck) GetFrom() []byte {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *Inquest) GetScheduledMs() int64 {
+func (x *Recheck) GetScheduledMs() int64 {
 	if x != nil {
 		return x.ScheduledMs
 	}
 	return 0
 }
 
-func (x *Inquest) GetBereaved() bool {
+func (x *Recheck) GetLostEntries() bool {
 	if x != nil {
-		return x.Bereaved
+		return x.LostEntries
 	}
 	return false
 }
@@ -1204,11 +1204,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\\\n" +
-	"\aInquest\x12\x12\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"c\n" +
+	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
-	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12\x1a\n" +
-	"\bbereaved\x18\x03 \x01(\bR\bbereavedB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
+	"\flost_entries\x18\x03 \x01(\bR\vlostEntriesB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_rows_proto_rawDescOnce sync.Once
@@ -1234,7 +1234,7 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Follower)(nil),      // 7: keelson.view.workflow.Follower
 	(*Lease)(nil),         // 8: keelson.view.workflow.Lease
 	(*Schedule)(nil),      // 9: keelson.view.workflow.Schedule
-	(*Inquest)(nil),       // 10: keelson.view.workflow.Inquest
+	(*Recheck)(nil),       // 10: keelson.view.workflow.Recheck
 	(*viewpb.Doubt)(nil),  // 11: keelson.view.Doubt
 	(*api.Failure)(nil),   // 12: keelson.v1.Failure
 	(*viewpb.Permit)(nil), // 13: keelson.view.Permit

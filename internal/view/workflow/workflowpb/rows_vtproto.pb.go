@@ -1112,7 +1112,7 @@ func (m *Schedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Inquest) MarshalVT() (dAtA []byte, err error) {
+func (m *Recheck) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1125,12 +1125,12 @@ func (m *Inquest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Inquest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Recheck) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Inquest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Recheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1142,9 +1142,9 @@ func (m *Inquest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Bereaved {
+	if m.LostEntries {
 		i--
-		if m.Bereaved {
+		if m.LostEntries {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1612,7 +1612,7 @@ func (m *Schedule) SizeVT() (n int) {
 	return n
 }
 
-func (m *Inquest) SizeVT() (n int) {
+func (m *Recheck) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1625,7 +1625,7 @@ func (m *Inquest) SizeVT() (n int) {
 	if m.ScheduledMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScheduledMs))
 	}
-	if m.Bereaved {
+	if m.LostEntries {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4199,7 +4199,7 @@ func (m *Schedule) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Inquest) UnmarshalVT(dAtA []byte) error {
+func (m *Recheck) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4222,10 +4222,10 @@ func (m *Inquest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Inquest: wiretype end group for non-group")
+			return fmt.Errorf("proto: Recheck: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Inquest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Recheck: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4283,7 +4283,7 @@ func (m *Inquest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bereaved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEntries", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4300,7 +4300,7 @@ func (m *Inquest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Bereaved = bool(v != 0)
+			m.LostEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6903,7 +6903,7 @@ func (m *Schedule) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Inquest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Recheck) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6926,10 +6926,10 @@ func (m *Inquest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Inquest: wiretype end group for non-group")
+			return fmt.Errorf("proto: Recheck: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Inquest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Recheck: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6984,7 +6984,7 @@ func (m *Inquest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Bereaved", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEntries", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7001,7 +7001,7 @@ func (m *Inquest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Bereaved = bool(v != 0)
+			m.LostEntries = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,15 +9,15 @@ import { History } from "./history.js";
 import type { Lease } from "./lease.js";
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
-export type Parting = { finish: Finish["outcome"] } | { yield: Yield["reason"] } | undefined;
+export type Exit = { finish: Finish["outcome"] } | { yield: Yield["reason"] } | undefined;
 
-export const HAND_BACK: Parting = { yield: { case: "handBack", value: true } };
+export const HAND_BACK: Exit = { yield: { case: "handBack", value: true } };
 
 export const PAUSED_ADVICE = "; the run is paused: deploy code that matches its history, and resume it";
 
-/** The panic or mismatch in a parting, if there is one. */
-export function troubleOf(parting: Parting): Failure | undefined {
-  const reason = parting && "yield" in parting ? parting.yield : undefined;
+/** The panic or mismatch in an exit, if there is one. */
+export function troubleOf(exit: Exit): Failure | undefined {
+  const reason = exit && "yield" in exit ? exit.yield : undefined;
   return reason?.case === "panic" || reason?.case === "pause" ? reason.value : undefined;
 }
 
@@ -27,8 +27,8 @@ export function troubleOf(parting: Parting): Failure | undefined {
  * 1. Replay. Steps that are in the history give what was recorded. A branch that comes to a new step stalls until all of the
  *    history has been matched, so code that does not fit applies nothing.
  * 2. Live steps, until the run stops: its code ends or panics, every branch waits, or the hold is lost. The first reason counts,
- *    and decides the parting. From then on no step of it settles, so there is nothing that user code could catch.
- * 3. Once no step's code is running any more, `ended` is given the parting.
+ *    and decides the exit. From then on no step of it settles, so there is nothing that user code could catch.
+ * 3. Once no step's code is running any more, `ended` is given the exit.
  */
 export class Execution {
   readonly id: string;
@@ -39,7 +39,7 @@ export class Execution {
   asked = "";
   /** Counts the outside calls in progress. */
   calling = 0;
-  #parting: Parting;
+  #exit: Exit;
   /** The attempts whose code is running. */
   readonly #attempts = new Set<{ abort(reason: Error): void }>();
   /** Counts the branches that have neither ended nor forked. Of those, some stall until the replay is over. */
@@ -53,7 +53,7 @@ export class Execution {
   constructor(
     readonly activation: Activation,
     readonly lease: Lease | undefined,
-    private readonly ended: (parting: Parting) => void,
+    private readonly ended: (exit: Exit) => void,
   ) {
     this.id = activation.hold!.runId;
     this.history = new History(activation);
@@ -79,23 +79,23 @@ export class Execution {
   }
 
   /** Ends the activation, unless it has ended. */
-  stop(parting?: Parting): void {
+  stop(exit?: Exit): void {
     if (this.stopped) return;
-    [this.stopped, this.#parting] = [true, parting];
-    if (this.#attempts.size === 0) return this.ended(parting);
+    [this.stopped, this.#exit] = [true, exit];
+    if (this.#attempts.size === 0) return this.ended(exit);
     for (const attempt of this.#attempts) attempt.abort(new Error("the worker no longer holds the run"));
   }
 
   /** Is `stop` for a branch, which must await or return this. */
-  leave(parting?: Parting): Promise<never> {
-    this.stop(parting);
+  leave(exit?: Exit): Promise<never> {
+    this.stop(exit);
     return never();
   }
 
   /** Makes the run back off, so that a fix can be deployed. A text is a misuse of the SDK. */
   panic(bug: unknown): Promise<never> {
     const story = typeof bug === "string" ? bug : inspect(bug);
-    if (this.stopped && !troubleOf(this.#parting)) {
+    if (this.stopped && !troubleOf(this.#exit)) {
       const run = `${this.activation.workflow}/${this.id}`;
       this.lease?.config.warn(
         `the code of the run ${run} went on, without effect, after it had left this worker. It must await nothing but steps: ${story}`,
@@ -115,7 +115,7 @@ export class Execution {
   }
 
   endAttempt(attempt: { abort(reason: Error): void }): void {
-    if (this.#attempts.delete(attempt) && this.stopped && this.#attempts.size === 0) this.ended(this.#parting);
+    if (this.#attempts.delete(attempt) && this.stopped && this.#attempts.size === 0) this.ended(this.#exit);
   }
 
   /** Notes that the code has asked for one more step of the history. */

@@ -16,7 +16,7 @@ import {
   STOP_GRACE_MS,
   type Config,
 } from "./config.js";
-import { Execution, HAND_BACK, troubleOf, type Parting } from "./execution.js";
+import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
 
 /** Whether a refusal means that the worker does not hold the run. */
 export function isGone({ code }: Refusal): boolean {
@@ -50,7 +50,7 @@ export class Lease {
   /** Rings when a run has left, or has lent its credit. */
   readonly #freed = new Bell();
   /** Rings when a claim has brought runs, which ends a doze. */
-  readonly #roused = new Bell();
+  readonly #gotRuns = new Bell();
   /** Renewals since it last had a run. */
   #idle = 0;
   /** False if it was asked for in the middle of its partition. Then only a renewal tells when a split has taken that slot. */
@@ -137,7 +137,7 @@ export class Lease {
 
   async #keepRenewing(): Promise<never> {
     for (const { signal } = this.#life; ;) {
-      if (this.#idle >= DOZE_AFTER) await within(this.#untilMoment(0), signal, (limit) => this.#roused.next(limit));
+      if (this.#idle >= DOZE_AFTER) await within(this.#untilMoment(0), signal, (limit) => this.#gotRuns.next(limit));
       else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
       await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
@@ -184,32 +184,32 @@ export class Lease {
   }
 
   #execute(activation: Activation): void {
-    const run: Execution = new Execution(activation, this, (parting) => {
-      void this.#release(run, parting).then(() => (this.#runs.delete(run), this.#free(1)));
+    const run: Execution = new Execution(activation, this, (exit) => {
+      void this.#release(run, exit).then(() => (this.#runs.delete(run), this.#free(1)));
     });
     this.#runs.add(run);
     this.#idle = 0;
-    this.#roused.ring();
+    this.#gotRuns.ring();
     void run.play(this.config.handlers.get(activation.workflow)!);
   }
 
   /** Tells the partition how the worker's hold on a run has ended. */
-  async #release({ activation: { hold, workflow } }: Execution, parting: Parting): Promise<void> {
-    const trouble = troubleOf(parting);
+  async #release({ activation: { hold, workflow } }: Execution, exit: Exit): Promise<void> {
+    const trouble = troubleOf(exit);
     if (trouble) this.config.logger.error(`keelson: the run ${workflow}/${hold!.runId} cannot go on: ${trouble.message}`);
-    while (parting && !this.#life.signal.aborted) {
+    while (exit && !this.#life.signal.aborted) {
       const effect: EffectInit =
-        "finish" in parting
-          ? { case: "finish", value: { hold, outcome: parting.finish } }
-          : { case: "yield", value: { hold, reason: parting.yield } };
+        "finish" in exit
+          ? { case: "finish", value: { hold, outcome: exit.finish } }
+          : { case: "yield", value: { hold, reason: exit.yield } };
       try {
         return void (await this.config.driver.applyOne(effect));
       } catch (error) {
         const refusal = error instanceof KeelsonError ? error.refusal : undefined;
-        if ("yield" in parting) return refusal && isGone(refusal) ? undefined : this.#end(error);
+        if ("yield" in exit) return refusal && isGone(refusal) ? undefined : this.#end(error);
         // An end that is refused becomes a failure. If that is refused too, or the outcome is unknown, the run is handed back.
-        const recordable = refusal && isFinal(refusal) && !isGone(refusal) && parting.finish.case !== "failure";
-        parting = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
+        const recordable = refusal && isFinal(refusal) && !isGone(refusal) && exit.finish.case !== "failure";
+        exit = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
       }
     }
   }

@@ -27,7 +27,7 @@ func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 	return oldest, ok
 }
 
-// Glance is Tx.Glance for what waits in all the lines of some tables.
-func Glance(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
+// ScanFew is Tx.ScanFew for what waits in all the lines of some tables.
+func ScanFew(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
 	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(row{key, value}.item()) })
 }

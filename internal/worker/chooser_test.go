@@ -13,8 +13,8 @@ import (
 const (
 	// wide is far more partitions than a worker serves unasked.
 	wide = 64
-	// lessThanATour is far longer than these tests need, but too short for a worker to come by every partition.
-	lessThanATour = wide * time.Second * 5 / 8
+	// lessThanARound is far longer than these tests need, but too short for a worker to come by every partition.
+	lessThanARound = wide * time.Second * 5 / 8
 )
 
 // wideSite has workers that answer with their names.
@@ -26,7 +26,7 @@ type wideSite struct {
 
 func newWideSite(t *testing.T) *wideSite {
 	s := site{Cluster: nodetest.Start(t, nodetest.Options{Partitions: wide})}.in(t, "default")
-	ctx, cancel := context.WithTimeout(t.Context(), lessThanATour)
+	ctx, cancel := context.WithTimeout(t.Context(), lessThanARound)
 	t.Cleanup(cancel)
 	return &wideSite{site: s, ctx: ctx}
 }

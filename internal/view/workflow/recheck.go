@@ -12,7 +12,7 @@ import (
 )
 
 // A recovered partition has lost its last entries, and with them messages that it had taken or had yet
-// to send. So after a recovery every partition holds an inquest into whatever waits for a message:
+// to send. So after a recovery every partition rechecks whatever waits for a message:
 //
 //   - A run that waits for another's end follows it again, which is always answered.
 //   - A probe follows each remote step to its site and back. Messages keep their order, so if the step is
@@ -22,29 +22,29 @@ import (
 // not happen, and is tried again. If home has, it may have lost the outcome of a step that did, and the
 // run is paused for an operator to look. journal/lost-majority.md says what cannot be known.
 
-var inquestKey = state.Key{byte(Inquests)}.Name("").In(state.WholePartition)
+var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
-// inquired are the tables that lead to every run which waits for a message. One with a step out can go
+// rechecked are the tables that lead to every run which waits for a message. One with a step out can go
 // from the first to the second, but not back.
-var inquired = []state.Table{held, troubled, children}
+var rechecked = []state.Table{heldRuns, troubled, children}
 
-// Bereave notes that entries are lost.
-func Bereave(tx *state.Tx) {
-	var inquest pb.Inquest
-	tx.Load(inquestKey, &inquest)
-	inquest.Bereaved = true
-	tx.Save(inquestKey, &inquest)
+// NoteLostEntries notes that entries are lost.
+func NoteLostEntries(tx *state.Tx) {
+	var recheck pb.Recheck
+	tx.Load(recheckKey, &recheck)
+	recheck.LostEntries = true
+	tx.Save(recheckKey, &recheck)
 }
 
-// OpenInquest follows a recovery anywhere in the cluster.
-func OpenInquest(tx *state.Tx) {
-	var inquest pb.Inquest
-	tx.Load(inquestKey, &inquest)
-	tx.Reschedule(state.Deadlines, inquestKey, inquest.ScheduledMs, tx.Now)
-	inquest.From = state.Key{byte(inquired[0])}
-	inquest.ScheduledMs = tx.Now
-	tx.Save(inquestKey, &inquest)
-	if inquest.Bereaved {
+// BeginRecheck follows a recovery anywhere in the cluster.
+func BeginRecheck(tx *state.Tx) {
+	var recheck pb.Recheck
+	tx.Load(recheckKey, &recheck)
+	tx.Reschedule(state.Deadlines, recheckKey, recheck.ScheduledMs, tx.Now)
+	recheck.From = state.Key{byte(rechecked[0])}
+	recheck.ScheduledMs = tx.Now
+	tx.Save(recheckKey, &recheck)
+	if recheck.LostEntries {
 		voidLeases(tx)
 	}
 }
@@ -60,38 +60,38 @@ func voidLeases(tx *state.Tx) {
 	}
 }
 
-// inquire looks at the next rows.
-func inquire(tx *state.Tx, at int64) (rows int) {
-	var inquest pb.Inquest
-	tx.Load(inquestKey, &inquest)
-	if inquest.ScheduledMs != at {
+// recheckDue looks at the next rows.
+func recheckDue(tx *state.Tx, at int64) (rows int) {
+	var recheck pb.Recheck
+	tx.Load(recheckKey, &recheck)
+	if recheck.ScheduledMs != at {
 		return 1
 	}
-	keys := keysFrom(tx, inquest.From, state.StepRows)
+	keys := keysFrom(tx, recheck.From, state.StepRows)
 	for _, key := range keys {
 		tx.Namespace = key.Namespace()
 		if parts := key.Parts(); key.Table() == children {
 			load(tx, parts.Name()).followAgain(parts.Name())
 		} else {
 			parts.Uint()
-			load(tx, parts.Name()).probe(inquest.Bereaved)
+			load(tx, parts.Name()).probe(recheck.LostEntries)
 		}
 	}
 	if len(keys) == state.StepRows {
-		inquest.From = append(keys[len(keys)-1], 0)
-	} else if inquest.From = tableAfter(state.Key(inquest.From).Table()); inquest.From == nil {
-		tx.Delete(inquestKey)
+		recheck.From = append(keys[len(keys)-1], 0)
+	} else if recheck.From = tableAfter(state.Key(recheck.From).Table()); recheck.From == nil {
+		tx.Delete(recheckKey)
 		return len(keys)
 	}
-	inquest.ScheduledMs = tx.Now + 1 // behind the deadlines that are due
-	tx.Reschedule(state.Deadlines, inquestKey, 0, inquest.ScheduledMs)
-	tx.Save(inquestKey, &inquest)
+	recheck.ScheduledMs = tx.Now + 1 // behind the deadlines that are due
+	tx.Reschedule(state.Deadlines, recheckKey, 0, recheck.ScheduledMs)
+	tx.Save(recheckKey, &recheck)
 	return len(keys)
 }
 
 func tableAfter(table state.Table) state.Key {
-	for i, next := range inquired[1:] {
-		if inquired[i] == table {
+	for i, next := range rechecked[1:] {
+		if rechecked[i] == table {
 			return state.Key{byte(next)}
 		}
 	}
@@ -112,7 +112,7 @@ func keysFrom(tx *state.Tx, from state.Key, limit int) (keys []state.Key) {
 func (r *run) followAgain(id string) {
 	if child := r.child(id); child != nil && child.End == nil {
 		follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
-		notify(r.tx, noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Follow{Follow: true}}, nil))
+		sendNotice(r.tx, noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Follow{Follow: true}}, nil))
 	}
 }
 
@@ -151,15 +151,15 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 	}
 	o.Step.Remote, o.ReservedBytes = false, 0
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
-	r.tell()
+	r.addNews()
 	if o.Doubtful {
 		r.pauseInDoubt(o.Step.Name, "may have")
 	}
 	r.save()
 }
 
-// meetStray takes the outcome of a step that is not out: the entry that sent it was lost.
-func (r *run) meetStray(outcome *pb.Outcome) {
+// takeStrayOutcome takes the outcome of a step that is not out: the entry that sent it was lost.
+func (r *run) takeStrayOutcome(outcome *pb.Outcome) {
 	if outcome.Event != nil && r.started() {
 		r.pauseInDoubt(outcome.Event.Name, "has")
 		r.save()
@@ -167,7 +167,7 @@ func (r *run) meetStray(outcome *pb.Outcome) {
 }
 
 func (r *run) pauseInDoubt(step, has string) {
-	if !r.over() {
+	if !r.endDecided() {
 		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q %s had its effects, and the record of that was lost when a partition "+
 			"was recovered: resume the run to do the step again, or terminate it", step, has)))
 	}

@@ -77,7 +77,7 @@ func TestAStepThatItsSiteHasLostIsTriedAgain(t *testing.T) {
 	}
 }
 
-func TestAnInquestLeavesStepsThatAreOnTheirWayAlone(t *testing.T) {
+func TestARecheckLeavesStepsThatAreOnTheirWayAlone(t *testing.T) {
 	race(t, func(c *cluster, _ *worker, _ *held) { c.hearOfRecovery() },
 		func(c *cluster, h *held, _ int) { c.wantHistory(h.id(), "0.1/0:remote") })
 }
@@ -176,7 +176,7 @@ func TestAParentHearsOfAChildWhoseEndOrStartWasLost(t *testing.T) {
 	c.wantHistory(parent.id(), "0:child 1:child 2:await=done 3:await!refused")
 }
 
-func TestAnInquestReachesEveryRunAndLeavesNothing(t *testing.T) {
+func TestARecheckReachesEveryRunAndLeavesNothing(t *testing.T) {
 	c, w, _ := story(t)
 	recoverSite := c.survivor(site)
 	var runs []*held
@@ -190,7 +190,7 @@ func TestAnInquestReachesEveryRunAndLeavesNothing(t *testing.T) {
 	for _, h := range runs {
 		want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
 	}
-	want(t, "inquests left", c.rows(workflow.Inquests, workflow.Inquests+1), 0)
+	want(t, "rechecks left", c.rows(workflow.Rechecks, workflow.Rechecks+1), 0)
 }
 
 func TestAWatchThatSawLostChangesIsToldToReadAgain(t *testing.T) {
