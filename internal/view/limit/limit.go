@@ -69,7 +69,7 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 }
 
 func send(tx *state.Tx, slot uint32, message *viewpb.LimitMessage) {
-	relay.SendTo(tx, viewpb.RelayMessage_VIEW_LIMIT, slot, tx.Encode(message))
+	relay.Send(tx, viewpb.RelayMessage_VIEW_LIMIT, slot, tx.Encode(message))
 }
 
 // Due is the state.Due of this view's tables.

@@ -38,7 +38,9 @@ func Ask(tx *state.Tx, permits []*viewpb.Permit, w Work) []*viewpb.Permit {
 			continue
 		}
 		// After a change of rules it may have this permit already, or one that must come after it.
-		permits = returnFrom(tx, permits, func(p *viewpb.Permit) bool { return p.Scope.Queue == w.Queue && (key != "" || p.Scope.Key == "") })
+		permits = returnFrom(tx, permits, func(p *viewpb.Permit) bool {
+			return p.Scope.Queue == w.Queue && (key != "" || p.Scope.Key == "")
+		})
 		ask := &viewpb.LimitMessage_Ask{
 			Scope: scope, Asker: &viewpb.Asker{Slot: w.Slot, Job: w.Job, RunId: w.RunID, Ask: tx.Next()},
 			FairnessKey: w.Key, Priority: w.Priority, Version: rule.Version,

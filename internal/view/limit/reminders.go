@@ -1,8 +1,6 @@
 package limit
 
 import (
-	"bytes"
-
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -24,14 +22,15 @@ func sendAsk(tx *state.Tx, ask *viewpb.LimitMessage_Ask) {
 func AskAgain(tx *state.Tx) { scheduleReminders(tx, tx.Config().Recovered, state.Key{byte(asks)}) }
 
 func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
-	tx.Reschedule(state.Deadlines, tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition), 0, tx.Now)
+	row := tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition)
+	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 }
 
 // remind repeats the next asks, whatever their namespaces.
 func remind(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	recovered := parts.Uint()
-	keys := firstKeys(tx, state.Key(parts), tx.BareKey(asks).End())
+	keys := tx.Keys(state.Key(parts), tx.BareKey(asks).End(), state.StepRows)
 	for _, key := range keys {
 		ask := new(viewpb.LimitMessage_Ask)
 		tx.Load(key, ask)
@@ -44,15 +43,4 @@ func remind(tx *state.Tx, row state.Key) (rows int) {
 		scheduleReminders(tx, recovered, append(keys[len(keys)-1], 0))
 	}
 	return len(keys)
-}
-
-// firstKeys lists one step's worth of a range, for a caller that goes on to write.
-func firstKeys(tx *state.Tx, from, to state.Key) (keys []state.Key) {
-	for key := range tx.Scan(from, to) {
-		keys = append(keys, bytes.Clone(key))
-		if len(keys) == state.StepRows {
-			break
-		}
-	}
-	return keys
 }

@@ -19,7 +19,7 @@ func Set(tx *state.Tx, l *api.Limit) *api.SetLimitResult {
 	return &api.SetLimitResult{Version: version}
 }
 
-// applyChange also passes the rule on to the partition with the next slots. So all apply the same changes
+// applyChange stores a rule, and passes it on to the partition with the next slots. So all apply the same changes
 // in the same order, and the new half of a split has either inherited one, or is next in line for it.
 func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 	tx.Put(versionKey(tx), binary.BigEndian.AppendUint64(nil, rule.Version))
@@ -31,7 +31,8 @@ func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 	switch had := tx.Load(ruleKey(tx, scope), old); {
 	case had && rule.Limit.Lifted():
 		tx.Delete(ruleKey(tx, scope))
-		if heir := ruleFor(tx, scope); heir.Limit != nil { // The key's permits are not good for that.
+		if heir := ruleFor(tx, scope); heir.Limit != nil {
+			// The key now falls under the rule for each key, and its old permits are not good for that.
 			heir.Version, scope = rule.Version, heir.Limit.Scope
 			tx.Save(ruleKey(tx, scope), heir)
 		}
@@ -52,19 +53,23 @@ func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 // A review has each key's gate look at its rule again, a batch at a time. Its place on the agenda
 // is all the state that it has.
 func scheduleReview(tx *state.Tx, version uint64, after *api.LimitScope) {
-	tx.Reschedule(state.Deadlines, tx.Key(Reviews).Uint(version).Bytes(tx.Encode(after)...).In(state.WholePartition), 0, tx.Now)
+	row := tx.Key(Reviews).Uint(version).Bytes(tx.Encode(after)...).In(state.WholePartition)
+	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 }
 
 func review(tx *state.Tx, row state.Key) (rows int) {
 	parts, after := row.Parts(), new(api.LimitScope)
 	version := parts.Uint()
 	state.Decode(parts, after)
-	for _, key := range firstKeys(tx, scopeKey(tx, Gates, after).End(), state.Key(after.AppendPrefix(tx.Key(Gates))).End()) {
+	from := scopeKey(tx, Gates, after).End()
+	to := state.Key(after.AppendPrefix(tx.Key(Gates))).End()
+	for _, key := range tx.Keys(from, to, state.StepRows) {
 		if rows >= state.StepRows {
 			break
 		}
 		g := gateAt(tx, key)
-		rows, after = rows+g.save(), g.Scope
+		rows += g.save()
+		after = g.Scope
 	}
 	if rows >= state.StepRows {
 		scheduleReview(tx, version, after)

@@ -17,7 +17,7 @@ func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 			if len(rows) == 0 {
 				break
 			}
-			at := Ticket(rows[0].key[len(rows[0].key)-ticketBytes:]).place()
+			at := ticketOf(rows[0].key).place()
 			if !ok || at.arrival < first {
 				oldest, ok, first = rows[0].item(), true, at.arrival
 			}

@@ -48,6 +48,8 @@ type Ticket []byte
 // A ticket is the end of its item's key: priority, turn, arrival and slot.
 const ticketBytes = 1 + 8 + 8 + 2
 
+func ticketOf(key state.Key) Ticket { return Ticket(key[len(key)-ticketBytes:]) }
+
 func (t Ticket) place() place {
 	return place{binary.BigEndian.Uint64(t[1:]), binary.BigEndian.Uint64(t[9:])}
 }
@@ -94,7 +96,7 @@ func Uncount(tx *state.Tx, base state.Table, row state.Key) {
 	if row.Table() == base+items {
 		tx.Namespace = row.Namespace()
 		parts := row.Parts()
-		Line{base, parts.Name(), parts.Name()}.Remove(tx, Ticket(row[len(row)-ticketBytes:]))
+		Line{base, parts.Name(), parts.Name()}.Remove(tx, ticketOf(row))
 	}
 }
 
@@ -109,7 +111,7 @@ func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item 
 		front, all := l.front(tx, level, limit-len(taken), accept)
 		taken = slices.Grow(taken, len(front))
 		for _, row := range front {
-			level.served = Ticket(row.key[len(row.key)-ticketBytes:]).place()
+			level.served = ticketOf(row.key).place()
 			l.drop(tx, level, row.key, row.value)
 			taken = append(taken, row.item())
 		}

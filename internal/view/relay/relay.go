@@ -25,13 +25,8 @@ import (
 // Sent is woken when the outbox has grown.
 var Sent = state.TopicOf(state.Outbox, "", "")
 
-// Send is SendTo for the workflows.
-func Send(tx *state.Tx, slot uint32, body []byte) {
-	SendTo(tx, viewpb.RelayMessage_VIEW_WORKFLOW, slot, body)
-}
-
-// SendTo puts in the outbox a copy of a message for a slot of the present namespace, which may be this partition's own.
-func SendTo(tx *state.Tx, view viewpb.RelayMessage_View, slot uint32, body []byte) {
+// Send puts in the outbox a copy of a message for a slot of the present namespace, which may be this partition's own.
+func Send(tx *state.Tx, view viewpb.RelayMessage_View, slot uint32, body []byte) {
 	number := tx.Next()
 	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{
 		Number: number, Namespace: tx.Namespace, Slot: slot, View: view, Body: body, From: tx.Config().Partition, Term: tx.Term(),

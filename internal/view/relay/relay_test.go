@@ -41,7 +41,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 			"send": func(*rapid.T) {
 				sender.Next() // Numbers have gaps.
 				sent = append(sent, byte(len(sent)))
-				relay.Send(sender, 1, sent[len(sent)-1:])
+				relay.Send(sender, viewpb.RelayMessage_VIEW_WORKFLOW, 1, sent[len(sent)-1:])
 			},
 			"carry": func(t *rapid.T) { onTheWay = append(onTheWay, batch(small.Draw(t, "skip"), small.Draw(t, "limit"))) },
 			"arrive": func(t *rapid.T) {

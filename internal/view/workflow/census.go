@@ -44,7 +44,12 @@ type Population struct {
 
 // Add adds another partition's share.
 func (p *Population) Add(q Population) {
-	*p = Population{p.Ready + q.Ready, p.Running + q.Running, p.Waiting + q.Waiting, p.Paused + q.Paused, p.Failing + q.Failing, p.Stuck + q.Stuck}
+	p.Ready += q.Ready
+	p.Running += q.Running
+	p.Waiting += q.Waiting
+	p.Paused += q.Paused
+	p.Failing += q.Failing
+	p.Stuck += q.Stuck
 }
 
 // PopulationOf reads a workflow's row in the census.

@@ -7,7 +7,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
-	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -30,7 +29,7 @@ func sendNotice(tx *state.Tx, message *pb.Message) {
 	if slot := api.NameSlot(tx.Namespace, to); tx.Owns(slot) {
 		takeNotice(tx, notice, message.Origin)
 	} else {
-		relay.Send(tx, slot, api.Encode(message))
+		send(tx, slot, message)
 	}
 }
 
@@ -67,6 +66,7 @@ func (r *run) parent() *pb.Follower {
 	return r.Followers[0]
 }
 
+// startFor starts the run as a notice asks: for a parent, a schedule or a job in another partition.
 func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
 	parent := notice.Follower
 	if r.started() {

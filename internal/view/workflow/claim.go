@@ -128,6 +128,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	return &c.result, nil
 }
 
+// take takes up to n from a supply, and returns how many.
 func (c *claim) take(s supply, n int) int {
 	if s.lane == "" {
 		jobs := queue.Take(c.tx, s.source.Queue, n)
@@ -175,7 +176,7 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 	c.give(r)
 }
 
-// give gives the claim a run, unless that has yet to begin and lacks a permit.
+// give adds a run to the claim, unless that has yet to begin and lacks a permit.
 func (c *claim) give(r *run) {
 	r.settlePermits()
 	if limit.Asking(r.Permits) {
@@ -188,7 +189,8 @@ func (c *claim) give(r *run) {
 	if r.Trace != nil {
 		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0
 	}
-	r.Lease, r.Epoch, r.Wanted, r.Begun = c.lease, c.tx.Next(), false, true
+	r.Lease, r.Epoch = c.lease, c.tx.Next()
+	r.Wanted, r.Begun = false, true
 	r.forgetAnswers()
 	r.save()
 	activation.Hold = &api.Hold{RunId: r.id, Epoch: r.Epoch}
@@ -211,7 +213,8 @@ func (r *run) forgetAnswers() {
 // moved on from its hold, as one may have before a retry gets the stored reply. One that has gone to
 // the other half of a split is still held there, and only the end of the lease can free it.
 func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
-	if slices.ContainsFunc(result.Runs, func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }) {
+	gone := func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }
+	if slices.ContainsFunc(result.Runs, gone) {
 		return api.Errorf(api.Code_CODE_LEASE_LOST, "the claim took runs that have since gone in a split: give the lease up, and open a new one")
 	}
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {

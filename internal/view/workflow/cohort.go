@@ -36,7 +36,8 @@ func (r *run) updateCohort(wasLive, isLive bool) {
 		return
 	}
 	key := cohortKey(r.tx, r.CreatedAtMs)
-	c, write := loadCohort(r.tx, key), r.tx.Put
+	c := loadCohort(r.tx, key)
+	write := r.tx.Put
 	switch {
 	case c.live == 0: // Earlier runs of this second may have come and gone.
 		c, write = cohort{1, r.CreatedAtMs}, r.tx.Insert

@@ -73,3 +73,22 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	}
 	return &api.HistoryResult{Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events()}, nil
 }
+
+// workers is what the live leases say.
+type workers struct {
+	names  map[uint64]string
+	served map[string]bool
+}
+
+func liveWorkers(tx *state.Tx) workers {
+	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
+	for _, key := range keysIn(tx, tx.Key(Leases), maxWorkersRead) {
+		lease, parts := new(pb.Lease), key.Parts()
+		tx.Load(key, lease)
+		w.names[parts.Uint()] = lease.Worker
+		for _, workflow := range lease.Workflows {
+			w.served[workflow] = true
+		}
+	}
+	return w
+}

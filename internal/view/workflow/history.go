@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -86,54 +85,6 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 		}
 	}
 	return nil
-}
-
-// barePlace copies a place without any fields that a newer client may have added.
-func barePlace(tx *state.Tx, p *api.Place) *api.Place {
-	place := state.Borrow[api.Place](tx)
-	place.Branch, place.Number = p.Branch, p.Number
-	return place
-}
-
-func samePlace(a, b *api.Place) bool { return a.Number == b.Number && a.Branch == b.Branch }
-
-func placeName(p *api.Place) string { return p.Branch + strconv.FormatUint(uint64(p.Number), 10) }
-
-// innerPrefix begins the names of the branches that start at a place, and of all within them.
-func innerPrefix(p *api.Place) string { return placeName(p) + "." }
-
-// isNext tells whether a place is the one that its branch may write now. A branch lives only while
-// the place that it began at is next, so one that was joined and forgotten cannot be written again.
-func (r *run) isNext(branch string, number uint32) bool {
-	if branch == "" {
-		return number == r.Next
-	}
-	if number != r.branch(branch).GetNext() || !strings.HasSuffix(branch, "/") {
-		return false
-	}
-	outer := branch[:strings.LastIndexByte(branch[:len(branch)-1], '/')+1]
-	digits, _, ok := strings.Cut(branch[len(outer):], ".")
-	began, err := strconv.ParseUint(digits, 10, 32)
-	return ok && err == nil && digits == strconv.FormatUint(began, 10) && r.isNext(outer, uint32(began))
-}
-
-func (r *run) branch(name string) *pb.Branch {
-	for _, b := range r.Branches {
-		if b.Name == name {
-			return b
-		}
-	}
-	return nil
-}
-
-func (r *run) setNext(branch string, next uint32) {
-	if branch == "" {
-		r.Next = next
-	} else if b := r.branch(branch); b != nil {
-		b.Next = next
-	} else {
-		r.Branches = append(r.Branches, &pb.Branch{Name: branch, Next: next})
-	}
 }
 
 // historyLimits are higher for the steps that a run needs to wind up: failures, among them the one that

@@ -15,8 +15,8 @@ import (
 // A lease without runs may doze: it is kept past its end, so that an idle worker need not renew it. The
 // worker counts on none of that time, and a claim that takes a run ends it. So dozing touches no fence.
 
-// A lease that is roused has this fraction of its length left. Its worker has begun none of the
-// runs, so an early end costs little, and a late one would keep them with a worker that has died.
+// A lease whose doze is ended by a claim has this fraction of its length left. Its worker has begun
+// none of the runs, so an early end costs little, and a late one would keep them with a worker that has died.
 const afterDozeFraction = 3
 
 func leaseKey(tx *state.Tx, number uint64) state.Key {
@@ -171,9 +171,7 @@ func endLease(tx *state.Tx, number uint64) (rows int) {
 func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 	keys := keysIn(tx, tx.Key(heldRuns).Uint(number), state.StepRows)
 	for _, key := range keys {
-		parts := key.Parts()
-		parts.Uint()
-		r := load(tx, parts.Name())
+		r := load(tx, indexedRunID(key))
 		r.release(true)
 		r.save()
 	}
@@ -185,22 +183,3 @@ func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 
 // maxWorkersRead bounds the work of describing a run, or counting a crew. Workers beyond it go unnoticed.
 const maxWorkersRead = 4096
-
-// workers is what the live leases say.
-type workers struct {
-	names  map[uint64]string
-	served map[string]bool
-}
-
-func liveWorkers(tx *state.Tx) workers {
-	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
-	for _, key := range keysIn(tx, tx.Key(Leases), maxWorkersRead) {
-		lease, parts := new(pb.Lease), key.Parts()
-		tx.Load(key, lease)
-		w.names[parts.Uint()] = lease.Worker
-		for _, workflow := range lease.Workflows {
-			w.served[workflow] = true
-		}
-	}
-	return w
-}

@@ -103,7 +103,9 @@ func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[
 		table := from.Table()
 		slices.SortFunc(runs, func(a, b *run) int { return bytes.Compare(a.listing(table), b.listing(table)) })
 		for _, r := range runs {
-			if key := r.listing(table); bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0 && !yield(key, []byte(r.Workflow)) {
+			key := r.listing(table)
+			inRange := bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0
+			if inRange && !yield(key, []byte(r.Workflow)) {
 				return
 			}
 		}
@@ -116,11 +118,7 @@ func fewRunsWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
 	case api.RunStatus_RUN_STATUS_READY:
 		all = ready.ScanFew(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
 	case api.RunStatus_RUN_STATUS_RUNNING:
-		all = tx.ScanFew(heldRuns, fewRuns, func(key state.Key, _ []byte) {
-			parts := key.Parts()
-			parts.Uint()
-			ids = append(ids, parts.Name())
-		})
+		all = tx.ScanFew(heldRuns, fewRuns, func(key state.Key, _ []byte) { ids = append(ids, indexedRunID(key)) })
 	}
 	return ids, all
 }

@@ -1,12 +1,10 @@
 package workflow
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -70,16 +68,20 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	keys := keysFrom(tx, recheck.From, state.StepRows)
 	for _, key := range keys {
 		tx.Namespace = key.Namespace()
-		if parts := key.Parts(); key.Table() == children {
-			load(tx, parts.Name()).followAgain(parts.Name())
+		if key.Table() == children {
+			parts := key.Parts()
+			id, childID := parts.Name(), parts.Name()
+			load(tx, id).followAgain(childID)
 		} else {
-			parts.Uint()
-			load(tx, parts.Name()).probe(recheck.LostEntries)
+			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
 	}
 	if len(keys) == state.StepRows {
 		recheck.From = append(keys[len(keys)-1], 0)
-	} else if recheck.From = tableAfter(state.Key(recheck.From).Table()); recheck.From == nil {
+	} else {
+		recheck.From = tableAfter(state.Key(recheck.From).Table())
+	}
+	if recheck.From == nil {
 		tx.Delete(recheckKey)
 		return len(keys)
 	}
@@ -98,15 +100,9 @@ func tableAfter(table state.Table) state.Key {
 	return nil
 }
 
-// keysFrom lists keys from one on to the end of its table, whatever their namespaces.
-func keysFrom(tx *state.Tx, from state.Key, limit int) (keys []state.Key) {
-	for key := range tx.Scan(from, from[:1].End()) {
-		keys = append(keys, bytes.Clone(key))
-		if len(keys) == limit {
-			break
-		}
-	}
-	return keys
+// keysFrom is Tx.Keys from one key on to the end of its table, whatever the namespaces.
+func keysFrom(tx *state.Tx, from state.Key, limit int) []state.Key {
+	return tx.Keys(from, from[:1].End(), limit)
 }
 
 func (r *run) followAgain(id string) {
@@ -131,9 +127,10 @@ func (r *run) probe(doubtful bool) {
 }
 
 func sendProbe(tx *state.Tx, slot uint32, probe *pb.Probe) {
-	relay.Send(tx, slot, api.Encode(&pb.Message{Kind: &pb.Message_Probe{Probe: probe}}))
+	send(tx, slot, &pb.Message{Kind: &pb.Message_Probe{Probe: probe}})
 }
 
+// passProbe turns a probe around at the site, or ends its way at home.
 func passProbe(tx *state.Tx, probe *pb.Probe) {
 	id := probe.Step.Hold.RunId
 	if probe.Returning {
@@ -144,6 +141,7 @@ func passProbe(tx *state.Tx, probe *pb.Probe) {
 	}
 }
 
+// giveUpOn closes a remote step whose probe has come back before any outcome.
 func (r *run) giveUpOn(probe *pb.Probe) {
 	o := r.openAt(probe.Step.Place)
 	if !o.GetStep().GetRemote() || o.Probe != probe.Number {

@@ -8,6 +8,7 @@ import (
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -42,7 +43,12 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	}
 }
 
-// tooEarly must not be changed.
+// send gives the relay a message for the partition that has a slot.
+func send(tx *state.Tx, slot uint32, message *pb.Message) {
+	relay.Send(tx, viewpb.RelayMessage_VIEW_WORKFLOW, slot, tx.Encode(message))
+}
+
+// tooEarly is the answer to a step that has overtaken the outcome of the one before. It must not be changed.
 var tooEarly = &api.StepOutcome{TooEarly: true}
 
 // hasRemoteStepWithin tells whether a step is out in a branch that began at a place.
@@ -52,6 +58,7 @@ func (r *run) hasRemoteStepWithin(place *api.Place) bool {
 	})
 }
 
+// sendRequest opens a step at home, and sends it to its site.
 func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
@@ -61,7 +68,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	message.Origin = r.origin(step.Place)
 	message.Trace = r.Trace
 	message.Kind = &pb.Message_Request{Request: request}
-	relay.Send(r.tx, site, r.tx.Encode(message))
+	send(r.tx, site, message)
 	outcome := r.leaveOpen(step)
 	outcome.OpenAtSite = step.OpenAt != ""
 	if !outcome.OpenAtSite {
@@ -92,6 +99,7 @@ func mayReserveMore(o *pb.Open) bool {
 
 var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs more room in the history than was kept for it")
 
+// serveRequest is the site's part. A request that asks for it, or loses a conflict on a key, begins a visit.
 func serveRequest(tx *state.Tx, request *pb.Request, execute Executor) {
 	if route := request.Step.OpenAt; route != "" {
 		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route))
@@ -139,15 +147,16 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	} else {
 		message := state.Borrow[pb.Message](tx)
 		message.Kind = &pb.Message_Outcome{Outcome: outcome}
-		relay.Send(tx, home, tx.Encode(message))
+		send(tx, home, message)
 	}
 }
 
-// takeOutcome needs no hold: the step was accepted when it was sent.
+// takeOutcome is home's last part. It needs no hold: the step was accepted when it was sent.
 func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
 	o := r.openAt(outcome.Step.Place)
-	if !o.GetStep().GetRemote() || r.Epoch != 0 && r.Epoch != outcome.Step.Hold.Epoch {
+	otherHolder := r.Epoch != 0 && r.Epoch != outcome.Step.Hold.Epoch
+	if !o.GetStep().GetRemote() || otherHolder {
 		r.takeStrayOutcome(outcome)
 		return
 	}
@@ -166,9 +175,10 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r.save()
 }
 
+// sendEffect takes an effect from a step's outbox to its route.
 func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executor) {
 	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !tx.Owns(slot) {
-		relay.Send(tx, slot, api.Encode(&pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}}))
+		send(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}})
 		return
 	}
 	tx.Origin = origin

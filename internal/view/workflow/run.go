@@ -33,7 +33,7 @@ type run struct {
 	opens [1]*pb.Open
 }
 
-// indexState is what other rows say about a run.
+// indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
 type indexState struct {
 	stored, started, troubled bool
 	agenda                    state.Table
@@ -129,8 +129,10 @@ func (r *run) release(wanted bool) {
 
 func (r *run) indexState() indexState {
 	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
-	s.troubled = r.Paused || s.columns&(1<<failingColumn) != 0 || r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED ||
-		r.Lease == 0 && r.hasRemoteStep() // so that a recheck finds it
+	failing := s.columns&(1<<failingColumn) != 0
+	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	// A run with a step out must be in heldRuns or here, so that a recheck finds it.
+	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0
@@ -199,6 +201,13 @@ func (r *run) listing(table state.Table) state.Key {
 	return listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
 }
 
+// indexedRunID reads the key of a row in heldRuns, Listed or troubled, which has a number and then the id.
+func indexedRunID(key state.Key) string {
+	parts := key.Parts()
+	parts.Uint()
+	return parts.Name()
+}
+
 // listKey sorts the newest first.
 func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
 	return tx.Key(table).Uint(uint64(math.MaxInt64 - createdAt))
@@ -256,7 +265,7 @@ func (r *run) remove() (rows int) {
 // which an ended run goes, so there is no need to check it.
 func removeListed(tx *state.Tx, listing state.Key) (rows int) {
 	parts := listing.Parts()
-	parts.Uint()
+	parts.Uint() // indexedRunID would allocate
 	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
 	tx.Delete(listing)
 	return 1

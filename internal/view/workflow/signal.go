@@ -81,12 +81,13 @@ func (r *run) oldestSignal(name string) (state.Key, *pb.Arrival) {
 	if name == "" || r.UnreadSignals == 0 {
 		return nil, nil
 	}
-	for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id).Name(name), 1) {
-		signal := new(pb.Arrival)
-		r.tx.Load(key, signal)
-		return key, signal
+	keys := keysIn(r.tx, r.tx.Key(signals).Name(r.id).Name(name), 1)
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	return nil, nil
+	signal := new(pb.Arrival)
+	r.tx.Load(keys[0], signal)
+	return keys[0], signal
 }
 
 func (r *run) markRead(key state.Key, signal *pb.Arrival) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -23,16 +22,10 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return nil, err
 	}
 	if !r.isNext(step.Place.Branch, step.Place.Number) {
-		if event := r.eventAt(step.Place); event != nil {
-			return r.outcome(event), nil
-		}
-		if r.hasRemoteStep() {
-			return tooEarly, nil
-		}
-		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
-			step.Name, r.id, placeName(step.Place))
+		return r.answerOutOfPlace(step)
 	}
-	step.Place, r.Panics, r.Trouble = barePlace(tx, step.Place), 0, nil
+	step.Place = barePlace(tx, step.Place)
+	r.Panics, r.Trouble = 0, nil
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
@@ -46,7 +39,24 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if err := r.checkLimits(step, r.openAt(step.Place) != nil); err != nil {
 		return nil, err
 	}
+	return r.takeStep(cmd, execute)
+}
 
+// answerOutOfPlace answers a step that is not the next in its branch.
+func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
+	if event := r.eventAt(step.Place); event != nil {
+		return r.outcome(event), nil
+	}
+	if r.hasRemoteStep() {
+		return tooEarly, nil
+	}
+	return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
+		step.Name, r.id, placeName(step.Place))
+}
+
+// takeStep records a step that has passed all checks, or leaves it open.
+func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
+	tx, step := r.tx, cmd.Step
 	var event *api.Event
 	switch {
 	case r.Cancel != nil && cancelStops(step):
@@ -99,24 +109,6 @@ func cancelStops(step *api.Step) bool {
 	return step.Retry != nil && !step.Compensating
 }
 
-// checkJoin lets only a join close branches, and none begin at a place that is pending.
-func (r *run) checkJoin(step *api.Step) *api.Error {
-	for _, o := range r.Open {
-		if pending(o) && strings.HasPrefix(step.Place.Branch, innerPrefix(o.Step.Place)) {
-			return api.Errorf(api.Code_CODE_WRONG_STATUS, "step %q of run %q must await the outcome of step %q", step.Name, r.id, o.Step.Name)
-		}
-	}
-	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
-		inner := innerPrefix(step.Place)
-		markers := placeName(step.Place) + api.MarkerSuffix
-		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) && b.Name != markers }) {
-			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
-				step.Name, r.id, placeName(step.Place))
-		}
-	}
-	return nil
-}
-
 func (r *run) openAt(place *api.Place) *pb.Open {
 	for _, o := range r.Open {
 		if samePlace(o.Step.Place, place) {
@@ -135,7 +127,9 @@ func (r *run) open(step *api.Step) *pb.Open {
 		r.setNext(step.Place.Branch, step.Place.Number)
 	}
 	opened := state.Borrow[api.OpenStep](r.tx)
-	*opened = api.OpenStep{Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError()}
+	*opened = api.OpenStep{
+		Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError(),
+	}
 	o.Step = opened
 	o.Compensating = step.Compensating
 	o.Refusal = nil
@@ -193,9 +187,11 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
 		Room: uint32(min(r.room(step)-eventBytes(step), api.MaxCommandBytes)),
 	}
-	if site := api.RouteSlot(tx.Namespace, cmp.Or(step.OpenAt, route)); step.OpenAt != "" || route != "" && !tx.Owns(site) {
+	site := api.RouteSlot(tx.Namespace, cmp.Or(step.OpenAt, route))
+	if step.OpenAt != "" || route != "" && !tx.Owns(site) {
 		return r.sendRequest(site, request), nil
 	}
+	// A signal loads and saves its run, so this copy must be saved before it, and loaded again after.
 	signalsItself := slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal().GetRunId() == r.id })
 	if signalsItself {
 		r.save()

@@ -1,5 +1,5 @@
 // Package workflow is the view of runs: their histories, what they wait for, and who holds them.
-// Workers run the code. This view decides what has happened.
+// Workers run the code. This view decides what has happened. ARCHITECTURE.md has a glossary.
 //
 // Its invariants:
 //
@@ -7,6 +7,17 @@
 //   - A run has at most one holder, and nothing is accepted from any other.
 //   - While a step is out in another partition, its run is neither claimed nor ended.
 //   - A wait has one winner, which the view picks and records without a worker.
+//
+// Begin with run.go: every operation loads a run's row, changes it and saves it. Then:
+//
+//   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
+//     schedule.go starts them by the clock.
+//   - lease.go and claim.go hand runs to workers, once permits.go lets them.
+//   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
+//     and tape.go stores that.
+//   - wait.go, signal.go and child.go end waits.
+//   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
+//   - describe.go, list.go, cohort.go and census.go answer operators.
 //
 // journal/workflow-journaling.md, steps-across-partitions.md, fencing.md and timers.md say why.
 package workflow
@@ -57,13 +68,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	return load(tx, parts.Name()).due(at)
 }
 
-// keysIn lists up to limit of the keys that begin with prefix, for a caller that goes on to write.
-func keysIn(tx *state.Tx, prefix state.Key, limit int) (keys []state.Key) {
-	for key := range tx.Scan(prefix, prefix.End()) {
-		keys = append(keys, tx.Copy(key))
-		if len(keys) == limit {
-			break
-		}
-	}
-	return keys
+// keysIn is Tx.Keys for the keys that begin with prefix.
+func keysIn(tx *state.Tx, prefix state.Key, limit int) []state.Key {
+	return tx.Keys(prefix, prefix.End(), limit)
 }

@@ -36,7 +36,7 @@ var bugs = []bug{
 				_ = tx.Atomically(func() *api.Error { event, err = applyAtSite(tx, request, execute); return new(api.Error) })
 				for _, effect := range request.Effects {
 					if err != nil { break }
-					relay.Send(tx, api.RouteSlot(tx.Namespace, effect.Route()), api.Encode(&pb.Message{Kind: &pb.Message_Sent{Sent: effect}}))
+					send(tx, api.RouteSlot(tx.Namespace, effect.Route()), &pb.Message{Kind: &pb.Message_Sent{Sent: effect}})
 				}
 				return event, err
 			}
@@ -74,7 +74,7 @@ var bugs = []bug{
 		{"internal/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
 	}},
 	{"pause-frees-the-run", []edit{
-		{"internal/view/workflow/life.go", "r.Revoked = true", "r.release(true)"},
+		{"internal/view/workflow/control.go", "r.Revoked = true", "r.release(true)"},
 	}},
 	{"early-answer-for-another-branch", []edit{
 		{"internal/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},

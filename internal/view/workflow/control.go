@@ -1,0 +1,73 @@
+package workflow
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Control cancels, terminates, pauses or resumes a run. Asking twice is the same as asking once.
+func Control(tx *state.Tx, c *api.Control) *api.Error {
+	r, err := loadStarted(tx, c.RunId)
+	if err != nil {
+		return err
+	}
+	if r.endDecided() {
+		if c.Action == api.Control_ACTION_CANCEL && r.Cancel != nil ||
+			c.Action == api.Control_ACTION_TERMINATE && r.Ending.Status == api.RunStatus_RUN_STATUS_TERMINATED {
+			return nil
+		}
+		return api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has already ended: fork it to go on from one of its steps", r.id)
+	}
+	switch c.Action {
+	case api.Control_ACTION_CANCEL:
+		r.cancel(failure(api.Failure_KIND_CANCELED, cmp.Or(c.Reason, "canceled")))
+	case api.Control_ACTION_TERMINATE:
+		why := failure(api.Failure_KIND_TERMINATED, cmp.Or(c.Reason, "terminated"))
+		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+	case api.Control_ACTION_PAUSE:
+		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
+	case api.Control_ACTION_RESUME:
+		r.resume()
+	}
+	r.save()
+	return nil
+}
+
+func (r *run) pause(why *api.Failure) {
+	if r.Lease != 0 {
+		r.Revoked = true
+		r.addNews()
+	}
+	if !r.Paused {
+		r.Paused, r.Trouble = true, why
+	}
+}
+
+// resume also cuts short the back-off after a panic, but not a delayed start.
+func (r *run) resume() {
+	if r.Panics > 0 {
+		r.WakeAtMs = 0
+	}
+	r.Paused, r.Panics, r.Trouble = false, 0, nil
+}
+
+func (r *run) cancel(why *api.Failure) {
+	r.resume()
+	if r.Cancel != nil {
+		return
+	}
+	r.fireTimers()
+	r.Cancel, r.WakeAtMs = why, 0
+	for _, o := range slices.Clone(r.Open) {
+		// An attempt that may be under way must still be able to record what it did.
+		if !o.Compensating && !o.Step.Remote && pending(o) {
+			r.passCancel(o.Step.ChildRunId)
+			r.recordWinner(o, &pb.Arrival{Failure: why})
+		}
+	}
+	r.addNews()
+}

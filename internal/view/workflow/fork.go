@@ -1,0 +1,72 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Fork starts a new run from the beginning of a stopped run's history. Only one run may be able to
+// compensate a step, so a fork that copies effects becomes the source's only heir, and the source ends.
+func Fork(tx *state.Tx, f *api.Fork) *api.Error {
+	source, err := loadStarted(tx, f.RunId)
+	if err != nil {
+		return err
+	}
+	events, err := source.eventsToFork(f.FromStep)
+	if err != nil {
+		return err
+	}
+	r := load(tx, f.NewRunId)
+	if r.started() {
+		return api.Errorf(api.Code_CODE_CONFLICT, "the run id %q is taken: fork to another", r.id)
+	}
+	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.readTape(source.Input)}, tx.Origin)
+	for _, event := range events {
+		r.extendHistory(event)
+	}
+	r.Steps, r.Next = uint32(len(events)), f.FromStep
+	r.save()
+	if slices.ContainsFunc(events, couldBeUndone) {
+		source.Heir = r.id
+		if !source.ended() {
+			why := failure(api.Failure_KIND_TERMINATED, "its fork "+r.id+" has taken over its effects")
+			source.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+		}
+		source.save()
+	}
+	return nil
+}
+
+// eventsToFork gives the history before a step of the main line. A branch's events lie before its
+// join, so they come along with it.
+func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
+	if status := r.status(); status != api.RunStatus_RUN_STATUS_PAUSED && !status.Ended() {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q is still going: pause or terminate it, and wait until it says so", r.id)
+	}
+	if from > r.Next {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "run %q cannot be forked from step %d, since it has come only to step %d", r.id, from, r.Next)
+	}
+	all := r.events()
+	last := slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })
+	events := all[:last+1] // none for a fork from step 0
+	inherits := slices.ContainsFunc(events, couldBeUndone)
+	if inherits && r.Heir != "" {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has passed its effects on to its fork %q, and two runs must not both "+
+			"compensate them: fork that one, or this one from before its first step with effects", r.id, r.Heir)
+	}
+	// The history does not say which step a compensation undid. If it was one of those copied, the
+	// fork would count on effects that are gone, and might undo them a second time.
+	compensates := (*api.Event).GetCompensating
+	if slices.ContainsFunc(events, compensates) || inherits && (r.Undoing || slices.ContainsFunc(all, compensates)) {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, which a fork must neither copy nor repeat: "+
+			"fork it from before its first step with effects", r.id)
+	}
+	return events, nil
+}
+
+func couldBeUndone(e *api.Event) bool {
+	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
+}
