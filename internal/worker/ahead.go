@@ -21,10 +21,11 @@ type pendingCall struct {
 // runAhead puts off the command that would record a call, and gives the event that it will make.
 // It gives nil for any other command, and if the call has outlasted what is known of the lease.
 func (s *step) runAhead(cmd *api.Command) *api.Event {
-	if s.kind != api.StepKind_STEP_KIND_CALL || cmd.Step.Retry != nil || s.path != "" || s.run.lease.timeLeft() <= 0 || s.run.crashes() {
+	endsMainLineCall := s.kind == api.StepKind_STEP_KIND_CALL && cmd.Step.Retry == nil && s.path == ""
+	if !endsMainLineCall || s.run.lease.timeLeft() <= 0 || s.run.crashes() {
 		return nil
 	}
-	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be an Encoder's own memory, which the code can reach.
+	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be a Codec's own memory, which the code can reach.
 	s.pending.Store(&pendingCall{s, cmd})
 	return &api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
 }

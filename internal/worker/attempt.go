@@ -1,28 +1,17 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
-	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
 )
 
+// A step is put off by half as long as it has been due, within these bounds.
 const (
-	// maxConflicts is after how many conflicts in a row a step is put off, so that the losers on
-	// a busy key leave the worker's memory and show why.
-	maxConflicts = 32
-	// rerunPatience is how long a loser may wait to try again, before it is put off too.
-	rerunPatience = 5 * time.Second
-	// A step is put off by half as long as it has been due, within these bounds.
 	minPostpone = 500 * time.Millisecond
 	maxPostpone = 30 * time.Second
 )
@@ -38,7 +27,9 @@ type Policy struct {
 // delay doubles with each failure. Its upper half is random, so that runs that failed together do
 // not return together.
 func (p Policy) delay(failures uint32) time.Duration {
-	return jitter(time.Duration(min(float64(p.FirstDelay)*math.Pow(2, float64(failures-1)), float64(min(p.MaxDelay, api.MaxDuration)))))
+	doubled := float64(p.FirstDelay) * math.Pow(2, float64(failures-1))
+	longest := float64(min(p.MaxDelay, api.MaxDuration))
+	return jitter(time.Duration(min(doubled, longest)))
 }
 
 func jitter(d time.Duration) time.Duration { return d - rand.N(d/2+1) }
@@ -55,58 +46,6 @@ type Attempt struct {
 	Turn          *driver.Turn
 	// ReadBusyKey says that the code has read a busy key at which the step is not open.
 	ReadBusyKey bool
-}
-
-// Commit does a step whose result and effects are recorded together. After a conflict it calls
-// lost, which may wait until its context ends, and then code again. code is told the slot that its
-// command will be sent to.
-func (b *Branch) Commit(
-	name string, policy Policy, code func(ctx context.Context, slot uint32) Attempt, lost func(context.Context, *api.Error),
-) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
-	return b.doStep(s, func() *api.Event {
-		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
-		return s.attemptUntilRecorded(func(conflict *api.Error) *api.Command {
-			if conflict != nil {
-				if why := s.awaitRerun(conflict, lost); why != "" {
-					return s.postponed(why)
-				}
-			}
-			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))
-			return s.commandFor(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) }))
-		})
-	})
-}
-
-// awaitRerun returns when a step that has lost may try again, or with why it should be put off.
-func (s *step) awaitRerun(conflict *api.Error, lost func(context.Context, *api.Error)) (why string) {
-	if s.conflicts%maxConflicts == 0 {
-		return fmt.Sprintf("%d conflicts in a row, the last: %s", maxConflicts, conflict.Message)
-	}
-	ctx, cancel := context.WithTimeout(s.run.ctx, rerunPatience)
-	defer cancel()
-	lost(ctx, conflict)
-	s.run.leaveIfStopped()
-	if ctx.Err() != nil {
-		return "too many others wait to try again after a conflict: " + conflict.Message
-	}
-	return ""
-}
-
-// Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
-func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
-	return b.doStep(s, func() *api.Event {
-		key := s.idempotencyKey()
-		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
-			if !b.run.beginCall(name) {
-				return s.postponed("the worker has too many calls in progress")
-			}
-			defer b.run.endCall(name)
-			defer s.watchHold()()
-			return s.commandFor(policy, s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) }))
-		})
-	})
 }
 
 // attemptUntilRecorded sends attempts until one is recorded, or is sure to be.
@@ -167,7 +106,8 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 // commandFor gives the command that records an attempt: as the step's outcome, or as one more failure.
 func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
-	switch last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts; {
+	last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts
+	switch {
 	case attempt.Failure == nil:
 		cmd.Step.Result = attempt.Result
 		cmd.Conditions = attempt.Conditions
@@ -183,54 +123,11 @@ func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 	return cmd
 }
 
+// postponed gives the command that puts the step off, without counting a failure.
 func (s *step) postponed(why string) *api.Command {
 	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 	cmd := s.command()
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
 	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
 	return cmd
-}
-
-// watchHold stops the run if a terminate or a pause takes it away during a long call, which
-// otherwise nobody would notice before the call has ended.
-func (s *step) watchHold() (stop func()) {
-	r := s.run
-	var over atomic.Bool
-	timer := time.AfterFunc(holdCheckEvery, func() {
-		for ; !over.Load() && r.ctx.Err() == nil; sleep(r.ctx, holdCheckEvery) {
-			_, err := s.askOutcome(r.ctx, 0, false)
-			if !over.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
-				r.stop(r.handBack())
-			}
-		}
-	})
-	return func() { over.Store(true); timer.Stop() }
-}
-
-func (r *run) beginCall(name string) bool {
-	if !r.worker.calls.take(name) {
-		return false
-	}
-	if r.calling.Add(1) == 1 {
-		r.lease.credit.add(1)
-	}
-	return true
-}
-
-func (r *run) endCall(name string) {
-	if r.calling.Add(-1) == 0 {
-		r.lease.credit.add(-1)
-	}
-	r.worker.calls.give(name)
-}
-
-// idempotencyKey must never change, or a call that is retried across an upgrade would apply twice.
-func (s *step) idempotencyKey() string {
-	text := make([]byte, 0, 256)
-	for _, part := range [...]string{s.run.worker.Namespace, s.RunID(), s.place.Branch} {
-		text = append(append(text, part...), 0)
-	}
-	text = binary.BigEndian.AppendUint32(text, s.place.Number)
-	sum := sha256.Sum256(append(text, s.run.Incarnation...))
-	return hex.EncodeToString(sum[:16])
 }

@@ -31,7 +31,7 @@ type Branch struct {
 	lastMs int64
 	// busy is the step in progress, or ended.
 	busy atomic.Pointer[step]
-	// pending is atomic only for code that misuses its Run from another goroutine.
+	// pending is a call that is not recorded yet. It is atomic only for code that misuses its Run from another goroutine.
 	pending atomic.Pointer[pendingCall]
 }
 
@@ -81,6 +81,7 @@ func (b *Branch) doStep(s *step, live func() *api.Event) *api.Event {
 	})
 }
 
+// occupy makes s the one step in progress in the branch while do runs, or refuses it.
 func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 	b.run.leaveIfStopped()
 	if refusal := api.CheckStepName(s.name); refusal != nil {
@@ -152,6 +153,7 @@ func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *ap
 	})
 }
 
+// fork runs the arms of a parallel step, each in a goroutine, and waits for all of them.
 func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 	r := b.run
 	joined := b.joined || b.track.next() != nil
@@ -163,7 +165,9 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 	var arms sync.WaitGroup
 	for i := range n {
 		path := PlaceName(&s.place) + "." + strconv.Itoa(i) + "/"
-		arm := &Branch{run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs}
+		arm := &Branch{
+			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs,
+		}
 		arms.Go(func() {
 			defer func() {
 				if cause := recover(); cause != nil || arm.busy.Load() != ended {

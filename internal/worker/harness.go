@@ -31,6 +31,7 @@ func HarnessOf(ctx context.Context) *Harness {
 	return h
 }
 
+// moment is where in a step the harness drops a run.
 type moment bool
 
 const (

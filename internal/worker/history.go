@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -133,31 +131,4 @@ var kindNames = func() map[api.StepKind]string {
 // PlaceName is a place as people see it, such as "2" or "4.1/0".
 func PlaceName(place *api.Place) string {
 	return place.GetBranch() + decimal(place.GetNumber())
-}
-
-// Replay runs a workflow's code against a history, and says where they part, if they do. It starts
-// no step's code, and needs no cluster.
-func Replay(handlers map[string]Handler, h *api.HistoryResult) error {
-	info := h.GetRun()
-	if handlers[info.GetWorkflow()] == nil {
-		return fmt.Errorf("the history is of the workflow %q, which this worker does not handle", info.GetWorkflow())
-	}
-	r := newRun(context.Background(), &worker{Config: Config{Handlers: handlers}}, nil, &api.Activation{
-		Hold: &api.Hold{RunId: info.RunId}, Workflow: info.Workflow, Incarnation: h.Incarnation, Input: h.Input,
-		History: h.Events, OpenSteps: info.OpenSteps, CancelRequested: info.CancelRequested, CreatedAtMs: info.CreatedAtMs,
-	})
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		defer func() { r.stopAfterUnwinding(recover()) }()
-		r.play()
-	}()
-	<-done
-	if failure := r.failure(); failure != nil {
-		return errors.New(strings.TrimSuffix(failure.Message, pausedAdvice))
-	}
-	if r.exit.GetFinish() == nil && info.Status.Ended() && info.Status != api.RunStatus_RUN_STATUS_TERMINATED {
-		return fmt.Errorf("run %s/%s: history has ended, code asked for %s", info.Workflow, info.RunId, r.asked)
-	}
-	return nil
 }

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +32,7 @@ type lease struct {
 	// aheadOfSplit says that it was meant for the upper half of a split that has yet to happen. Only a renewal
 	// will tell when that half needs a lease of its own, so this one never dozes.
 	aheadOfSplit bool
-	// split is closed once it is known to have fewer.
+	// split is closed once the partition is known to have given up some of those slots.
 	split     chan struct{}
 	noteSplit sync.Once
 	id        uint64
@@ -49,7 +48,7 @@ type lease struct {
 
 	credit credit
 	runs   runCount
-	// claimed counts the runs since the last renewal, and offered says whether that called the lease spare.
+	// claimed counts the runs since the last renewal, and calledSpare says whether that called the lease spare.
 	claimed     atomic.Int64
 	calledSpare atomic.Bool
 	// gotRuns holds a token if a claim has brought runs, which ends a doze.
@@ -133,7 +132,8 @@ func (l *lease) sendToAllHalves(ctx context.Context, renew *api.Renew) (*api.Ren
 	for slot := l.slot; ; {
 		result, err := l.do(ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
 		slot = result.GetRenew().GetSlotEnd()
-		if err != nil || slot >= l.slotEnd || renew.Spare && result.GetRenew().GetLease() == 0 {
+		endedAsSpare := renew.Spare && result.GetRenew().GetLease() == 0
+		if err != nil || slot >= l.slotEnd || endedAsSpare {
 			return result.GetRenew(), err
 		}
 		l.noteSplit.Do(func() { close(l.split) })
@@ -158,8 +158,10 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 // leaseSlack covers clocks that run at different rates, and log time's rounding.
 const leaseSlack = 50 * time.Millisecond
 
+// keepRenewing returns why the lease could not be renewed.
 func (l *lease) keepRenewing(canSpare func() bool) error {
-	for idle := dozeAfter; ; { // It counts renewals, and a lease is opened dozing.
+	idle := dozeAfter // It counts renewals, and a lease is opened dozing.
+	for {
 		l.awaitRenewal(idle >= dozeAfter && !l.aheadOfSplit)
 		claimed := l.claimed.Swap(0)
 		empty := isClosed(l.runs.none())
@@ -167,8 +169,9 @@ func (l *lease) keepRenewing(canSpare func() bool) error {
 		if claimed > 0 || !empty || l.aheadOfSplit {
 			idle = 0
 		}
-		renew := &api.Renew{Lease: l.id, Spare: claimed < busyRuns && empty && !isClosed(l.split) && canSpare()}
-		l.calledSpare.Store(renew.Spare)
+		spare := claimed < busyRuns && empty && !isClosed(l.split) && canSpare()
+		renew := &api.Renew{Lease: l.id, Spare: spare}
+		l.calledSpare.Store(spare)
 		if idle >= dozeAfter {
 			renew.DozeMs = TimerMillis(dozeTime)
 		}
@@ -199,7 +202,9 @@ func (l *lease) awaitRenewal(dozing bool) {
 // untilOwnMoment gives each partition its own moment in each period of the wall clock. So its workers' requests
 // share an entry, or at least a waking, and a worker's requests to many partitions do not all come at once.
 func (l *lease) untilOwnMoment(period, lag time.Duration) time.Duration {
-	return period - (time.Duration(time.Now().UnixNano())-lag+period*time.Duration(l.slot)/api.Slots)%period
+	now := time.Duration(time.Now().UnixNano())
+	offset := period * time.Duration(l.slot) / api.Slots
+	return period - (now-lag+offset)%period
 }
 
 // giveUp frees the lease's runs at once. If it fails, they are freed when the lease expires.
@@ -209,6 +214,7 @@ func (l *lease) giveUp() {
 	_, _ = l.sendToAllHalves(ctx, &api.Renew{Lease: l.id, GiveUp: true})
 }
 
+// timeLeft is how much longer the lease is sure to be live.
 func (l *lease) timeLeft() time.Duration {
 	return time.Duration(l.liveUntil.Load()) - time.Since(l.opened)
 }
@@ -226,88 +232,4 @@ func (l *lease) awaitLive(ctx context.Context) bool {
 		}
 	}
 	return false
-}
-
-func (l *lease) keepClaiming() {
-	for {
-		limit := l.credit.reserve(l.ctx)
-		if limit == 0 || l.isStopping() || isClosed(l.split) {
-			return
-		}
-		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
-		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, l.untilOwnMoment(dozeTime, claimLag))
-		if err != nil {
-			l.end(err) // The claim may have taken runs that this worker will never hear of.
-			return
-		}
-		activations := result.GetClaim().GetRuns()
-		l.credit.add(limit - len(activations))
-		l.runs.add(len(activations))
-		l.claimed.Add(int64(len(activations)))
-		if len(activations) > 0 {
-			nudge(l.gotRuns)
-		}
-		for _, activation := range activations {
-			go l.execute(activation)
-		}
-	}
-}
-
-// execute is the goroutine of a run's main line.
-func (l *lease) execute(activation *api.Activation) {
-	growStack()
-	r := newRun(l.ctx, l.worker, l, activation)
-	defer func() {
-		r.stopAfterUnwinding(recover())
-		l.release(r)
-		l.credit.add(1)
-		l.runs.add(-1)
-	}()
-	r.play()
-}
-
-// growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
-// about half of that, which leaves the rest for the user's code.
-//
-//go:noinline
-func growStack() {
-	var frame [8 << 10]byte
-	runtime.KeepAlive(&frame)
-}
-
-// release tells the partition how the worker's hold on a run has ended.
-func (l *lease) release(r *run) {
-	if r.exit == nil || l.ctx.Err() != nil {
-		return
-	}
-	if failure := r.failure(); failure != nil {
-		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
-		r.traceOutcome("halt", failure)
-	}
-	_, err := l.do(l.ctx, l.slot, r.exit, 0)
-	finish := r.exit.GetFinish()
-	refusal := driver.Refusal(err)
-	if finish != nil && err != nil && isFinal(refusal) && !isGone(refusal) {
-		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
-		_, err = l.do(l.ctx, l.slot, r.exit, 0)
-	}
-	if finish != nil && err != nil {
-		_, err = l.do(l.ctx, l.slot, r.handBack(), 0)
-	} else if finish != nil {
-		r.traceOutcome("end", finish.GetFailure())
-	}
-	if err != nil && !isGone(driver.Refusal(err)) {
-		l.end(err)
-	}
-}
-
-// isGone tells whether a refusal means that the worker does not hold the run.
-func isGone(refusal *api.Error) bool {
-	return refusal.Code == api.Code_CODE_LEASE_LOST || refusal.Code == api.Code_CODE_NOT_FOUND
-}
-
-// isFinal tells whether a request was not applied, for a reason that lies in the request itself.
-func isFinal(refusal *api.Error) bool {
-	return !refusal.OutcomeUnknown && !refusal.Code.Retryable() && refusal.Code != api.Code_CODE_TOO_OLD &&
-		refusal.Code != api.Code_CODE_UNAUTHENTICATED
 }

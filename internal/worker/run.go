@@ -42,7 +42,7 @@ type run struct {
 	// live counts the branches that have neither ended nor forked. Of those, stalled wait for the
 	// replay to end, and idle have nothing to do that is worth staying in memory for.
 	live, stalled int
-	idle          map[*Branch]uint64
+	idle          map[*Branch]uint64 // with the news that each has seen
 	// replayed is made by the first branch that stalls.
 	replayed chan struct{}
 	// asked is the last step that the code asked for and the history has no outcome of.
@@ -224,16 +224,4 @@ func (r *run) stopIfBlockedLocked() {
 		}
 		r.stopLocked(r.yield(&api.Yield{Reason: &api.Yield_Waiting{Waiting: least}}))
 	}
-}
-
-// NewFailure makes a failure whose message can be stored.
-func NewFailure(kind api.Failure_Kind, message string) *api.Failure {
-	return &api.Failure{Kind: kind, Message: api.CleanText(message)}
-}
-
-// refused is the failure of a step or run that Keelson would not accept. Its details are the refusal.
-func refused(refusal *api.Error) *api.Failure {
-	failure := NewFailure(api.Failure_KIND_REFUSED, refusal.Message)
-	failure.Details = api.Encode(&api.Error{Code: refusal.Code})
-	return failure
 }

@@ -64,6 +64,7 @@ func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 	return event
 }
 
+// goLive returns once a step that has no record may begin.
 func (s *step) goLive() {
 	// Recorded, such a step would stand in the way of the code that no longer panics.
 	if panicking() {
@@ -84,7 +85,7 @@ func (s *step) leaveIfStopping() {
 }
 
 func (s *step) command() *api.Command {
-	both := new(struct {
+	both := new(struct { // one allocation
 		cmd  api.Command
 		step api.Step
 	})
@@ -116,6 +117,7 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 	return outcome.Event
 }
 
+// failed gives the command that records a failure as the step's outcome.
 func (s *step) failed(failure *api.Failure) *api.Command {
 	cmd := s.command()
 	cmd.Step.Failure = failure
@@ -150,6 +152,7 @@ func (s *step) send(cmd *api.Command) *api.StepOutcome {
 	return s.sendHome(cmd)
 }
 
+// sendHome sends a step to the run's home, and waits for its outcome if it is left open.
 func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	patience := s.patienceFor(cmd.Step)
 	cmd.Step.Yield = patience == 0 && s.run.alone()
@@ -167,10 +170,12 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	return outcome
 }
 
+// do makes one request. If nothing is known of its outcome, it leaves the run.
 func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
 	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
-	for pause := (driver.Backoff{}); reply.GetStep().GetTooEarly(); {
+	var pause driver.Backoff
+	for reply.GetStep().GetTooEarly() {
 		_ = pause.Wait(r.ctx) // the next request looks at the context
 		reply, err = r.worker.Driver.Do(r.ctx, cmd)
 	}
@@ -185,6 +190,7 @@ func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	return &api.StepOutcome{Refusal: refusal}
 }
 
+// decided tells whether an outcome needs no more waiting for. It also takes note of a cancel, and leaves a run that was yielded.
 func (s *step) decided(outcome *api.StepOutcome) bool {
 	if outcome.GetYielded() {
 		s.run.leave(nil)
@@ -248,6 +254,7 @@ func (s *step) patienceUntil(atMs int64) time.Duration {
 	return s.patienceOver(atMs - time.Now().UnixMilli())
 }
 
+// patienceOver is how long to stay in memory for something that is ms away.
 func (s *step) patienceOver(ms int64) time.Duration {
 	if ms > shortWait.Milliseconds() || !s.run.lease.credit.plenty() || s.run.worker.Harness != nil {
 		return 0

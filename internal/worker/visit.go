@@ -12,16 +12,19 @@ import (
 // in the logs of both partitions.
 const bulkyBytes = 4 << 10
 
+func isBulky(cmd *api.Command) bool { return len(cmd.Effects) > 0 && cmd.SizeVT() >= bulkyBytes }
+
 // beginVisit opens the step at its site if the relay would serve the attempt badly. It returns nil
 // if the attempt should still be sent.
 func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
-	if !s.readBusyKey && (len(cmd.Effects) == 0 || cmd.SizeVT() < bulkyBytes) {
+	if !s.readBusyKey && !isBulky(cmd) {
 		return nil
 	}
 	w := s.run.worker
 	route, _ := cmd.Site() // The driver refuses an attempt with two.
 	layout := w.Driver.Layout()
-	if route == "" || layout.Owner(api.RouteSlot(w.Namespace, route)) == layout.Owner(api.NameSlot(w.Namespace, s.RunID())) {
+	home := layout.Owner(api.NameSlot(w.Namespace, s.RunID()))
+	if route == "" || layout.Owner(api.RouteSlot(w.Namespace, route)) == home {
 		return nil
 	}
 	opening := s.command()
@@ -54,7 +57,8 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 func (s *step) doAtSite(cmd *api.Command) *api.StepOutcome {
 	cmd.Step.AtSite = true
 	defer func() { cmd.Step.AtSite = false }()
-	for pause := (driver.Backoff{}); ; {
+	var pause driver.Backoff
+	for {
 		outcome := s.do(cmd)
 		if outcome.Refusal.GetCode() != api.Code_CODE_LEASE_LOST {
 			return outcome

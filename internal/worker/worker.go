@@ -1,6 +1,17 @@
 // Package worker runs workflows: it keeps leases on partitions, claims runs under them, replays
 // their histories and records their further steps. It deals in bytes and protocol messages, and
-// package keelson puts the types on top.
+// package keelson puts the types on top. ARCHITECTURE.md has a glossary.
+//
+// From the outside in:
+//
+//   - chooser.go decides which partitions to serve, and lease.go keeps a lease on each.
+//   - claim.go takes runs under a lease, within the bounds of credit.go, and lets go of them again.
+//   - run.go is one activation of a run, and branch.go matches its code with the steps in history.go.
+//   - step.go sends a new step, and waits for its outcome. attempt.go repeats one that has code, which
+//     is a commit (commit.go) or a call (call.go).
+//   - ahead.go and visit.go are two short cuts, for a run's last call and for a step on a busy key.
+//
+// observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
 package worker
 
 import (

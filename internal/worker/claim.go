@@ -1,0 +1,133 @@
+package worker
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
+func (l *lease) keepClaiming() {
+	for {
+		limit := l.credit.reserve(l.ctx)
+		if limit == 0 || l.isStopping() || isClosed(l.split) {
+			return
+		}
+		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
+		wait := l.untilOwnMoment(dozeTime, claimLag)
+		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
+		if err != nil {
+			l.end(err) // The claim may have taken runs that this worker will never hear of.
+			return
+		}
+		activations := result.GetClaim().GetRuns()
+		l.credit.add(limit - len(activations))
+		l.runs.add(len(activations))
+		l.claimed.Add(int64(len(activations)))
+		if len(activations) > 0 {
+			nudge(l.gotRuns)
+		}
+		for _, activation := range activations {
+			go l.execute(activation)
+		}
+	}
+}
+
+// execute is the goroutine of a run's main line.
+func (l *lease) execute(activation *api.Activation) {
+	growStack()
+	r := newRun(l.ctx, l.worker, l, activation)
+	defer func() {
+		r.stopAfterUnwinding(recover())
+		l.release(r)
+		l.credit.add(1)
+		l.runs.add(-1)
+	}()
+	r.play()
+}
+
+// growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
+// about half of that, which leaves the rest for the user's code.
+//
+//go:noinline
+func growStack() {
+	var frame [8 << 10]byte
+	runtime.KeepAlive(&frame)
+}
+
+// release tells the partition how the worker's hold on a run has ended.
+func (l *lease) release(r *run) {
+	if r.exit == nil || l.ctx.Err() != nil {
+		return
+	}
+	if failure := r.failure(); failure != nil {
+		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
+		r.traceOutcome("halt", failure)
+	}
+	var err error
+	if finish := r.exit.GetFinish(); finish != nil {
+		err = l.finish(r, finish)
+	} else {
+		err = l.tell(r.exit)
+	}
+	if err != nil && !isGone(driver.Refusal(err)) {
+		l.end(err)
+	}
+}
+
+// finish sends a run's end. If that is refused, it fails the run with the reason. If the run cannot be ended, it hands it back.
+func (l *lease) finish(r *run, finish *api.Finish) error {
+	err := l.tell(r.exit)
+	if refusal := driver.Refusal(err); err != nil && isFinal(refusal) && !isGone(refusal) {
+		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
+		err = l.tell(r.exit)
+	}
+	if err != nil {
+		return l.tell(r.handBack())
+	}
+	r.traceOutcome("end", finish.GetFailure())
+	return nil
+}
+
+func (l *lease) tell(exit *api.Effect) error {
+	_, err := l.do(l.ctx, l.slot, exit, 0)
+	return err
+}
+
+// runCount is a wait group whose wait has a limit, since a workflow's code may never return.
+type runCount struct {
+	mu      sync.Mutex
+	n       int
+	emptied chan struct{}
+}
+
+func (c *runCount) add(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.n += n
+	if c.n == 0 && c.emptied != nil {
+		close(c.emptied)
+		c.emptied = nil
+	}
+}
+
+// none is closed when there are no runs.
+func (c *runCount) none() <-chan struct{} {
+	defer c.add(0) // which closes it at once if there are none now
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.emptied == nil {
+		c.emptied = make(chan struct{})
+	}
+	return c.emptied
+}
+
+func (c *runCount) awaitNone(limit time.Duration) {
+	select {
+	case <-c.none():
+	case <-time.After(limit):
+	}
+}
