@@ -30,10 +30,10 @@ var bugs = []bug{
 		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
 	{"effects-in-a-later-entry", []edit{
-		{"internal/view/workflow/step.go", "event, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
+		{"internal/view/workflow/step.go", "event, _, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
 		{"internal/view/workflow/remote.go", "func serveRequest(", `
 			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (event *api.Event, err *api.Error) {
-				_ = tx.Atomically(func() *api.Error { event, err = applyAtSite(tx, request, execute); return new(api.Error) })
+				_ = tx.Atomically(func() *api.Error { event, _, err = applyAtSite(tx, request, execute); return new(api.Error) })
 				for _, effect := range request.Effects {
 					if err != nil { break }
 					send(tx, api.RouteSlot(tx.Namespace, effect.Route()), &pb.Message{Kind: &pb.Message_Sent{Sent: effect}})
