@@ -12,8 +12,8 @@ import (
 	"keelson.dev/keelson/internal/replica"
 )
 
-// An empty node never founds a cluster by itself. An operator does, through any node's package admin, which
-// calls the service in this file on each. joining.go has the other ways to become a member.
+// An empty node never founds a cluster by itself. An operator asks any node to (package admin), and that
+// calls this file's service on each founder. joining.go has the other ways to become a member.
 
 // reservationTime is how long a node that is reserved for one cluster joins no other.
 const reservationTime = time.Minute
@@ -69,7 +69,8 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	if f.isMemberOf(identity) {
 		return &api.Empty{}, nil
 	}
-	if f.Layout() != nil || f.ctx.Err() != nil || f.empty.reservedFor == "" || f.empty.reservedFor != identity.Layout.GetClusterId() {
+	reserved := f.empty.reservedFor != "" && f.empty.reservedFor == identity.Layout.GetClusterId()
+	if !reserved || f.Layout() != nil || f.ctx.Err() != nil {
 		return nil, errors.New("the node is not reserved for this cluster")
 	}
 	f.empty = emptiness{}

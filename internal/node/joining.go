@@ -20,8 +20,8 @@ import (
 // joining can be repeated, and needs nothing on the disk until it is done.
 
 const (
-	seekDelay = 200 * time.Millisecond
-	// The delay grows with the wait, or a thousand empty nodes would keep their seeds busy.
+	// The delay between attempts grows with the wait, or a thousand empty nodes would keep their seeds busy.
+	seekDelay    = 200 * time.Millisecond
 	maxSeekDelay = time.Second
 )
 
@@ -100,7 +100,7 @@ func (n *Node) join(addr string) error {
 
 // apply asks the directory for a place, and gives its layout.
 func (n *Node) apply(layout *api.Layout) (*api.Layout, error) {
-	// Replicas are some earlier node's, whose identity is gone. A new node would delete them.
+	// Any replicas here are an earlier node's, whose identity is gone. Under a new id, this one would delete them.
 	used, err := n.folder.HasReplicas()
 	if err != nil {
 		return nil, err

@@ -200,7 +200,8 @@ func (g *Gossip) tell(ctx context.Context, addr string) {
 func (g *Gossip) hangUp(addr string) (again bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if again = g.calling[addr]; again {
+	again = g.calling[addr]
+	if again {
 		g.calling[addr] = false
 	} else {
 		delete(g.calling, addr)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// admitTime is how long an applicant is kept waiting for the directory, and a node that has a
-	// place already is delayed by each of the directory's nodes while that is down.
+	// admitTime is how long an applicant is kept waiting for the directory. It is short, since a node that
+	// has a place already may be just what the directory is waiting for.
 	admitTime = time.Second
 	// maxApplicants bounds those that wait at one node, and go into one change of the layout.
 	maxApplicants = 1024
