@@ -14,6 +14,9 @@ type files struct {
 	start, end     []byte
 	points, ranges *pebble.Iterator
 	budget         scanBudget
+	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
+	stopped    bool
+	emptySince []byte
 }
 
 // scanBudget ends a scan after some rows, counting the deleted ones that Pebble steps over by itself.
@@ -69,18 +72,30 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 	}
 	it, b := f.ranges, &f.budget
 	b.limit = append(b.limit[:0], to...)
-	for at := it.SeekGEWithLimit(from, b.limit); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
+	for at := f.seek(from); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
 		if bytes.Compare(it.Key(), b.end(to)) >= 0 {
 			break // Pebble may return a key past the limit, if it is already there
 		}
 		value, err := it.ValueAndErr()
 		must(err)
-		if !visit(it.Key(), value) {
+		if f.stopped = !visit(it.Key(), value); f.stopped {
 			return false
 		}
+		f.emptySince = append(append(f.emptySince[:0], it.Key()...), 0)
 	}
 	must(it.Error())
 	return true
+}
+
+// seek costs a search in each of up to maxDepth files, unless the scan goes on where the last was
+// stopped. That of an agenda does so in every entry.
+func (f *files) seek(from []byte) pebble.IterValidityState {
+	there := f.stopped && bytes.Compare(f.emptySince, from) <= 0 && bytes.Compare(from, f.ranges.Key()) <= 0
+	f.stopped, f.emptySince = false, append(f.emptySince[:0], from...)
+	if there {
+		return pebble.IterValid
+	}
+	return f.ranges.SeekGEWithLimit(from, f.budget.limit)
 }
 
 // steps counts the rows that scans have stepped over, including deleted rows and old versions.
@@ -98,6 +113,6 @@ func (f *files) takeIterators(open []*pebble.Iterator) []*pebble.Iterator {
 			open = append(open, it)
 		}
 	}
-	f.points, f.ranges = nil, nil
+	f.points, f.ranges, f.stopped = nil, nil, false
 	return open
 }
