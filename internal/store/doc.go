@@ -11,6 +11,7 @@
 // Begin with store.go, and then flush.go.
 //
 //	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them
+//	reusing their memory  spares.go
 //	scans                 scan.go, table.go; files.go reads Pebble
 //	sparing the disk      gaps.go, filter.go, cache.go
 //	undoing, comparing    savepoint.go, digest.go

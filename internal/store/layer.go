@@ -30,18 +30,18 @@ func (l *layer) deletes(key []byte) bool {
 
 // apply makes a write, and returns the key's row before it and after it. Only the first write of a
 // key can tell whether something below has it.
-func (l *layer) apply(k kind, key, value []byte) (before, after *row) {
+func (l *layer) apply(memory *spares, k kind, key, value []byte) (before, after *row) {
 	hash := hashOf(key)
 	i := l.reserve(hash, key)
 	before = l.slots[i].row
 	switch isNew := before != nil && before.kind == inserted; {
 	case k == deleted && isNew: // it leaves no trace
 	case k == deleted || before == nil:
-		after = newRow(k, key, value)
+		after = memory.newRow(k, key, value)
 	case isNew:
-		after = newRow(inserted, key, value)
+		after = memory.newRow(inserted, key, value)
 	default:
-		after = newRow(replaced, key, value)
+		after = memory.newRow(replaced, key, value)
 	}
 	l.fill(i, hash, key, after)
 	return before, after
@@ -58,7 +58,7 @@ func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 	switch {
 	case l.order == nil:
 		if r.exists() && (l.least == nil || bytes.Compare(key, l.least) < 0) {
-			l.least = r.key()
+			l.least = append(l.least[:0], key...)
 		}
 	case r.exists():
 		l.order.put(r)

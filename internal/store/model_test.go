@@ -45,6 +45,7 @@ type model struct {
 
 	aliases [][]byte // values that Get returned
 	copies  []string
+	peeked  [][2][]byte // those of Peek, each with its copy
 }
 
 func TestAgainstMap(t *testing.T) {
@@ -80,7 +81,7 @@ var (
 )
 
 func (m *model) open(t *rapid.T) {
-	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1)})
+	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Strict: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -167,6 +168,25 @@ func (m *model) Get(t *rapid.T) {
 	for _, key := range rapid.SliceOfN(anyKey, 1, 10).Draw(t, "keys") {
 		m.get(t, key)
 	}
+}
+
+func (m *model) Peek(t *rapid.T) {
+	key := anyKey.Draw(t, "key")
+	got, ok := m.store.Peek(key)
+	if want, exists := m.rows[string(key)]; ok != exists || string(got) != want {
+		t.Fatalf("Peek(%q) = %q, %v; want %q, %v", key, got, ok, want, exists)
+	}
+	m.peeked = append(m.peeked, [2][]byte{got, bytes.Clone(got)})
+}
+
+func (m *model) Recycle(t *rapid.T) {
+	for _, value := range m.peeked {
+		if !bytes.Equal(value[0], value[1]) {
+			t.Fatalf("a value changed from %q to %q between Peek and Recycle", value[1], value[0])
+		}
+	}
+	m.store.Recycle()
+	m.peeked, m.savepoints, m.saved = nil, nil, nil
 }
 
 func (m *model) Scan(t *rapid.T) {

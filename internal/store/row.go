@@ -10,12 +10,13 @@ import (
 )
 
 // row is one write. Its key and value follow it in the same allocation, which holds no pointers, so
-// reading all of it is one wait for memory. They never change.
+// reading all of it is one wait for memory. They never change while anybody has the row: see spares.
 type row struct {
 	valueLen uint32
 	keyLen   uint16
 	kind     kind
 	keep     bool // see Store.Keep
+	given    bool // Get has returned its value
 }
 
 type kind uint8
@@ -32,18 +33,20 @@ const (
 	rowOverhead = 64
 )
 
-func newRow(k kind, key, value []byte) *row {
+func (s *spares) newRow(k kind, key, value []byte) *row {
 	if len(key) > math.MaxUint16 {
 		panic(fmt.Sprintf("store: a key has %d bytes, and the limit is %d", len(key), math.MaxUint16))
 	}
-	// A size that is a multiple of the header's gets memory that is aligned for it.
-	memory := make([]byte, (2*rowHeader-1+len(key)+len(value))/rowHeader*rowHeader)
-	copy(memory[rowHeader:], key)
-	copy(memory[rowHeader+len(key):], value)
-	r := (*row)(unsafe.Pointer(&memory[0]))
-	r.kind, r.keyLen, r.valueLen = k, uint16(len(key)), uint32(len(value))
+	r := s.take(len(key) + len(value))
+	*r = row{kind: k, keyLen: uint16(len(key)), valueLen: uint32(len(value))}
+	body := r.body()
+	copy(body, key)
+	copy(body[len(key):], value)
 	return r
 }
+
+// allocateRow needs a size that is a multiple of eight, which gets memory that is aligned for the header.
+func allocateRow(size int) *row { return (*row)(unsafe.Pointer(&make([]byte, size)[0])) }
 
 // body is the key and then the value.
 func (r *row) body() []byte {

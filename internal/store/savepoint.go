@@ -34,6 +34,9 @@ func (s *Store) RollBack(p Savepoint) {
 
 // Forget ends all savepoints and keeps the writes.
 func (s *Store) Forget() {
+	for _, u := range s.undos {
+		s.spares.retire(u.before)
+	}
 	clear(s.undos)
 	s.undos, s.saving = s.undos[:0], false
 }

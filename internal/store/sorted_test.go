@@ -30,7 +30,7 @@ func TestSortedAgainstMap(t *testing.T) {
 			}
 			if r == nil && growing {
 				want[key] = key + "'s value"
-				s.put(newRow(inserted, []byte(key), []byte(want[key])))
+				s.put(new(spares).newRow(inserted, []byte(key), []byte(want[key])))
 			} else if r != nil && (!growing || step%4 == 0) {
 				delete(want, key)
 				s.remove([]byte(key))

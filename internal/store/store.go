@@ -24,8 +24,8 @@ type Options struct {
 	BlockCache *pebble.Cache
 	// RowCache holds rows from those files, and should be shared too.
 	RowCache *RowCache
-	// CheckInserts makes Insert panic if its key exists, at the cost of a read.
-	CheckInserts bool
+	// Strict is for tests. It makes Insert panic if its key exists, and Recycle wipe the values whose life it ends.
+	Strict bool
 	// Repeatable lets Pebble do nothing in the background, not even compact, so that a simulation can be replayed.
 	Repeatable bool
 	Logger     *slog.Logger
@@ -51,9 +51,10 @@ type Store struct {
 
 	undos  []undo
 	saving bool // there is a savepoint
+	spares spares
 
-	checkInserts bool
-	scanning     bool
+	strict   bool
+	scanning bool
 }
 
 // Open opens the store in dir, which may be a checkpoint, or creates an empty one.
@@ -65,12 +66,12 @@ func Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 	if opts.RowCache == nil {
 		opts.RowCache = NewRowCache(defaultRowCacheBytes)
 	}
-	return &Store{disk: d, digest: digest, cache: opts.RowCache.share(), checkInserts: opts.CheckInserts}, nil
+	return &Store{disk: d, digest: digest, cache: opts.RowCache.share(), strict: opts.Strict}, nil
 }
 
 // NewMemory returns an empty store on an in-memory file system, which checks its inserts.
 func NewMemory() *Store {
-	s, err := Open(vfs.NewMem(), "store", Options{RowCache: NewRowCache(256 << 10), CheckInserts: true})
+	s, err := Open(vfs.NewMem(), "store", Options{RowCache: NewRowCache(256 << 10), Strict: true})
 	must(err)
 	return s
 }
@@ -90,11 +91,18 @@ func (s *Store) Bytes() uint64 { return s.disk.bytes.Load() }
 
 // Get returns the key's value, which must not be changed and stays valid for ever. An empty one
 // is nil wherever it was found, or replicas could tell what each of them has flushed.
-func (s *Store) Get(key []byte) (value []byte, ok bool) {
+func (s *Store) Get(key []byte) (value []byte, ok bool) { return s.get(key, true) }
+
+// Peek is Get for a value that is needed only until the next Recycle. It is cheaper for a row that is often replaced.
+func (s *Store) Peek(key []byte) (value []byte, ok bool) { return s.get(key, false) }
+
+func (s *Store) get(key []byte, forEver bool) (value []byte, ok bool) {
 	t, hash := s.table(key), hashOf(key)
 	r := t.active.get(hash, key)
 	if r == nil {
 		r = t.frozen.get(hash, key)
+	} else if forEver {
+		r.given = true
 	}
 	if r == nil {
 		value, ok = s.read(t, key)
@@ -129,7 +137,7 @@ func (s *Store) Put(key, value []byte) { s.write(replaced, key, value) }
 
 // Insert is Put for a key that does not exist, so that a Delete before the next flush leaves no trace.
 func (s *Store) Insert(key, value []byte) {
-	if s.checkInserts {
+	if s.strict {
 		if _, ok := s.Get(key); ok {
 			panic(fmt.Sprintf("store: Insert of key %q, which exists: use Put", key))
 		}
@@ -152,7 +160,7 @@ func (s *Store) write(k kind, key, value []byte) {
 	if s.scanning {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
-	before, after := s.table(key).active.apply(k, key, value)
+	before, after := s.table(key).active.apply(&s.spares, k, key, value)
 	s.dirty += after.size() - before.size()
 	switch {
 	case key[0] == localTable: // not in the digest
@@ -163,6 +171,8 @@ func (s *Store) write(k kind, key, value []byte) {
 	}
 	if s.saving {
 		s.undos = append(s.undos, undo{before, after})
+	} else {
+		s.spares.retire(before)
 	}
 }
 

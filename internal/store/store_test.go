@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/goleak"
 )
@@ -43,6 +44,42 @@ func TestShortLivedRowLeavesNothingToFlush(t *testing.T) {
 	s.Delete(numbered(1))
 	if dirty, f := s.Dirty(), s.Freeze(); dirty != 0 || len(f.parts) != 0 {
 		t.Errorf("%d dirty bytes in %d tables, want none", dirty, len(f.parts))
+	}
+}
+
+func TestRewrittenRowTakesNoNewMemory(t *testing.T) {
+	s, key, value := memory(t), numbered(1), make([]byte, 500)
+	rewrite := func() {
+		s.Peek(key)
+		s.Put(key, value)
+		s.Recycle()
+	}
+	rewrite()
+	if allocations := testing.AllocsPerRun(100, rewrite); allocations > 0 {
+		t.Errorf("%v allocations for each write", allocations)
+	}
+}
+
+func TestScanGoesOnWithoutSeeking(t *testing.T) {
+	const length = 100
+	s := memory(t)
+	for n := range length {
+		s.Insert(numbered(2*n), nil)
+	}
+	mustFlush(t, s)
+	for n := range length - 1 {
+		var got []string
+		for key := range s.Scan(numbered(max(2*n-1, 0)), []byte{2}) {
+			if got = append(got, string(key)); len(got) == 2 {
+				break
+			}
+		}
+		if got[0] != string(numbered(2*n)) || got[1] != string(numbered(2*n+2)) {
+			t.Fatalf("scan %d gave %q", n, got)
+		}
+	}
+	if seeks := s.tables[1].files.ranges.Stats().ForwardSeekCount[pebble.InterfaceCall]; seeks != 1 {
+		t.Errorf("%d seeks, want 1", seeks)
 	}
 }
 
@@ -184,7 +221,7 @@ func TestRowCacheIsNeverWrong(t *testing.T) {
 			c, want := shares[r>>20%2], wants[r>>20%2]
 			if r>>32%4 == 0 {
 				want[string(key)] = fmt.Sprintf("%*d", r>>40%300, i)
-				flushed := newRow(replaced, key, []byte(want[string(key)]))
+				flushed := new(spares).newRow(replaced, key, []byte(want[string(key)]))
 				flushed.keep = r>>24%2 == 0
 				c.follow(hash, flushed)
 				continue

@@ -71,7 +71,7 @@ func (p *partition) check(err error) {
 
 func (p *partition) open() {
 	var err error
-	p.store, err = store.Open(p.fs, "store", store.Options{CheckInserts: true, RowCache: store.NewRowCache(256 << 10)})
+	p.store, err = store.Open(p.fs, "store", store.Options{Strict: true, RowCache: store.NewRowCache(256 << 10)})
 	p.check(err)
 	p.Machine = view.New(p.store)
 }

@@ -44,7 +44,7 @@ type job struct {
 func load(tx *state.Tx, number uint64, slot uint32) (*job, bool) {
 	j := state.Borrow[job](tx)
 	j.number, j.slot = number, slot
-	return j, tx.Load(j.key(tx, Jobs), &j.JobRow)
+	return j, tx.LoadBriefly(j.key(tx, Jobs), &j.JobRow)
 }
 
 // mustLoad is for a job that an index points to.

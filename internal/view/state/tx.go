@@ -37,6 +37,7 @@ type Tx struct {
 	store    *store.Store
 	config   viewpb.Config
 	head     viewpb.Head
+	applying bool // from Begin to End
 	woken    []Topic
 	inserted int
 	census   census
@@ -63,6 +64,7 @@ func Open(s *store.Store) *Tx {
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
+	tx.applying = true
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format
 	if tx.head.Term != term {
@@ -74,7 +76,8 @@ func (tx *Tx) Begin(at Time, term uint64) {
 func (tx *Tx) End() []Topic {
 	tx.writeCensus()
 	tx.Save(headKey, &tx.head)
-	tx.store.Forget()
+	tx.store.Recycle()
+	tx.applying = false
 	return tx.woken
 }
 
@@ -214,6 +217,19 @@ type Row interface {
 // Replace them, and never change them in place or append to them.
 func (tx *Tx) Load(key Key, row Row) bool {
 	value, ok := tx.store.Get(key)
+	if ok {
+		Decode(value, row)
+	}
+	return ok
+}
+
+// LoadBriefly is Load for a row that is often rewritten, so that its memory can be used again. What an
+// entry loads so is valid only until that ends. What a query does may be kept.
+func (tx *Tx) LoadBriefly(key Key, row Row) bool {
+	if !tx.applying {
+		return tx.Load(key, row)
+	}
+	value, ok := tx.store.Peek(key)
 	if ok {
 		Decode(value, row)
 	}

@@ -185,7 +185,8 @@ func (c *claim) give(r *run) {
 		return
 	}
 	limit.Use(c.tx, r.Permits)
-	activation := &api.Activation{First: !r.Begun}
+	activation, hold := state.Borrow[api.Activation](c.tx), state.Borrow[api.Hold](c.tx)
+	activation.First, activation.Hold = !r.Begun, hold
 	if r.Trace != nil {
 		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0
 	}
@@ -193,7 +194,7 @@ func (c *claim) give(r *run) {
 	r.Wanted, r.Begun = false, true
 	r.forgetAnswers()
 	r.save()
-	activation.Hold = &api.Hold{RunId: r.id, Epoch: r.Epoch}
+	hold.RunId, hold.Epoch = r.id, r.Epoch
 	c.result.Runs = append(c.result.Runs, activation)
 }
 

@@ -54,7 +54,7 @@ func load(tx *state.Tx, id string) *run {
 	r.SignalKeys = &r.tapes[2]
 	r.Open = r.opens[:0]
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
-	if tx.Load(r.key, &r.Run) {
+	if tx.LoadBriefly(r.key, &r.Run) {
 		r.was = r.indexState()
 	}
 	return r

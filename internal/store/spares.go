@@ -1,0 +1,58 @@
+package store
+
+const (
+	// Rows up to maxSpareBytes take memory in steps of spareStep, so that one can have another's.
+	spareStep     = 32
+	maxSpareBytes = 2 << 10
+	// maxRetired bounds the rows that wait for Recycle, and maxSpares the free ones of each size. The
+	// garbage collector gets the rest.
+	maxRetired = 4096
+	maxSpares  = 128
+)
+
+// spares give the memory of replaced rows to new ones. Most rows are replaced within milliseconds, when
+// their memory is still in the processor's cache, which fresh memory never is.
+//
+// A row is retired once neither its layer nor a savepoint has it, and is free from the next Recycle.
+// One that Get has given out, or that was ever frozen, is never reused.
+type spares struct {
+	retired []*row
+	free    [maxSpareBytes/spareStep + 1][]*row // by steps
+}
+
+func stepsFor(bodyBytes int) int { return (rowHeader + bodyBytes + spareStep - 1) / spareStep }
+
+// retire takes a row that has left the active layer for good, or nil.
+func (s *spares) retire(r *row) {
+	if r != nil && !r.given && len(s.retired) < maxRetired {
+		s.retired = append(s.retired, r)
+	}
+}
+
+// take returns memory for a row, whose header and body the caller must fill.
+func (s *spares) take(bodyBytes int) *row {
+	steps := stepsFor(bodyBytes)
+	if steps >= len(s.free) || len(s.free[steps]) == 0 {
+		return allocateRow(steps * spareStep)
+	}
+	free := s.free[steps]
+	r := free[len(free)-1]
+	free[len(free)-1], s.free[steps] = nil, free[:len(free)-1]
+	return r
+}
+
+// Recycle ends all savepoints, and the life of all values from Peek.
+func (s *Store) Recycle() {
+	s.Forget()
+	spares := &s.spares
+	for _, r := range spares.retired {
+		if s.strict {
+			clear(r.body())
+		}
+		if steps := stepsFor(len(r.body())); steps < len(spares.free) && len(spares.free[steps]) < maxSpares {
+			spares.free[steps] = append(spares.free[steps], r)
+		}
+	}
+	clear(spares.retired)
+	spares.retired = spares.retired[:0]
+}
