@@ -227,7 +227,8 @@ func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
 		tx.readBusyKey = reply.GetBusy()
 		return reply.GetKey(), err
 	}
-	kv, tx.turn, err = c.driver.TakeTurn(tx.hints.ctx, c.namespace, key, key == tx.contended)
+	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended, InStep: tx.inStep}
+	kv, tx.turn, err = c.driver.TakeTurn(tx.hints.ctx, swap)
 	return kv, publicError(err)
 }
 

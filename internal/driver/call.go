@@ -30,6 +30,8 @@ type call struct {
 	maybeApplied bool
 	// hasDeadline is set if its caller has a deadline, and may then need to hear that it was not applied.
 	hasDeadline bool
+	// urgent calls are sent ahead of the others.
+	urgent bool
 	// onLateReply, if set, is given the reply to an attempt whose caller has gone.
 	onLateReply func(*api.Reply)
 	// onSent, if set, is called whenever the call has its place on a connection.
@@ -183,7 +185,11 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		}
 		l := d.link.Load()
 		lane.beginAttempt(c, l)
-		err := l.conn.SendWait(ctx, &c.wire)
+		send := l.conn.SendWait
+		if c.urgent {
+			send = l.conn.SendAhead
+		}
+		err := send(ctx, &c.wire)
 		if err == nil {
 			return nil
 		}

@@ -93,6 +93,9 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn 
 	c := d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
 	c.wire.Command = c.encode(cmd)
+	// Until such a command arrives, others wait for its turn or may undo what it has read. Those that
+	// share a turn must also stay in order.
+	c.urgent = turn != nil || cmd.Step != nil && len(cmd.Conditions) > 0
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
@@ -109,6 +112,10 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn 
 //
 // A stale read, or a hint, reflects every answer that this Driver has had before, from whichever node.
 func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
+	return d.ask(ctx, q, false)
+}
+
+func (d *Driver) ask(ctx context.Context, q *api.Query, urgent bool) (*api.Reply, error) {
 	if q.Namespace == "" {
 		q.Namespace = api.DefaultNamespace
 	}
@@ -118,7 +125,7 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	}
 	var pause Backoff
 	for {
-		reply, err := d.askOnce(ctx, q)
+		reply, err := d.askOnce(ctx, q, urgent)
 		if !isMoved(err) || !d.inOnePartition(span{q.Slot, q.SlotEnd}) {
 			return reply, err
 		}
@@ -126,7 +133,7 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	}
 }
 
-func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) {
+func (d *Driver) askOnce(ctx context.Context, q *api.Query, urgent bool) (*api.Reply, error) {
 	lane := d.lane(q.Slot)
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
@@ -154,7 +161,7 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) 
 		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
 	}
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
-	c.wire.Query = c.encode(q)
+	c.wire.Query, c.urgent = c.encode(q), urgent
 	reply, err := d.settle(ctx, lane, c)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {
 		raiseTo(&lane.effectsCovered, heard)

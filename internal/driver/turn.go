@@ -48,17 +48,25 @@ type Turn struct {
 	passed bool
 }
 
+// Swap is a key that is about to be read and then written.
+type Swap struct {
+	Namespace, Key string
+	AfterConflict  bool
+	// InStep has the read sent ahead. That is cheap for a worker, whose runs come in batches.
+	InStep bool
+}
+
 // TakeTurn reads a key for a swap, as a hint. The Turn is nil unless the key is busy.
-func (d *Driver) TakeTurn(ctx context.Context, namespace, key string, afterConflict bool) (*api.KeyValue, *Turn, error) {
-	name := keyName{namespace, key}
+func (d *Driver) TakeTurn(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, error) {
+	name := keyName{swap.Namespace, swap.Key}
 	h, inLine := d.turnLines.wait(ctx, name)
 	if h.key == nil {
 		q := name.hintQuery()
 		q.Turn = api.Turn_TURN_IF_BUSY
-		if afterConflict {
+		if swap.AfterConflict {
 			q.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
-		reply, err := d.Ask(ctx, q)
+		reply, err := d.ask(ctx, q, swap.InStep)
 		if reply.GetTurn() == 0 {
 			if inLine {
 				d.turnLines.dissolve(name)

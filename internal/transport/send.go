@@ -81,30 +81,40 @@ func (c *Conn) Queued() int {
 }
 
 // enqueue adds to out. The caller holds mu.
-func (c *Conn) enqueue(msgs []Message) (err error) {
+func (c *Conn) enqueue(msgs []Message) error {
+	c.calls++
+	return c.enqueueIn(&c.out, msgs)
+}
+
+func (c *Conn) enqueueIn(buffer *[]byte, msgs []Message) (err error) {
 	if c.err != nil || len(msgs) == 0 {
 		return c.err
 	}
 	if c.queued >= MaxQueuedBytes {
 		return ErrFull
 	}
-	out := c.out
+	out := *buffer
 	for _, m := range msgs {
 		if out, err = appendMessage(out, m); err != nil {
 			return err
 		}
 	}
 	out = append(out, c.paceSend()...)
-	if grown := cap(out) - cap(c.out); grown > 0 {
-		c.meter(grown)
-	}
-	c.queued += len(out) - len(c.out)
-	c.out, c.sent = out, true
-	c.calls++
+	c.queued += len(out) - len(*buffer)
+	c.replace(buffer, out)
+	c.sent = true
 	if c.rest == restAsked {
 		c.setRest(awake)
 	}
 	return nil
+}
+
+// replace gives a buffer more contents, and the meter what that has cost.
+func (c *Conn) replace(buffer *[]byte, longer []byte) {
+	if grown := cap(longer) - cap(*buffer); grown > 0 {
+		c.meter(grown)
+	}
+	*buffer = longer
 }
 
 func appendMessage(buf []byte, m Message) ([]byte, error) {
@@ -144,7 +154,7 @@ func (c *Conn) gather() {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
 		busy := c.pinger != nil && c.calls >= busyCalls && len(c.out) < fullBatchBytes
-		batch := c.claim()
+		batch, pause := c.claim(), c.timeToGather()
 		c.gathering = batch != nil
 		c.mu.Unlock()
 		if batch == nil {
@@ -152,7 +162,7 @@ func (c *Conn) gather() {
 		}
 		c.write(batch, 0)
 		if busy {
-			nap.Sleep(gatherTime)
+			nap.Sleep(pause)
 		}
 	}
 }
