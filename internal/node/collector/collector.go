@@ -49,8 +49,7 @@ func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	// The ballast keeps the runtime's goal far from a small heap too. Untouched, it takes no memory.
-	ballast := make([]byte, minGarbage)
+	ballast := newBallast()
 	defer runtime.KeepAlive(ballast)
 	ground := newGround()
 	defer debug.SetGCPercent(debug.SetGCPercent(idlePercent))
@@ -65,6 +64,13 @@ func Run(ctx context.Context) {
 		ground.leave()
 		debug.SetGCPercent(idlePercent)
 	}
+}
+
+// newBallast keeps the runtime's goal far from a small heap too, and takes no memory.
+func newBallast() []byte {
+	ballast := make([]byte, minGarbage)
+	discard(ballast) // The runtime has cleared all of it, if it begins on a page that was used before.
+	return ballast
 }
 
 // heap is one look at it, without the ballast.

@@ -18,6 +18,17 @@ func residentBytes(t *testing.T) int {
 	return pages * os.Getpagesize()
 }
 
+func TestTheBallastTakesNoMemoryWhereTheHeapHasBeen(t *testing.T) {
+	sink = make([]byte, minGarbage)
+	sink = nil
+	runtime.GC()
+	before := residentBytes(t)
+	defer runtime.KeepAlive(newBallast())
+	if after := residentBytes(t); after > before+minGarbage/2 {
+		t.Errorf("the process held %d MiB before, and %d after", before>>20, after>>20)
+	}
+}
+
 func TestLeavingGivesBackWhatWasOnlyPrepared(t *testing.T) {
 	g := newGround()
 	// A node has nothing free below its ground, but earlier tests leave their ballast's place there.

@@ -23,6 +23,9 @@ func populate(start uintptr, size int) {
 	advise(start, size, unix.MADV_COLLAPSE)
 }
 
+// discard gives back the memory behind whole pages of zeros.
+func discard(zeros []byte) { _ = unix.Madvise(zeros, unix.MADV_DONTNEED) }
+
 func advise(start uintptr, size int, advice uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(size), advice)
 }

@@ -8,4 +8,6 @@ func preferHugePages(uintptr, int, bool) {}
 
 func populate(uintptr, int) {}
 
+func discard([]byte) {}
+
 func napInKernel(d time.Duration) { time.Sleep(d) }
