@@ -92,6 +92,45 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	}
 }
 
+func TestNamedTestsExist(t *testing.T) {
+	declaration, declared := regexp.MustCompile(`(?m)^func (Test\w+)\(`), map[string]bool{}
+	for _, name := range files(t, "*_test.go") {
+		for _, match := range declaration.FindAllStringSubmatch(read(t, name), -1) {
+			declared[match[1]] = true
+		}
+	}
+	mention := regexp.MustCompile(`\bTest[A-Z]\w+`)
+	for _, page := range files(t, "*.md") {
+		for _, name := range mention.FindAllString(read(t, page), -1) {
+			if !declared[name] {
+				t.Errorf("%s names %s, and there is no such test", page, name)
+			}
+		}
+	}
+}
+
+// A page may name a source file by the end of its path, as in `store/sorted.go`.
+func TestNamedSourcesExist(t *testing.T) {
+	all := "/" + strings.Join(files(t, "*"), "/\n/") + "/"
+	mention := regexp.MustCompile(`\binternal(/[a-z]\w*)+(\.go)?|(\w+/)*\w+\.(go|proto)\b`)
+	for _, page := range files(t, "*.md") {
+		for _, name := range mention.FindAllString(regexp.MustCompile(`https?://\S+`).ReplaceAllString(read(t, page), ""), -1) {
+			if !strings.Contains(all, "/"+name+"/") {
+				t.Errorf("%s names %s, which is not there", page, name)
+			}
+		}
+	}
+}
+
+func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
+	index := read(t, "journal/README.md")
+	for _, page := range files(t, "*.md") {
+		if dir, name := path.Split(page); dir == "journal/" && name != "README.md" && !strings.Contains(index, "("+name+") |") {
+			t.Errorf("journal/README.md has no row for %s", name)
+		}
+	}
+}
+
 func TestCommandsPrintWhatThePagesSay(t *testing.T) {
 	checkout := t.TempDir()
 	for _, name := range files(t, "*") {

@@ -1,74 +1,114 @@
 # The journal
 
-One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
-Each says what it was measured on. Most of those machines were busy, so trust the ratios.
+One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 
-**The log**
-[consensus](consensus.md) ·
-[the log's files](log-files.md) ·
-[snapshots](snapshots.md) ·
-[getting over a fault](recovery.md) ·
-[log time](log-time.md) ·
-[idle groups](idle-groups.md) ·
-[old and empty disks](old-disks.md), with the proof ·
-[a majority that is gone](lost-majority.md) ·
-[formats](formats.md) ·
-[moves](moves.md) ·
-[splits](splits.md)
+Entries are history. Each tells what was true when it was written, so a name or a figure in one may have changed since.
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is, and [docs/benchmarks.md](../docs/benchmarks.md) has the present figures.
+Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" are virtual machines, and "the design" is the plan that we had before there was code.
 
-**The cluster**
-[joining, leaving and restarting](joining.md) ·
-[how a layout spreads](layouts.md) ·
-[placement](placement.md) ·
-[backups](backups.md) ·
-[following our own instructions](deploying.md) ·
-[metrics, readiness and logs](monitoring.md) ·
-[the console, and finding a run](console.md) ·
-[many partitions](many-partitions.md) ·
-[idle workers](idle-workers.md) ·
-[10,000 nodes](ten-thousand-nodes.md), on paper
+**Where to start.** Read [the concepts](../docs/concepts.md) and ARCHITECTURE.md for the words, and then these five:
 
-**The views**
-[their storage](view-storage.md) ·
-[duplicate detection](duplicate-detection.md) ·
-[ready work](ready-work.md) ·
-[limits across partitions](limits.md)
+1. [Steps across partitions](steps-across-partitions.md): the central promise in its hardest case, and a faster design that lost.
+2. [Old and empty disks](old-disks.md): where we go beyond Raft, with a proof, and the bug that writing it found.
+3. [Busy keys](busy-keys.md): why the first version collapsed, and four designs side by side.
+4. [The commit cycle](commit-cycle.md): where a request's milliseconds go.
+5. [Bugs](bugs.md): what broke, how it was found, and the test that it left.
 
-**Clients**
-[the wire protocol](wire-protocol.md) ·
-[finding the leader](gateway.md) ·
-[calls and errors](client-api.md) ·
-[the TypeScript SDK](typescript.md) ·
-[one queue over many partitions](pops-across-partitions.md) ·
-[tokens](tokens.md) ·
-[TLS and trust](trust.md)
+## The log and its replicas
 
-**Workflows**
-[how a run is stored](workflow-journaling.md) ·
-[steps across partitions](steps-across-partitions.md) ·
-[fencing](fencing.md) ·
-[timers](timers.md) ·
-[the worker](worker.md) ·
-[traces](traces.md)
+| entry | what was decided |
+|---|---|
+| [The Raft loop](consensus.md) | etcd's Raft library, driven by one loop with no goroutine or clock of its own, so that a simulator can run it. |
+| [The log's files](log-files.md) | Our own log, in files that are written beforehand, with a manifest. That halves the time of a synced append. |
+| [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
+| [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. |
+| [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
+| [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
+| [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |
+| [Formats](formats.md) | One version number for entries, files and messages, which an operator raises. |
 
-**Checking**
-[every bug, and how it was found](bugs.md) ·
-[chaos](chaos.md) ·
-[the simulator](simulator.md) ·
-[tests on separate machines](field-tests.md)
+## The cluster
 
-**Speed**
-[the benchmark](benchmark.md) ·
-[the baseline](baseline.md) ·
-[earlier figures](earlier-figures.md) ·
-[batching](batching.md) ·
-[the commit cycle](commit-cycle.md) ·
-[busy keys](busy-keys.md) ·
-[backlogs and overload](backlogs.md) ·
-[the cost of applying](apply-cost.md) ·
-[the cost of the disk](disk-cost.md) ·
-[rows in memory](rows-in-memory.md) ·
-[heavy reads, and the hour's p99](heavy-reads.md) ·
-[the cost of clients](client-cost.md) ·
-[short waits](short-waits.md) ·
-[fewer commands for a booking](commands-per-booking.md)
+| entry | what was decided |
+|---|---|
+| [Finding the leader](gateway.md) | Only a leader accepts a connection for its partition, so there are no redirects. The directory is one more partition. |
+| [Joining and leaving](joining.md) | An empty node is known by its address, and only the directory can have a replica deleted. |
+| [How a layout spreads](layouts.md) | By gossip. That costs more in total than having all watch the directory, but no node's cost grows with the cluster. |
+| [Placement](placement.md) | One function of the layout and the statuses. It moves something only for a gain of 15% that has lasted a minute. |
+| [Moves](moves.md) | A group brings itself to where the layout says, by joint consensus. |
+| [Splits](splits.md) | Each replica forks its state in place at one entry, so nothing is copied. |
+| [Many partitions](many-partitions.md) | Unused links send no pings, and workers share out the partitions without a list of who serves which. |
+| [Idle workers](idle-workers.md) | A lease without runs is renewed twice a minute, so that its group can rest. |
+| [10,000 nodes](ten-thousand-nodes.md) | Nothing: it lists, on paper, what would break first. |
+
+## Keys, streams and queues
+
+| entry | what was decided |
+|---|---|
+| [The views' storage](view-storage.md) | Rows stay in memory and reach Pebble in batches, for a tenth of the CPU of writing each one through. |
+| [Applying a request once](duplicate-detection.md) | A reply is stored with its effects, in a session that needs no opening or closing. |
+| [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
+| [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
+| [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
+| [Limits across partitions](limits.md) | One slot counts for each limit, and gives a permit to each job or run. |
+
+## Workflows
+
+| entry | what was decided |
+|---|---|
+| [How a run is stored](workflow-journaling.md) | In one row, history included, until that passes 2 KiB. |
+| [Steps across partitions](steps-across-partitions.md) | They go through both logs. Going straight to the data was faster, and kept the promises only without faults. |
+| [Fencing](fencing.md) | One lease for each worker and partition, and one epoch for each claim. |
+| [Timers](timers.md) | The log's stamps decide whether a signal or a timer wins, with no worker involved. |
+| [The worker](worker.md) | A run leaves memory by ending its goroutine, and no new step starts until its whole history has matched. |
+| [Short waits](short-waits.md) | A run stays in memory through a wait of up to 250 ms. Staying longer saved nothing. |
+| [Traces](traces.md) | A run stores its trace, and a replay makes no span again. |
+
+## Clients
+
+| entry | what was decided |
+|---|---|
+| [The wire](wire-protocol.md) | Our own batched frames on an upgraded HTTP connection, since gRPC-style calls and streams cost several times as much. |
+| [Calls and errors](client-api.md) | One method in or out of a transaction, and "not applied" only when it is sure. Also, what a first application taught us. |
+| [The TypeScript SDK](typescript.md) | It speaks the same protocol as Go's, and refuses `Promise.all` over steps. |
+
+## Running it
+
+| entry | what was decided |
+|---|---|
+| [TLS and trust](trust.md) | A certificate's subject gives its role, and the files are read at each handshake. Also, what an attack found. |
+| [Tokens](tokens.md) | They live in the layout, rights are a ladder, and the leader judges each call. |
+| [Backups](backups.md) | All leaders pause for one round trip, which makes a backup one instant of the whole cluster. |
+| [A majority that is gone](lost-majority.md) | Recovery is one edit of the layout, made while the survivors run, and it says first what may be lost. |
+| [Metrics, readiness and logs](monitoring.md) | Each part keeps plain numbers that a scrape reads. A node is ready once it has caught up. |
+| [The console](console.md) | Static files on the public API. A search walks all runs, so that starting one pays for no index. |
+| [Following our own instructions](deploying.md) | What changed when somebody set up four machines from the operations page alone. |
+
+## Speed
+
+In about the order of the work.
+
+| entry | what was decided |
+|---|---|
+| [The benchmark](benchmark.md) | Everything is drawn from a seed, so that an audit can check every answer. Also, what that cannot see. |
+| [The baseline](baseline.md) | The first version that ran a booking, which could not carry the peak. |
+| [Batching](batching.md) | A busy leader's entries are up to 3 ms apart: 14 to 27% less CPU, for 1.7 ms at the median. |
+| [The cost of applying](apply-cost.md) | Start the garbage collector early, and reuse memory. Both aims were missed. |
+| [Earlier figures](earlier-figures.md) | Every run from before the work on the peak. |
+| [The commit cycle](commit-cycle.md) | Entries overlap, followers apply several at a time, and fewer threads are woken. |
+| [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
+| [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
+| [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
+| [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
+| [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
+| [Heavy reads](heavy-reads.md) | A list gets 250 µs of the loop at a time. Why the p99 drifts over an hour is still open. |
+
+## Checking
+
+| entry | what it tells |
+|---|---|
+| [Bugs](bugs.md) | Each bug: how it was found, its cause, its fix and its test. |
+| [The simulator](simulator.md) | The real node code in virtual time, where one seed decides everything; and the planted bugs that it must catch. |
+| [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
+| [The check from outside](verify.md) | A third checker, written from the documents alone. |
+| [Field tests](field-tests.md) | Separate machines with real power cuts, 150 GB through one partition, and floods of bad clients. |

@@ -92,7 +92,7 @@ the same time**. Figures are µs a booking on the loop, in runs of 100,000 to 20
 | change | without | with |
 |---|---|---|
 | marks for the bounds between leaves, a walk for the marks in a leaf, and keys' memory in chunks (78d9fa3) | 105.6 | 103.2 |
-| rows in use are found by hash (`store/handy.go`), and a gap answers a read by key (7ed5c14) | 103.2 | 99.3 |
+| rows in use are found by hash (since [replaced](rows-in-memory.md)), and a gap answers a read by key (7ed5c14) | 103.2 | 99.3 |
 | a step's structs and passing bytes are borrowed (ce46bb0) | 107.9 | 100.7 |
 | **all three** | 77.8, 95.2 | 65.9, 84.2 |
 | all three, with warm caches | 63.5 | 56.1 |

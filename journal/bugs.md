@@ -1,5 +1,7 @@
 # Bugs, and how they were found
 
+Oldest first.
+
 ## Timers, delays and TTLs ended early after an election
 
 **Found by** `make chaos`, in 5 of its first 21 runs, on a machine that was very busy: a sleep of 282 ms took 273, and a job that
@@ -135,7 +137,7 @@ and indexes are alike in all clusters. Deleting that file is just what an operat
 name. `TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity`.
 
 A wrong suspicion: an entry from a newer program stops the replica by the same panic as a failed read, but it is not taken for damage
-(`TestAnEntryFromANewerProgramStopsTheReplicaAndIsNotDamage`). One thing was left as a limit, in [guarantees](../docs/guarantees.md): a
+(the test of that has since made way for `TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing`). One thing was left as a limit, in [guarantees](../docs/guarantees.md): a
 folder that was left behind on a machine is still vouched for by that machine's witness.
 
 ## Three limits that were really bugs
@@ -301,7 +303,7 @@ These are all the runs that were made. A seed does not fix the faults' timing, a
 29.2, 29.7 and 37.4 ms before, and 29.8, 27.1 and 25.2 after, in alternate runs.
 
 **Tests.** In `TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin`, 200 wins took over 2,300 attempts, and now take 410 to 530.
-`TestASeatThatIsNeverLeftRunsOutAndItsKeyIsForgotten`, `TestALoserThatWaitsTooLongToTryAgainIsPutOff`.
+`TestARetryRightThatIsNeverReleasedRunsOutAndItsKeyIsForgotten`, `TestALoserThatWaitsTooLongToTryAgainIsPutOff`.
 
 **Left.** The margin above is thin, and a slower machine can still miss the 90 s.
 - Such a key still passes one write for each commit, which was 3 to 8 a second there. More needs versions that are known before the commit.
@@ -597,6 +599,7 @@ No answer was wrong.
 **Cause.** The store's failure reached the replica only with its next flush, and an idle replica has none.
 
 **Fix.** Each tick looks. **Test.** `TestDamageFoundAwayFromTheLoopStopsAnIdleReplica`.
+
 ## Branches that ended larger than they had said overfilled a history
 
 **Found by** reading. In the test, twelve branches that each popped a job of 0.9 MiB in another partition left no room for their join. So did twelve visits whose

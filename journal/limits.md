@@ -74,7 +74,6 @@ With jobs that take no time, two runs each:
 | a concurrency that is never reached | 33,600, 29,000 | 132, 148 |
 | such a rate | 31,000, 26,300 | 146, 168 |
 
-
 ## A second look
 
 Somebody who had not written it read it all, and added dead workers, dead letters, cancels and continuing as new to the views' random test. That found no limit passed and no

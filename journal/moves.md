@@ -48,7 +48,7 @@ index of its time. So once one more entry is committed, any log that can be elec
 
 The same gap can open without any deletion. The removed members know that they are, and are silent; the new ones have the entry, and the
 only one who knew it to be committed is down. So each table names its own entry, and a replica with no leader that hears of a table which it
-holds commits up to it (`commitNewest`).
+holds commits up to it (`commitNewestTable`).
 
 ## A removed member
 
