@@ -173,7 +173,7 @@ Planted bugs, in one run of 20 s each:
 **Not checked:** the pause of a split. The slowest request beside the calm one took from 0.1 to 4.5 s, and over a second in 15 runs, but on
 machines that were overloaded. Nor that replicas end up spread by load and zone, splits by size, pops that do not wait, or a node that never returns.
 
-## 2027-01-05: the last code, and what the round before had left open
+## 2027-01-05: the last code, and what the check before had left open
 
 By someone who wrote none of the system, with three clusters at a time on machines of 8 cores. On 0a260da, `bin/chaos` made 57 runs of 60 s, 31 of them
 aimed: 36.8 million judged operations, 536 faults, 313 splits, 1,578 moves, 127 joins and 53 removals. 56 passed. The simulator passed 550 fresh
@@ -204,7 +204,7 @@ Two runs failed, and so were not judged:
   conditions now ends once its node is down, since the node gets them when it starts.
 - **Seed 30920** aimed eight times at one node that had nothing to corrupt, since a miss marked it as corrupted. 0a260da ends that, and the seed passes.
 
-**Real power loss in a split**, on d2e01ad with this round's changes: three machines, 480,907 bookings at 2,000 a second, and five splits. The leader was frozen at its
+**Real power loss in a split**, on d2e01ad with this check's changes: three machines, 480,907 bookings at 2,000 a second, and five splits. The leader was frozen at its
 fork three times, once together with a follower, and once at the commit point while it was the controller too. Those machines then lost power and their witness
 folders. A fifth aim missed, and struck some seconds after its split. The audit passed, with a longest gap of 3.0 s. The third machine also ran the load, and kept its power.
 

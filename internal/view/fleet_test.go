@@ -29,8 +29,8 @@ type fleet struct {
 	bounds  map[string]*api.Limit
 	version uint64
 	handed  map[string][]handout
-	// todo is the work that has not ended, by payload or run id.
-	todo map[string]*task
+	// pending is the work that has not ended, by payload or run id.
+	pending map[string]*task
 }
 
 type handout struct {
@@ -53,7 +53,7 @@ type task struct {
 func (w *task) out(now int64) bool { return w.begun || w.lease != "" && now < w.leaseEnd }
 
 func newFleet(t *testing.T, seed uint64) *fleet {
-	f := &fleet{T: t, rand: rand.New(rand.NewPCG(seed, 0)), parts: []*half{wholePartition(t)}, worker: map[*half]uint64{}, todo: map[string]*task{}}
+	f := &fleet{T: t, rand: rand.New(rand.NewPCG(seed, 0)), parts: []*half{wholePartition(t)}, worker: map[*half]uint64{}, pending: map[string]*task{}}
 	f.bounds, f.handed = map[string]*api.Limit{}, map[string][]handout{}
 	f.split(f.parts[0])
 	return f
@@ -139,7 +139,7 @@ func (f *fleet) settle() {
 
 func (f *fleet) add(queue, workflow, key string) *task {
 	w := &task{name: fmt.Sprint("task-", f.serial), queue: queue, workflow: workflow, key: key}
-	f.todo[w.name] = w
+	f.pending[w.name] = w
 	switch {
 	case queue == "":
 		f.must(f.parts[0], &api.Start{RunId: w.name, Workflow: workflow, Input: []byte(w.name), FairnessKey: key})
@@ -165,7 +165,7 @@ func (f *fleet) add(queue, workflow, key string) *task {
 func (f *fleet) take(h *half, n uint32) (got []*task) {
 	leaseMs := oneOf[int64](f, 50, 3_600_000)
 	for _, job := range f.must(h, &api.Pop{Queue: "q", Limit: n, LeaseMs: leaseMs}).GetPop().Jobs {
-		w := f.todo[string(job.Payload)]
+		w := f.pending[string(job.Payload)]
 		w.lease, w.leaseEnd, got = job.Lease, f.now+leaseMs, append(got, w)
 	}
 	if f.worker[h] == 0 {
@@ -173,7 +173,7 @@ func (f *fleet) take(h *half, n uint32) (got []*task) {
 	}
 	claim := &api.Claim{Lease: f.worker[h], Limit: n, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "starts"}}}
 	for _, run := range f.must(h, claim).GetClaim().Runs {
-		w := f.todo[string(run.Input)]
+		w := f.pending[string(run.Input)]
 		w.hold = run.Hold
 		if !w.begun {
 			w.begun, got = true, append(got, w)
@@ -206,14 +206,14 @@ func (f *fleet) end(w *task) {
 
 func (f *fleet) ended(w *task) {
 	w.hold, w.lease, w.begun = nil, "", false
-	delete(f.todo, w.name)
+	delete(f.pending, w.name)
 }
 
 // loseWorker ends the lease of a partition's worker.
 func (f *fleet) loseWorker(h *half) {
 	f.must(h, &api.Renew{Lease: f.worker[h], GiveUp: true})
 	delete(f.worker, h)
-	for _, w := range f.todo {
+	for _, w := range f.pending {
 		if w.hold != nil && h.owns(w.hold.RunId) {
 			w.hold = nil
 		}
@@ -298,7 +298,7 @@ func (f *fleet) usages() (all []*api.Usage) {
 
 // finish does all the work, and demands that nothing is ever held back without a cause, and nothing is left.
 func (f *fleet) finish(tasks []*task) {
-	for rounds := 0; len(f.todo) > 0 || len(f.usages()) > 0 || rounds < 3; rounds++ {
+	for rounds := 0; len(f.pending) > 0 || len(f.usages()) > 0 || rounds < 3; rounds++ {
 		f.settle()
 		for _, u := range f.usages() {
 			if u.Held > 0 && u.Cause == api.Usage_CAUSE_UNSPECIFIED || rounds > 4*len(tasks) {
@@ -306,7 +306,7 @@ func (f *fleet) finish(tasks []*task) {
 			}
 		}
 		if rounds > 4*len(tasks) {
-			f.Fatalf("%d tasks are lost", len(f.todo))
+			f.Fatalf("%d tasks are lost", len(f.pending))
 		}
 		for _, h := range f.parts {
 			f.must(h, &api.Redrive{Queue: "q"})

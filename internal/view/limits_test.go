@@ -39,7 +39,7 @@ func TestNoLimitIsPassedAndAllWorkEndsHoweverLateMessagesAre(t *testing.T) {
 				case n < 120:
 					f.take(h, oneOf[uint32](f, 1, 3))
 				case n < 250:
-					if waiting := slices.DeleteFunc(slices.Clone(tasks), func(w *task) bool { return f.todo[w.name] == nil }); len(waiting) > 0 {
+					if waiting := slices.DeleteFunc(slices.Clone(tasks), func(w *task) bool { return f.pending[w.name] == nil }); len(waiting) > 0 {
 						f.meddle(oneOf(f, waiting...))
 					}
 				default:
@@ -60,7 +60,7 @@ func TestKeysTakeTurnsAtALimitWhicheverPartitionsHaveTheirWork(t *testing.T) {
 	}
 	f.settle()
 	late := f.add("q", "", "trickle")
-	for turns := 0; f.todo[late.name] != nil; turns++ {
+	for turns := 0; f.pending[late.name] != nil; turns++ {
 		f.settle()
 		if turns == 4 {
 			t.Fatalf("%d jobs of the burst went first", turns)
