@@ -89,8 +89,8 @@ func cutShort(ctx context.Context, err error) error {
 	return &api.Error{Code: ended.Code, Message: ended.Message, OutcomeUnknown: known.GetOutcomeUnknown() || known == nil && err != nil}
 }
 
-// interrupted gives a code to the bare error of a context that has ended, and leaves any other as it is.
-func interrupted(err error, mayHaveApplied bool) error {
+// withCode calls a bare error, such as a disk's or that of a context that has ended, unavailable.
+func withCode(err error, mayHaveApplied bool) error {
 	refusal := &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: mayHaveApplied}
 	switch {
 	case driver.Refusal(err) != nil:
@@ -99,8 +99,10 @@ func interrupted(err error, mayHaveApplied bool) error {
 		refusal.Message = "the request's time ran out"
 	case errors.Is(err, context.Canceled):
 		refusal.Message = "the node is stopping: use another"
-	default:
+	case err == nil || errors.As(err, new(*connect.Error)):
 		return err
+	default:
+		refusal.Message = err.Error()
 	}
 	return refusal
 }
@@ -112,11 +114,11 @@ func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		// Connect would turn such a call away itself, but could not say that it was not applied.
 		if ctx.Err() != nil {
-			return nil, wireError(cmp.Or(cutShort(ctx, nil), interrupted(ctx.Err(), false)))
+			return nil, wireError(cmp.Or(cutShort(ctx, nil), withCode(ctx.Err(), false)))
 		}
 		response, err := next(ctx, request)
 		if err != nil {
-			return nil, wireError(interrupted(cutShort(ctx, err), true))
+			return nil, wireError(withCode(cutShort(ctx, err), true))
 		}
 		return response, nil
 	}
@@ -124,7 +126,7 @@ func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return wireError(interrupted(cutShort(ctx, next(ctx, conn)), false)) // streams only read
+		return wireError(withCode(cutShort(ctx, next(ctx, conn)), false)) // streams only read
 	}
 }
 

@@ -1,18 +1,19 @@
 package rpc
 
 import (
+	"context"
 	"errors"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
-
-	"keelson.dev/keelson/api"
 )
 
-// A request's time can run out while it is following its slot to another partition.
-func TestACallerIsNeverToldThatASlotHasMoved(t *testing.T) {
-	wire, _ := errors.AsType[*connect.Error](wireError(api.Errorf(api.Code_CODE_MOVED, "elsewhere")))
-	if code := wire.Meta().Get(CodeHeader); code != "unavailable" || wire.Code() != connect.CodeUnavailable {
-		t.Errorf("the code is %s, in %v", code, wire)
+func TestADisksErrorGetsACodeAndAnOutcome(t *testing.T) {
+	handler := errorCodes{}.WrapUnary(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) { return nil, syscall.EIO })
+	_, err := handler(t.Context(), nil)
+	wire, _ := errors.AsType[*connect.Error](err)
+	if wire == nil || wire.Meta().Get(CodeHeader) != "unavailable" || wire.Meta().Get(OutcomeHeader) != "unknown" {
+		t.Errorf("got %v", err)
 	}
 }
