@@ -10,6 +10,9 @@ import (
 // before it is decoded, unless it is too short to have too many.
 const fewBytes = 2 * MaxFields
 
+// FieldBytes is about what a field takes once it is decoded, apart from its contents. Budgets of memory count with it.
+const FieldBytes = 32
+
 var errTooManyFields = Errorf(Code_CODE_TOO_LARGE, "the request has more than %d fields, counting each item of a list: split it up", MaxFields)
 
 // CheckFields says why data should not be decoded into m, if it should not.
@@ -42,6 +45,25 @@ func spendFields(left *int, data []byte, message protoreflect.MessageDescriptor)
 		data = data[n:]
 	}
 	return nil
+}
+
+// CountFields counts the fields of a decoded message as MaxFields does.
+func CountFields(m protoreflect.Message) (fields int) {
+	for field, value := range m.Range {
+		switch {
+		case field.IsList():
+			list := value.List()
+			fields += list.Len()
+			for i := 0; field.Message() != nil && i < list.Len(); i++ {
+				fields += CountFields(list.Get(i).Message())
+			}
+		case field.Message() != nil && !field.IsMap():
+			fields += 1 + CountFields(value.Message())
+		default:
+			fields++
+		}
+	}
+	return fields
 }
 
 // CheckJSONFields is CheckFields for JSON, where a field is the first of its object or follows a comma.

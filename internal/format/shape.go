@@ -59,51 +59,65 @@ func put[T any](list []T, i int, item T) []T {
 	return list
 }
 
-// Needs gives the oldest format that has all which an encoded message uses. It fails for a field or a
-// value that this program does not know. It takes no memory.
-func (s *Shape) Needs(data []byte) (format uint32, err error) {
-	format = Oldest
+// Needs is what an encoded message asks of whoever takes it.
+type Needs struct {
+	// Format is the oldest that has all which the message uses.
+	Format uint32
+	// Fields counts them at any depth, for the memory that they take once decoded.
+	Fields int
+}
+
+// Needs fails for a field or a value that this program does not know. It takes no memory.
+func (s *Shape) Needs(data []byte) (Needs, error) {
+	needs := Needs{Format: Oldest}
+	err := s.walk(data, &needs)
+	return needs, err
+}
+
+func (s *Shape) walk(data []byte, needs *Needs) error {
 	for len(data) > 0 {
 		tag, n := varint(data)
 		number, kind := protowire.DecodeTag(tag)
 		if n < 0 || number <= 0 || int(number) >= len(s.fields) || s.fields[number].since == 0 {
-			return 0, fmt.Errorf("%s has no field %d", s.name, number)
+			return fmt.Errorf("%s has no field %d", s.name, number)
 		}
 		f := &s.fields[number]
-		length, needs, err := f.consume(kind, data[n:])
+		length, err := f.consume(kind, data[n:], needs)
 		if err != nil {
-			return 0, fmt.Errorf("in field %d of %s: %w", number, s.name, err)
+			return fmt.Errorf("in field %d of %s: %w", number, s.name, err)
 		}
-		data, format = data[n+length:], max(format, f.since, needs)
+		data = data[n+length:]
+		needs.Format = max(needs.Format, f.since)
+		needs.Fields++
 	}
-	return format, nil
+	return nil
 }
 
 // consume reads one value.
-func (f *field) consume(kind protowire.Type, data []byte) (n int, needs uint32, err error) {
+func (f *field) consume(kind protowire.Type, data []byte, needs *Needs) (n int, err error) {
 	switch kind {
 	case protowire.VarintType:
 		var value uint64
 		value, n = varint(data)
 		if f.values != nil {
 			if value >= uint64(len(f.values)) || f.values[value] == 0 {
-				return 0, 0, fmt.Errorf("there is no value %d", int64(value))
+				return 0, fmt.Errorf("there is no value %d", int64(value))
 			}
-			needs = f.values[value]
+			needs.Format = max(needs.Format, f.values[value])
 		}
 	case protowire.BytesType:
 		var body []byte
 		body, n = protowire.ConsumeBytes(data)
 		if f.inner != nil {
-			needs, err = f.inner.Needs(body)
+			err = f.inner.walk(body, needs)
 		}
 	default:
 		n = protowire.ConsumeFieldValue(0, kind, data)
 	}
 	if n < 0 {
-		return 0, 0, protowire.ParseError(n)
+		return 0, protowire.ParseError(n)
 	}
-	return n, needs, err
+	return n, err
 }
 
 // varint is quicker than protowire's for the usual one byte.

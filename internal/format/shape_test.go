@@ -54,7 +54,7 @@ func TestACommandNeedsTheFormatOfTheNewestThingThatItUses(t *testing.T) {
 		func() { cmd.Step.Kind = api.StepKind_STEP_KIND_CALL },
 	} {
 		change()
-		if got, err := commandShape().Needs(api.Encode(cmd)); got != uint32(i+1) {
+		if got, err := commandShape().Needs(api.Encode(cmd)); got.Format != uint32(i+1) {
 			t.Errorf("%v needs format %d, not %d: %v", cmd, i+1, got, err)
 		}
 	}
@@ -66,7 +66,7 @@ func FuzzNeeds(f *testing.F) {
 		f.Add(whole[:n])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if needs, err := shape.Needs(data); err == nil && (needs < format.Oldest || needs > format.Newest) {
+		if needs, err := shape.Needs(data); err == nil && (needs.Format < format.Oldest || needs.Format > format.Newest) {
 			t.Errorf("it needs format %d", needs)
 		}
 	})

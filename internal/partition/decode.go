@@ -22,9 +22,11 @@ func Decode(caller Caller, call *api.Call) *Request {
 			len(call.Command), api.MaxCommandBytes)
 	case len(call.Command) > 0:
 		command := new(api.Command)
-		r.format, r.refusal = decode(call.Command, commandShape, command, call)
+		var needs format.Needs
+		needs, r.refusal = decode(call.Command, commandShape, command, call)
 		if r.refusal == nil {
 			r.command, r.body, r.line = command, call.Command, lineOf(command)
+			r.format, r.weight = needs.Format, max(len(r.body), needs.Fields*api.FieldBytes)
 		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
@@ -34,7 +36,7 @@ func Decode(caller Caller, call *api.Call) *Request {
 		}
 	case len(call.Relay) > 0:
 		r.isRelay, r.body, r.line = true, call.Relay, runsLine
-		r.arrivals = view.Arrivals(call.Relay)
+		r.weight, r.arrivals = len(r.body), view.Arrivals(call.Relay)
 	case len(call.Cut) > 0:
 		r.cutOrder = new(api.CutOrder)
 		if err := r.cutOrder.UnmarshalVT(call.Cut); err != nil {
@@ -53,23 +55,23 @@ type commandOrQuery interface {
 }
 
 // decode judges rights on the very message that will be acted on, so no way of encoding one gets past it.
-func decode(data []byte, shape *format.Shape, body commandOrQuery, call *api.Call) (needs uint32, refusal *api.Error) {
+func decode(data []byte, shape *format.Shape, body commandOrQuery, call *api.Call) (needs format.Needs, refusal *api.Error) {
 	if refusal := api.CheckFields(data, body); refusal != nil {
-		return 0, refusal
+		return needs, refusal
 	}
 	if err := body.UnmarshalVTUnsafe(data); err != nil {
-		return 0, api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
+		return needs, api.Errorf(api.Code_CODE_INVALID, "the request cannot be decoded: %v", err)
 	}
 	// A gateway keeps clients from the directory's slot. But a command without a route can be sent to any.
 	if body.GetNamespace() == api.DirectoryNamespace && call.Slot != api.DirectorySlot {
-		return 0, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
+		return needs, api.Errorf(api.Code_CODE_INVALID, "the namespace %q is the cluster's own", api.DirectoryNamespace)
 	}
 	if refusal := body.Permitted(call.Grant); refusal != nil {
-		return 0, refusal
+		return needs, refusal
 	}
 	needs, err := shape.Needs(data)
 	if err != nil {
-		return 0, api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, "+
+		return needs, api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, "+
 			"so the client may be newer than the cluster: %v", err)
 	}
 	return needs, body.Check()

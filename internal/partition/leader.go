@@ -75,7 +75,7 @@ func (l *leader) submit(r *Request) {
 	switch {
 	case r.command.GetWaitMs() > 0:
 		l.submitPoll(r)
-	case l.queue.hasRoom(r.line, l.host.Mono()):
+	case l.queue.hasRoom(r, l.host.Mono()):
 		l.enqueue(r)
 	default:
 		l.refuse(r, errOverloaded)

@@ -7,6 +7,8 @@ const (
 	// up the loop for long.
 	entryRequests = 1024
 	entryBytes    = 1 << 20
+	// A request of up to lightBytes still goes into an entry that has its bytes.
+	lightBytes = 1 << 10
 	// entriesInFlight bounds the entries that are proposed and not applied.
 	entriesInFlight = 4
 	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for

@@ -56,17 +56,18 @@ func lineOf(cmd *api.Command) lineName {
 
 // hasRoom bounds a line by how long its first request has waited. Clients' lines also get equal
 // shares of half the queue, which keeps the rest free for newcomers and the shared lines.
-func (q *queue) hasRoom(name lineName, now time.Duration) bool {
-	l := q.lines[name]
+func (q *queue) hasRoom(r *Request, now time.Duration) bool {
+	l, shares := q.lines[r.line], 2*len(q.lines)
 	switch {
 	case l != nil && now-l.requests[0].since > queueDelay:
 		return false
-	case name == renewalsLine:
+	case r.line == renewalsLine:
 		return q.len < queuedRequests+entryRequests && q.bytes < queuedBytes+2*api.MaxCommandBytes
-	case l != nil && name != runsLine:
-		if shares := 2 * len(q.lines); len(l.requests)*shares >= queuedRequests || l.bytes*shares >= queuedBytes {
-			return false
-		}
+	case r.line == runsLine:
+		// It has no share to keep to.
+	case l != nil && (len(l.requests)*shares >= queuedRequests || l.bytes*shares >= queuedBytes),
+		q.bytes >= queuedBytes/2 && r.weight*shares >= queuedBytes: // One request can be more than a share.
+		return false
 	}
 	return q.len < queuedRequests && q.bytes < queuedBytes
 }
@@ -81,31 +82,38 @@ func (q *queue) add(r *Request) {
 	q.added++
 	r.number = q.added
 	l.requests = append(l.requests, r)
-	l.bytes += len(r.body)
+	l.bytes += r.weight
 	q.len++
-	q.bytes += len(r.body)
+	q.bytes += r.weight
 }
 
 func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= entryBytes }
 
 // take removes one entry's requests. They are in the order in which they came, which turns count on.
+// Light requests still go into an entry that heavy ones have filled, or each would wait for a whole round of those.
 func (q *queue) take() []*Request {
 	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
-	hasRoom := func() bool { return len(taken) < cap(taken) && size < entryBytes }
-	for hasRoom() {
+	fits := func(r *Request) bool { return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) }
+	var passed []*line // They keep their places.
+	for len(taken) < cap(taken) && len(q.order) > 0 {
 		l := q.order[0]
-		for n := q.share(l); n > 0 && len(l.requests) > 0 && hasRoom(); n-- {
+		q.order = q.order[1:]
+		if !fits(l.requests[0]) {
+			passed = append(passed, l)
+			continue
+		}
+		for n := q.share(l); n > 0 && len(l.requests) > 0 && fits(l.requests[0]); n-- {
 			r := l.pop()
 			taken = append(taken, r)
-			size += len(r.body)
+			size += r.weight
 		}
-		q.order = q.order[1:]
 		if len(l.requests) > 0 {
 			q.order = append(q.order, l)
 		} else {
 			delete(q.lines, l.name)
 		}
 	}
+	q.order = slices.Insert(q.order, 0, passed...)
 	q.len -= len(taken)
 	q.bytes -= size
 	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.number, b.number) })
@@ -127,6 +135,6 @@ func (l *line) pop() *Request {
 	r := l.requests[0]
 	l.requests[0] = nil
 	l.requests = l.requests[1:]
-	l.bytes -= len(r.body)
+	l.bytes -= r.weight
 	return r
 }

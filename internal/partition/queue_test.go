@@ -139,3 +139,28 @@ func TestParkedReadsKeepOutNoOthers(t *testing.T) {
 		t.Fatal("a read that need not wait got no answer")
 	}
 }
+
+// Each has 120 KiB on the wire, and twelve times that once it is decoded.
+func emptyRecords() *api.Command {
+	effect := &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxAppendRecords)}}}
+	cmd := only(effect)
+	cmd.Effects = slices.Repeat(cmd.Effects, 15)
+	return cmd
+}
+
+func TestCommandsOfManyFieldsCountByThoseAndHoldUpNoSmallOne(t *testing.T) {
+	d := newDesk(t)
+	d.jam()
+	var heavy []uint64
+	for client := range byte(100) {
+		if tag := d.send(d.from(2+client, emptyRecords())); !d.overloaded(tag) {
+			heavy = append(heavy, tag)
+		}
+	}
+	want(t, "no more than 64 MiB are queued", len(heavy)*15*api.MaxAppendRecords*24 <= 64<<20, true)
+	small := d.send(d.from(200, push()))
+	want(t, "the small one is refused", d.overloaded(small), false)
+	d.commit()
+	want(t, "it goes with the first", d.answers[small].Index, d.answers[heavy[0]].Index)
+	want(t, "the others keep their order", d.answers[heavy[1]].Index, d.answers[heavy[0]].Index+1)
+}

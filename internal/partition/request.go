@@ -17,6 +17,9 @@ type Request struct {
 	body []byte
 	// format is the oldest that has all which the command uses.
 	format uint32
+	// weight is the bytes that it counts for in the queue and in an entry. Many small fields take more
+	// memory and more work than their size in the body shows.
+	weight int
 
 	// At most one of these is set. With none, the request withdraws the parked one with its tag.
 	command  *api.Command
