@@ -20,70 +20,51 @@ func CheckFields(data []byte, m proto.Message) *Error {
 	if len(data) <= fewBytes {
 		return nil
 	}
-	left := MaxFields
-	return spendFields(&left, data, m.ProtoReflect().Descriptor())
+	fields, refusal := CountFields(data, m.ProtoReflect().Descriptor())
+	if fields > MaxFields {
+		return errTooManyFields
+	}
+	return refusal
 }
 
-// spendFields takes a message's fields, at any depth, off those that are left.
-func spendFields(left *int, data []byte, message protoreflect.MessageDescriptor) *Error {
-	for len(data) > 0 {
+// CountFields counts an encoded message's fields at any depth, until they are more than MaxFields, or one is malformed.
+func CountFields(data []byte, message protoreflect.MessageDescriptor) (fields int, refusal *Error) {
+	for len(data) > 0 && fields <= MaxFields && refusal == nil {
 		number, kind, n := protowire.ConsumeField(data)
 		if n < 0 { // A laxer decoder might go on from here.
-			return Errorf(Code_CODE_INVALID, "the request cannot be decoded: %v", protowire.ParseError(n))
+			return fields, Errorf(Code_CODE_INVALID, "the request cannot be decoded: %v", protowire.ParseError(n))
 		}
-		*left--
-		if *left < 0 {
-			return errTooManyFields
-		}
+		var within int
 		if field := message.Fields().ByNumber(number); field != nil && field.Message() != nil && kind == protowire.BytesType {
 			_, _, tag := protowire.ConsumeTag(data)
 			inner, _ := protowire.ConsumeBytes(data[tag:])
-			if refusal := spendFields(left, inner, field.Message()); refusal != nil {
-				return refusal
-			}
+			within, refusal = CountFields(inner, field.Message())
 		}
+		fields += 1 + within
 		data = data[n:]
+	}
+	return fields, refusal
+}
+
+// CheckJSONFields is CheckFields for JSON.
+func CheckJSONFields(data []byte) *Error {
+	if len(data) > fewBytes && CountJSONFields(data) > MaxFields {
+		return errTooManyFields
 	}
 	return nil
 }
 
-// CountFields counts the fields of a decoded message as MaxFields does.
-func CountFields(m protoreflect.Message) (fields int) {
-	for field, value := range m.Range {
-		switch {
-		case field.IsList():
-			list := value.List()
-			fields += list.Len()
-			for i := 0; field.Message() != nil && i < list.Len(); i++ {
-				fields += CountFields(list.Get(i).Message())
-			}
-		case field.Message() != nil && !field.IsMap():
-			fields += 1 + CountFields(value.Message())
-		default:
-			fields++
-		}
-	}
-	return fields
-}
-
-// CheckJSONFields is CheckFields for JSON, where a field is the first of its object or follows a comma.
-func CheckJSONFields(data []byte) *Error {
-	if len(data) <= fewBytes {
-		return nil
-	}
-	left, quoted := MaxFields, false
-	for i := 0; i < len(data); i++ {
+// CountJSONFields is CountFields for JSON, where a field is the first of its object or follows a comma.
+func CountJSONFields(data []byte) (fields int) {
+	for i, quoted := 0, false; i < len(data) && fields <= MaxFields; i++ {
 		switch b := data[i]; {
 		case b == '"':
 			quoted = !quoted
 		case quoted && b == '\\':
 			i++
 		case !quoted && (b == '{' || b == ','):
-			left--
-			if left < 0 {
-				return errTooManyFields
-			}
+			fields++
 		}
 	}
-	return nil
+	return fields
 }

@@ -41,6 +41,7 @@ data. The first run met one panic: a claim under the number of an earlier put.
 
 ## What is left
 
-- **A writer can still use up a node's memory.** 800 transactions at once, each of 65,000 empty effects, took it to 1,055 MiB before they were refused. 800 valid ones,
-  each with 61,440 empty records, took it to 3,692 MiB, and all were applied. Only a quota for each namespace would stop that.
+- **A writer could use up a node's memory.** 800 transactions at once, each of 65,000 empty effects, took it to 1,055 MiB before they were refused. 800 valid ones,
+  each with 61,440 empty records, took it to 3,692 MiB, and all were applied. We thought that only a quota for each namespace would stop that, but
+  [counting fields](bugs.md#budgets-counted-bytes-on-the-wire-and-not-what-they-decode-to) did.
 - `govulncheck` builds, but its database could not be reached.

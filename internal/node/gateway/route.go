@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -14,6 +15,8 @@ import (
 const (
 	routeCalls = 512 << 10
 	routeBytes = transport.MaxQueuedBytes * 3 / 4
+	// The fields of a command of up to shortCommandBytes are not counted.
+	shortCommandBytes = 4 << 10
 )
 
 // route is the way to one target. It has no notion of who leads: it asks all of the partition's
@@ -45,10 +48,11 @@ type route struct {
 
 // pending is a call that waits for its answer, under a tag of the route's.
 type pending struct {
-	body  []byte
-	grant *api.Grant
-	kind  bodyKind
-	slot  uint32
+	body   []byte
+	grant  *api.Grant
+	kind   bodyKind
+	slot   uint32
+	weight uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
 	from  Sender
@@ -78,9 +82,19 @@ func bodyOf(call *api.Call) ([]byte, bodyKind) {
 	return call.Cut, cutBody
 }
 
-func (p *pending) size() int {
+var commandShape = format.ShapeOf(new(api.Command).ProtoReflect().Descriptor())
+
+// weigh is what a call counts for in routeBytes. A long command counts by its fields if those are many, since
+// a link is first come, first served, and the leader decodes whatever stands in front of another client's call.
+func weigh(call *api.Call) uint32 {
 	const framing = 32
-	return len(p.body) + p.grant.SizeVT() + framing
+	body, _ := bodyOf(call)
+	bytes := len(body)
+	if len(call.Command) > shortCommandBytes {
+		needs, _ := commandShape.Needs(body) // The leader refuses what is malformed, or has too many.
+		bytes = max(bytes, min(needs.Fields, api.MaxFields)*api.FieldBytes)
+	}
+	return uint32(bytes + call.Grant.SizeVT() + framing)
 }
 
 func (p *pending) call(tag uint64) *api.Call {
@@ -102,6 +116,10 @@ func (p *pending) call(tag uint64) *api.Call {
 func (r *route) add(from Sender, batch []*api.Call) bool {
 	var refused []pending
 	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(batch))
+	weights := slices.Grow(make([]uint32, 0, stackMessages), len(batch))
+	for _, call := range batch {
+		weights = append(weights, weigh(call))
+	}
 
 	r.mu.Lock()
 	if r.ended {
@@ -109,10 +127,10 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 		return false
 	}
 	link := r.link
-	for _, call := range batch {
-		p := pending{grant: call.Grant, slot: call.Slot, from: from, tag: call.Tag}
+	for i, call := range batch {
+		p := pending{grant: call.Grant, slot: call.Slot, weight: weights[i], from: from, tag: call.Tag}
 		p.body, p.kind = bodyOf(call)
-		if len(r.pending) >= routeCalls || r.bytes+p.size() > routeBytes {
+		if len(r.pending) >= routeCalls || r.bytes+int(p.weight) > routeBytes {
 			refused = append(refused, p)
 			continue
 		}
@@ -124,7 +142,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 		}
 		r.lastTag++
 		call.Tag, r.pending[r.lastTag] = r.lastTag, p
-		r.bytes += p.size()
+		r.bytes += int(p.weight)
 	}
 	r.mu.Unlock()
 
@@ -157,7 +175,7 @@ func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending
 	for tag, p := range r.pending {
 		if pick(tag, p) {
 			delete(r.pending, tag)
-			r.bytes -= p.size()
+			r.bytes -= int(p.weight)
 			removed = append(removed, p)
 		}
 	}
@@ -204,7 +222,7 @@ func (r *route) receive(link *transport.Conn) error {
 			continue
 		}
 		delete(r.pending, answer.Tag)
-		r.bytes -= p.size()
+		r.bytes -= int(p.weight)
 		if answer.Behind {
 			p.sends = 0
 			behind = append(behind, p)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -95,5 +96,25 @@ func TestARouteFollowsItsPartitionToOtherNodes(t *testing.T) {
 			t.Fatal("the link to a node that has left goes on")
 		}
 		awaitCall(3)
+	})
+}
+
+func TestARouteCountsLongListsByTheirItems(t *testing.T) {
+	layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
+	records := &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxAppendRecords)}}}
+	bulky := api.Encode(&api.Command{Effects: slices.Repeat([]*api.Effect{records}, 15)})
+	synctest.Test(t, func(t *testing.T) {
+		g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+			return nil, errors.New("the node is down")
+		})
+		defer g.Close()
+		refused := make(answerBox, 101)
+		for tag := range uint64(100) {
+			g.Forward(refused, []*api.Call{{Tag: 1 + tag, Command: bulky}})
+		}
+		g.Forward(refused, []*api.Call{{Tag: 101, Query: []byte("q")}})
+		if kept := 101 - len(refused); kept != 12+1 {
+			t.Fatalf("%d calls were kept", kept)
+		}
 	})
 }

@@ -1,11 +1,13 @@
 // Package rpc is the API for clients without an SDK: gRPC, and JSON over HTTP. Each call becomes
 // requests of the node's own driver, so it gets the same retries and guarantees as one from an SDK.
 //
-// Each service has a file of its name. A call first passes explain.go and codecs.go, which refuse what
-// is malformed, and caller.go, which reads its headers. errors.go puts a failure on the wire.
+// Each service has a file of its name. A call first passes explain.go, bulky.go and codecs.go, which refuse what
+// is malformed or takes too much memory, and caller.go, which reads its headers. errors.go puts a failure on the wire.
 package rpc
 
 import (
+	"net/http"
+
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
@@ -23,24 +25,28 @@ const maxRequestBytes = 2 * api.MaxCommandBytes
 func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	const read, write, admin = access.Read, access.Write, access.Admin
 	options := []connect.HandlerOption{Options(), connect.WithCodec(boundedProto{}), connect.WithInterceptors(callers(d))}
-	mux.Service(access.Methods{
+	room := newBulkRoom()
+	service := func(methods access.Methods) func(string, http.Handler) {
+		return func(path string, handler http.Handler) { mux.Service(methods)(path, room.guard(handler)) }
+	}
+	service(access.Methods{
 		"Get": read, "Scan": read, "Poll": read, "Watch": read, "Put": write, "Delete": write, "Add": write,
 	})(apiconnect.NewKeysHandler(keys{}, options...))
-	mux.Service(access.Methods{
+	service(access.Methods{
 		"Read": read, "Follow": read, "Describe": read, "DescribeGroup": read, "List": read, "ListGroups": read,
 		"Append": write, "SyncGroup": write, "Retain": admin,
 	})(apiconnect.NewStreamsHandler(streams{}, options...))
-	mux.Service(access.Methods{
+	service(access.Methods{
 		"List": read, "Describe": read, "ListDead": read,
 		"Push": write, "Pop": write, "Ack": write, "Extend": write, "Release": write, "Redrive": admin,
 	})(apiconnect.NewQueuesHandler(queues{}, options...))
-	mux.Service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
-	mux.Service(access.Methods{
+	service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
+	service(access.Methods{
 		"Describe": read, "Await": read, "History": read, "List": read, "Count": read, "ListSchedules": read,
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
-	mux.Service(access.Methods{"List": read, "Usage": read, "Set": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
+	service(access.Methods{"List": read, "Usage": read, "Set": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 
 	reflector := grpcreflect.NewStaticReflector(apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName,
 		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName,
