@@ -624,3 +624,33 @@ postponement could be 30 s. An activation now says since when the run has been d
 Leases stood on one agenda with timers, which is handled oldest first and at a [rationed pace](backlogs.md). So the runs of a worker that died during a wave were freed
 only when the wave had drained. Workers' leases now have an agenda of their own, with the same ration. Jobs' leases can be a wave themselves, and stay where they were.
 So does the end of a visit: a run whose worker died in the middle of one still waits for the wave. `TestADeadWorkersLeaseDoesNotWaitBehindAWaveOfDeadlines`.
+
+## Budgets counted bytes on the wire, and not what they decode to
+
+**Found by** an attack: a transaction of 61,440 empty records is 120 KiB on the wire, 1.5 MiB once decoded, and as many rows to write. Hundreds fitted every budget at once.
+They also starved other clients. An entry took eight of them, and a small command waited for one from each of the other lines.
+
+**Fix.** A command counts as at least 32 bytes for each field, in three places.
+- The leader's queue and its entries. The check of a command's format walks its fields anyway. Past half of the queue, one request cannot take more than a line's share, and
+  commands of up to 1 KiB still go into an entry that heavy ones have filled.
+- A gateway's route, for commands of over 4 KiB. Otherwise hundreds of them stood on the link, to be decoded before anything behind them.
+- The HTTP API counts the fields of a body of over 2 KiB before it decodes them. Requests of over 1,024 share 32 MiB, and wait undecoded for it.
+
+One node on a virtual machine of 8 cores, `flood` for 12 s beside `keelson bench kv --swap --rate 500`. Each figure is one run. An ordinary flood of small puts takes it to about 1,000 MiB too.
+
+| | the node's peak, MiB | the good client's p99, s |
+|---|---|---|
+| `-kind records-http -clients 800`, as it was | 6,748, 5,071, 5,059 | 13.8, 14.9, 11.1 |
+| with the leader's part, and each request charged to the lobby once decoded | 3,386 | 1.5 |
+| with the gateway's too, and a refusal once decoded | 3,199 | 0.87 |
+| **as it is** | 998, 1,067, 1,027 | 0.43, 0.42, 0.57 |
+| `-kind records -clients 200`, as it was | 1,629, 1,805, 1,697 | 23.0, 25.6, 26.5 |
+| with the leader's part alone | 1,182 | 1.7 |
+| **as it is** | 958, 1,046, 1,065 | 0.53, 0.65, 0.67 |
+
+**Wrong guess:** that it would do to count a request once it is decoded. Both ways of that made garbage faster than it was collected, and the lobby closed all but one of the
+connections before their transactions were done.
+
+**Left.** One such transaction holds the loop for tens of milliseconds, so even one connection that sends them raises another client's p99 to 0.3 or 0.4 s.
+
+**Tests.** `TestCommandsOfManyFieldsCountByThoseAndHoldUpNoSmallOne`, `TestARouteCountsLongListsByTheirItems`, `TestRequestsWithLongListsWaitUndecodedForRoomThatOthersDoNotNeed`.

@@ -156,6 +156,19 @@ against a budget of 384 MiB, probably in the RPC library's pooled buffers. The l
 million times a second, and refusals fall on all clients alike. The partition still committed about 100,000 puts a second, but there is no
 fairness between clients.
 
+Measured again a day later, with [lines at the leader](backlogs.md#overload), on three nodes that share 8 cores with the flood. One run each:
+
+| kind | the good client's p99 beside one connection, ms | beside many |
+|---|---|---|
+| `puts` | 10 | 471, with 200 |
+| `watches` | 2 | 1,006, with 400 |
+| `reads` | 43 | 29, with 100 |
+| `pops` | 24 | 277, with 100 |
+
+What is left is probably the link from gateway to leader, which is first come, first served: with 400,000 calls under way, and over half a million refused in a second, each waits for most of a second.
+We thought of not reading a connection for a while after its calls are refused, and did not build it. An SDK under overload is refused too, and its
+connection also carries its workers' renewals. Long lists were far worse, and are [fixed](bugs.md#budgets-counted-bytes-on-the-wire-and-not-what-they-decode-to).
+
 ## The check repeated, on ea526fb
 
 Someone who wrote none of the system ran these three side by side, on machines of 8 cores. Nothing failed, and nothing was run twice.
