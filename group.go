@@ -36,7 +36,9 @@ type GroupOptions struct {
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
 // so only a member that dies, or loses its lease, leaves some to be handled again.
-func (st Streams[T]) Consume(ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error) error {
+func (st Streams[T]) Consume(
+	ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error,
+) error {
 	opts.Lease = cmp.Or(opts.Lease, api.DefaultGroupLease)
 	if opts.Lease < 0 {
 		return invalidf("the lease is %v, and must not be negative", opts.Lease)

@@ -64,7 +64,7 @@ func historyOf(record *api.HistoryResult) *History {
 	h := &History{Run: runInfoOf(record.Run), Input: record.Input, record: record}
 	for _, e := range record.Events {
 		step := StepRecord{
-			Place: worker.PlaceName(e.Place), Name: e.Name, Kind: StepKind(worker.KindName(e.Kind)), Time: timeOf(e.TimeMs),
+			Place: worker.PlaceName(e.Place), Name: e.Name, Kind: stepKindOf(e.Kind), Time: timeOf(e.TimeMs),
 			Result: e.Result, Err: decodeFailure(e.Failure), Compensating: e.Compensating,
 		}
 		for _, r := range e.Effects {

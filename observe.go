@@ -3,6 +3,7 @@ package keelson
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
 )
 
@@ -28,6 +29,8 @@ const (
 	// StepJoin is the end of a [Parallel].
 	StepJoin StepKind = "join"
 )
+
+func stepKindOf(kind api.StepKind) StepKind { return StepKind(worker.KindName(kind)) }
 
 // StepPhase is what a [StepEvent] tells of.
 type StepPhase int
@@ -83,7 +86,7 @@ func observer(observe func(StepEvent)) func(worker.Observation) {
 	return func(o worker.Observation) {
 		event := StepEvent{
 			Phase: StepPhase(o.Phase), Workflow: o.Run.Workflow, RunID: o.Run.Hold.RunId, Input: o.Run.Input,
-			Name: o.Name, Kind: StepKind(worker.KindName(o.Kind)), Ready: o.Ready, LeaseChecked: o.Checked,
+			Name: o.Name, Kind: stepKindOf(o.Kind), Ready: o.Ready, LeaseChecked: o.Checked,
 			Attempts: o.Attempts, Conflicts: o.Conflicts,
 			Recorded: timeOf(o.Run.CreatedAtMs), Err: decodeFailure(o.Event.GetFailure()),
 		}

@@ -91,8 +91,9 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 	}
 	for _, s := range r.OpenSteps {
 		info.OpenSteps = append(info.OpenSteps, OpenStep{
-			Place: worker.PlaceName(s.Place), Name: s.Name, Kind: StepKind(worker.KindName(s.Kind)), Signal: s.Signal, ChildID: s.ChildRunId,
-			WakeAt: timeOf(s.WakeAtMs), Attempts: int(s.Attempts), LastError: s.LastError, Remote: s.Remote,
+			Place: worker.PlaceName(s.Place), Name: s.Name, Kind: stepKindOf(s.Kind),
+			Signal: s.Signal, ChildID: s.ChildRunId, WakeAt: timeOf(s.WakeAtMs),
+			Attempts: int(s.Attempts), LastError: s.LastError, Remote: s.Remote,
 		})
 	}
 	return info

@@ -245,7 +245,8 @@ func (tx *Tx) readEnd(stream string) (end uint64, err error) {
 			tx.ends = map[string]uint64{}
 		}
 		tx.ends[stream] = end
-		tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Stream{Stream: &api.StreamCondition{Stream: stream, End: end}}})
+		unchanged := &api.StreamCondition{Stream: stream, End: end}
+		tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Stream{Stream: unchanged}})
 	}
 	for _, effect := range tx.effects {
 		if own := effect.GetAppend(); own.GetStream() == stream {

@@ -75,7 +75,8 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 		}
 		switch {
 		case time.Since(moved) > maxStandstill:
-			return fmt.Errorf("keelsontest: nothing has moved for %v, and no timer is set: run %q %s", maxStandstill, runID, seen.whyNotEnded(runID))
+			return fmt.Errorf("keelsontest: nothing has moved for %v, and no timer is set: run %q %s",
+				maxStandstill, runID, seen.whyNotEnded(runID))
 		case !atRest || next.IsZero() || timerIsDue:
 			time.Sleep(readEvery)
 		case !next.After(now):

@@ -65,7 +65,7 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 }
 
 // stoppedByLimits counts the work that waits at a limit which has been reached. A limit hears of a
-// run's end a moment later, so one that counts more runs than there are has not.
+// run's end a moment later, so one that counts more runs than there are is about to let more go.
 func (e *Env) stoppedByLimits(ctx context.Context, r *reading, queues map[string]string) (stopped uint64, err error) {
 	for usage, err := range e.Client.LimitUsage(ctx, keelson.LimitUsageFilter{Held: true}) {
 		if err != nil {
@@ -120,7 +120,8 @@ func (r reading) stuck() error {
 		}
 		for _, step := range run.OpenSteps {
 			if step.Attempts >= maxAttempts {
-				return fmt.Errorf("keelsontest: step %q of run %q has failed %d times: %s", step.Name, run.ID, step.Attempts, step.LastError)
+				return fmt.Errorf("keelsontest: step %q of run %q has failed %d times: %s",
+					step.Name, run.ID, step.Attempts, step.LastError)
 			}
 		}
 	}

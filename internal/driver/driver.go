@@ -183,3 +183,11 @@ func (d *Driver) lane(slot uint32) *lane {
 
 // Err is nil until the Driver is closed. It then matches ErrClosed, and has a Refusal if that was for its token.
 func (d *Driver) Err() error { return context.Cause(d.life) }
+
+// nudge leaves a token in a channel with room for one.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

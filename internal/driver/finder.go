@@ -38,13 +38,14 @@ type queuePart struct {
 	popping   int
 }
 
+// pop takes jobs from any part that has some, or returns none after wait.
 func (f *jobFinder) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	timeout := time.NewTimer(wait)
 	defer timeout.Stop()
-	defer f.nudge()
+	defer nudge(f.changed)
 	for {
 		if p := f.claim(d, uint64(max(pop.Limit, 1))); p != nil {
-			f.nudge()
+			nudge(f.changed)
 			if jobs, err := f.popFrom(ctx, d, p, pop); len(jobs) > 0 || err != nil {
 				return jobs, err
 			}
@@ -87,6 +88,7 @@ func (f *jobFinder) claim(d *Driver, jobs uint64) (picked *queuePart) {
 	return picked
 }
 
+// count waits until a part has ready jobs, and offers them to the callers.
 func (f *jobFinder) count(d *Driver, p *queuePart) {
 	info, err := d.countJobs(d.life, f.namespace, f.queue, p.span, longWaitMs)
 	if err != nil {
@@ -95,7 +97,7 @@ func (f *jobFinder) count(d *Driver, p *queuePart) {
 	f.mu.Lock()
 	p.counting, p.unclaimed = false, info.GetReady()
 	f.mu.Unlock()
-	f.nudge()
+	nudge(f.changed)
 }
 
 func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *api.Pop) ([]*api.Job, error) {
@@ -111,15 +113,8 @@ func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *a
 		p.unclaimed = 0
 	}
 	f.mu.Unlock()
-	f.nudge()
+	nudge(f.changed)
 	return jobs, err
-}
-
-func (f *jobFinder) nudge() {
-	select {
-	case f.changed <- struct{}{}:
-	default:
-	}
 }
 
 type queueName struct{ namespace, queue string }

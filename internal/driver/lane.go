@@ -63,10 +63,7 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	c.swept = false
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
-	select {
-	case on.used <- struct{}{}:
-	default:
-	}
+	nudge(on.used)
 }
 
 // endAttempt ends an attempt, unless it has ended.

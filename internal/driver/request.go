@@ -80,7 +80,8 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 	}
 	size = cmd.SizeVT()
 	if size > api.MaxCommandBytes {
-		return 0, api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d: send it in parts", size, api.MaxCommandBytes)
+		return 0, api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d: send it in parts",
+			size, api.MaxCommandBytes)
 	}
 	return size, nil
 }

@@ -88,7 +88,8 @@ type workflowEntry = *api.CountRunsResult_Entry
 func (d *Driver) CountRuns(ctx context.Context, namespace string, count *api.CountRuns) (*api.CountRunsResult, error) {
 	l := byName(spanOf(namespace, ""), count.After, count.Limit, workflowEntry.GetWorkflow,
 		func(ctx context.Context, s span, after string, limit uint32) ([]workflowEntry, nameEnd, error) {
-			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_CountRuns{CountRuns: &api.CountRuns{After: after, Limit: limit}}})
+			q := &api.Query_CountRuns{CountRuns: &api.CountRuns{After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
 			return reply.GetCountRuns().GetWorkflows(), reply.GetCountRuns(), err
 		})
 	l.add = func(sum, share workflowEntry) {
@@ -114,7 +115,7 @@ func (d *Driver) ListSchedules(ctx context.Context, namespace string, list *api.
 }
 
 // Schedules is ListSchedules, page after page.
-func (d *Driver) Schedules(ctx context.Context, namespace string, list *api.ListSchedules) iter.Seq2[*api.ListSchedulesResult_Entry, error] {
+func (d *Driver) Schedules(ctx context.Context, namespace string, list *api.ListSchedules) iter.Seq2[scheduleEntry, error] {
 	return d.schedules(namespace, list).all(ctx, d)
 }
 

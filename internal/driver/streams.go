@@ -9,7 +9,9 @@ import (
 
 // Records yields a stream's records a page at a time, until it has reached the end, or with follow
 // until ctx ends. An error is the last thing yielded.
-func (d *Driver) Records(ctx context.Context, namespace string, consistency api.Consistency, from *api.Read, follow bool) iter.Seq2[*api.ReadResult, error] {
+func (d *Driver) Records(
+	ctx context.Context, namespace string, consistency api.Consistency, from *api.Read, follow bool,
+) iter.Seq2[*api.ReadResult, error] {
 	return func(yield func(*api.ReadResult, error) bool) {
 		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit}
 		q := &api.Query{Namespace: namespace, Consistency: consistency, Kind: &api.Query_Read{Read: read}}

@@ -82,7 +82,8 @@ func (d *Driver) TakeTurn(ctx context.Context, swap Swap) (*api.KeyValue, *Turn,
 }
 
 func (n keyName) hintQuery() *api.Query {
-	return &api.Query{Namespace: n.namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Kind: &api.Query_Get{Get: &api.Get{Key: n.key}}}
+	get := &api.Query_Get{Get: &api.Get{Key: n.key}}
+	return &api.Query{Namespace: n.namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get}
 }
 
 // shared tells whether the next in line may have this turn too.

@@ -38,7 +38,8 @@ const (
 // Pops and claims get only half, so that a flood of them keeps out nothing else.
 const replyBytesPerEntry = 12 << 20
 
-var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more large replies to make than it can hold: try again").Encoded()
+var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED,
+	"the partition has more large replies to make than it can hold: try again").Encoded()
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {

@@ -39,7 +39,7 @@ type chooser struct {
 	crew        uint64
 	shortHanded chan struct{}
 
-	// These belong to run.
+	// These are used only by the goroutine of chooser.run.
 	known     map[uint32]bool
 	upcoming  []*api.Partition
 	offeredAt time.Time
@@ -164,12 +164,11 @@ func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error
 		if errors.Is(err, errSplit) {
 			continue
 		}
-		code := driver.Refusal(err).GetCode()
-		if code == api.Code_CODE_INVALID || code == api.Code_CODE_TOO_LARGE || code == api.Code_CODE_DENIED || errors.Is(err, driver.ErrClosed) {
+		if endsWorker(err) {
 			return err
 		}
 		c.Logger.Warn("keelson: the worker's lease has ended, and its runs will be claimed anew", "partition", p.Id, "error", err)
-		if code != api.Code_CODE_LEASE_LOST {
+		if driver.Refusal(err).GetCode() != api.Code_CODE_LEASE_LOST {
 			sleep(ctx, renewEvery)
 		}
 	}

@@ -1,7 +1,10 @@
 package worker
 
 import (
+	"errors"
+
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // isGone tells whether a refusal means that the worker does not hold the run.
@@ -25,4 +28,13 @@ func refused(refusal *api.Error) *api.Failure {
 	failure := NewFailure(api.Failure_KIND_REFUSED, refusal.Message)
 	failure.Details = api.Encode(&api.Error{Code: refusal.Code})
 	return failure
+}
+
+// endsWorker tells whether the reason for which a lease has ended would end every other too.
+func endsWorker(err error) bool {
+	switch driver.Refusal(err).GetCode() {
+	case api.Code_CODE_INVALID, api.Code_CODE_TOO_LARGE, api.Code_CODE_DENIED:
+		return true
+	}
+	return errors.Is(err, driver.ErrClosed)
 }

@@ -85,7 +85,8 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 		tx.Load(logKey(tx), &log)
 		if *q.After < log.Trimmed {
 			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
-				"which begins at position %d: read the keys again, and watch from there", *q.After, tx.Settings().WatchWindowMs, log.Trimmed)
+				"which begins at position %d: read the keys again, and watch from there",
+				*q.After, tx.Settings().WatchWindowMs, log.Trimmed)
 			err.Offset = log.Trimmed
 			return nil, 0, err
 		}

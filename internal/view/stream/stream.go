@@ -143,7 +143,8 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 		return offset, nil
 	}
 	first := s.search(tx, bound)
-	err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q no longer keeps offset %d: the first offset kept is %d", s.name, offset, first)
+	err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q no longer keeps offset %d: the first offset kept is %d",
+		s.name, offset, first)
 	err.Offset = first
 	return 0, err
 }

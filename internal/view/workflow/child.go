@@ -171,7 +171,8 @@ func (r *run) passCancel(id string) {
 		return
 	}
 	if child := r.child(id); child != nil && child.End == nil {
-		notice := &pb.Notice{RunId: id, Follower: &pb.Follower{RunId: r.id, Ticket: child.Ticket}, Kind: &pb.Notice_Cancel{Cancel: r.Cancel}}
+		follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
+		notice := &pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Cancel{Cancel: r.Cancel}}
 		r.outbox = append(r.outbox, noticeMessage(notice, nil))
 	}
 }

@@ -216,7 +216,8 @@ func (r *run) forgetAnswers() {
 func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 	gone := func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }
 	if slices.ContainsFunc(result.Runs, gone) {
-		return api.Errorf(api.Code_CODE_LEASE_LOST, "the claim took runs that have since gone in a split: give the lease up, and open a new one")
+		return api.Errorf(api.Code_CODE_LEASE_LOST,
+			"the claim took runs that have since gone in a split: give the lease up, and open a new one")
 	}
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
 		r, err := loadClaimed(tx, a.Hold)

@@ -47,7 +47,8 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q is still going: pause or terminate it, and wait until it says so", r.id)
 	}
 	if from > r.Next {
-		return nil, api.Errorf(api.Code_CODE_INVALID, "run %q cannot be forked from step %d, since it has come only to step %d", r.id, from, r.Next)
+		return nil, api.Errorf(api.Code_CODE_INVALID, "run %q cannot be forked from step %d, since it has come only to step %d",
+			r.id, from, r.Next)
 	}
 	all := r.events()
 	last := slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })
@@ -61,8 +62,8 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 	// fork would count on effects that are gone, and might undo them a second time.
 	compensates := (*api.Event).GetCompensating
 	if slices.ContainsFunc(events, compensates) || inherits && (r.Undoing || slices.ContainsFunc(all, compensates)) {
-		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, which a fork must neither copy nor repeat: "+
-			"fork it from before its first step with effects", r.id)
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, "+
+			"which a fork must neither copy nor repeat: fork it from before its first step with effects", r.id)
 	}
 	return events, nil
 }

@@ -86,7 +86,10 @@ func prefilter(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workfl
 }
 
 func (r *run) matches(q *api.ListRuns) bool {
-	return (q.Status == api.RunStatus_RUN_STATUS_UNSPECIFIED || q.Status == r.status()) && (!q.Failing || r.failing()) && (!q.Stuck || r.stuck())
+	if q.Status != api.RunStatus_RUN_STATUS_UNSPECIFIED && q.Status != r.status() {
+		return false
+	}
+	return (!q.Failing || r.failing()) && (!q.Stuck || r.stuck())
 }
 
 // listings yields the rows of a list in [from, to), or at least those whose runs have the status.

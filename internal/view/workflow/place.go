@@ -65,7 +65,8 @@ func (r *run) setNext(branch string, next uint32) {
 func (r *run) checkJoin(step *api.Step) *api.Error {
 	for _, o := range r.Open {
 		if pending(o) && strings.HasPrefix(step.Place.Branch, innerPrefix(o.Step.Place)) {
-			return api.Errorf(api.Code_CODE_WRONG_STATUS, "step %q of run %q must await the outcome of step %q", step.Name, r.id, o.Step.Name)
+			return api.Errorf(api.Code_CODE_WRONG_STATUS, "step %q of run %q must await the outcome of step %q",
+				step.Name, r.id, o.Step.Name)
 		}
 	}
 	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {

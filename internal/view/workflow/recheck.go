@@ -166,7 +166,8 @@ func (r *run) takeStrayOutcome(outcome *pb.Outcome) {
 
 func (r *run) pauseInDoubt(step, has string) {
 	if !r.endDecided() {
-		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q %s had its effects, and the record of that was lost when a partition "+
-			"was recovered: resume the run to do the step again, or terminate it", step, has)))
+		why := fmt.Sprintf("step %q %s had its effects, and the record of that was lost when a partition was recovered: "+
+			"resume the run to do the step again, or terminate it", step, has)
+		r.pause(failure(api.Failure_KIND_REFUSED, why))
 	}
 }

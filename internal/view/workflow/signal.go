@@ -26,7 +26,8 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 	accepted := r.signal(s)
 	if r.UnreadSignals > unread && (r.UnreadSignals > api.MaxUnreadSignals || r.UnreadSignalBytes > api.MaxUnreadSignalBytes) {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q would have %d unread signals of %d bytes, and the limits are %d and %d: "+
-			"send it again once the run has read some", r.id, r.UnreadSignals, r.UnreadSignalBytes, api.MaxUnreadSignals, api.MaxUnreadSignalBytes)
+			"send it again once the run has read some",
+			r.id, r.UnreadSignals, r.UnreadSignalBytes, api.MaxUnreadSignals, api.MaxUnreadSignalBytes)
 	}
 	return &api.SignalResult{Accepted: accepted}, nil
 }
