@@ -648,8 +648,8 @@ One node on a virtual machine of 8 cores, `flood` for 12 s beside `keelson bench
 | with the leader's part alone | 1,182 | 1.7 |
 | **as it is** | 958, 1,046, 1,065 | 0.53, 0.65, 0.67 |
 
-**Wrong guess:** that it would do to count a request once it is decoded. Both ways of that made garbage faster than it was collected, and the lobby closed all but one of the
-connections before their transactions were done.
+**Wrong guess:** that it would do to count a request once it is decoded. Both ways of that held a heap of about 1 GiB, and the rest was probably garbage. With the lobby,
+which closes connections, only one transaction was answered in 12 s.
 
 **Left.** One such transaction holds the loop for tens of milliseconds, so even one connection that sends them raises another client's p99 to 0.3 or 0.4 s.
 
