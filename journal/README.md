@@ -21,7 +21,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [The Raft loop](consensus.md) | etcd's Raft library, driven by one loop with no goroutine or clock of its own, so that a simulator can run it. |
 | [The log's files](log-files.md) | Our own log, in files that are written beforehand, with a manifest. That halves the time of a synced append. |
 | [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
-| [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. |
+| [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
 | [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
 | [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
 | [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |

@@ -70,8 +70,8 @@ disagree cannot show which is wrong, and `Lag` believes the earlier. When the th
 **Fix.** A stamp shows the views its ceiling too. A workflow's timer that is set while the ceiling lies beyond `Lag` keeps two more numbers,
 and fires when either proves that its length has passed: the steady clock has counted it, or log time has passed the ceiling by as much.
 Other timers cost nothing more. At first only sleeps and waits had this. Now it is `Time.Delay`, and a delayed job or start, every
-back-off and a key's TTL use it too: each ended early in a test before. The simulator does not time those. Retention still counts on log
-time alone.
+back-off and a key's TTL use it too: each ended early in a test before. The simulator does not time those. Retention came
+[later](#one-slow-clock-cut-retention-short).
 
 **Tests.** `TestATimerSetWhileTheTimeIsInDoubt`, `TestDelaysAndTTLsSetWhileTheTimeIsInDoubt`.
 
@@ -654,3 +654,17 @@ which closes connections, only one transaction was answered in 12 s.
 **Left.** One such transaction holds the loop for tens of milliseconds, so even one connection that sends them raises another client's p99 to 0.3 or 0.4 s.
 
 **Tests.** `TestCommandsOfManyFieldsCountByThoseAndHoldUpNoSmallOne`, `TestARouteCountsLongListsByTheirItems`, `TestRequestsWithLongListsWaitUndecodedForRoomThatOthersDoNotNeed`.
+
+## One slow clock cut retention short
+
+**Found by** `verify/`, on five machines with one clock an hour slow: records written just after a split were kept for 2.89 s of their 3. The guarantees
+admitted such a loss only after an outage. In the simulator, a record that was written after one of 6 s went after 7 ms of its 2 s. After a split that lost 163 ms, one went after 1.84 s.
+
+**Cause.** To the new half, a split is a short outage. Its replicas count from when they opened the state, so the time since the fork is known only from
+wall clocks. If the first majority has the slow one, log time trails by that long until the third is heard. `Lag` knew of it, but streams and changes
+ignored `Lag`, and no retention was guarded where it falls short.
+
+**Fix.** All retention counts on [a clock that does not jump](log-time.md#retention-has-a-third-clock).
+
+**Tests.** `TestRecordsKeepTheirAgeWhenLogTimeCatchesUp`, `TestRetentionCountsOnlyTimeThatHasPassed`, `TestLogTimeThatCatchesUpRemovesNoRunAndNoSignal`.
+Every seed of the simulator now checks the age of records that go, but none of 64 met this bug when it was planted again.

@@ -50,13 +50,33 @@ Bound 1 first counted from when the entry was applied. A new leader often applie
 after the election, so the election's own length was lost. We guessed that this explained the last row, which was
 180 ms then. It explained 17. The rest, we believe, is a restarted node that saw the last entry late and then led.
 
+## Retention has a third clock
+
+`Time` trails whenever time passes unseen and a slow clock keeps a majority from proving it: in an outage, or between a fork and the start of the new half.
+What is written then looks older by the jump that follows ([bugs.md](bugs.md)). We weighed four ways, and built only the last:
+
+| count retention | why not |
+|---|---|
+| from the ceiling | A fast clock holds removal up by its whole error, which has no bound. |
+| with a doubt in each row, like a timer | A stream is searched by age, and doubts do not rise with the offset. An ended run is removed without reading its row. |
+| on `Steady` | A lone node's clock that skips ahead, as in `keelsontest`, would age nothing. |
+| on an *aging* clock | |
+
+The views work it out from the stamps, once for each entry. It gains the larger of what `Steady` gained, and how far `Time` has passed the last entry's
+ceiling. Each is a lower bound on the time between two entries, so their sum is one between any two. The second needs no allowance for skew: `Time` is at
+most the group's middle clock and the ceiling at least that, whoever answered. If that place passes from one right clock to another, retention is off by
+their difference, as timers are. Records and changes carry the aging clock, and the agenda of chores runs on it, which covers runs, signals and idempotency keys.
+
+The price is lateness. A busy partition ages at the rate of `Steady`, a thousandth slow, which is 86 s in a day. An outage that the clocks cannot prove is never
+counted. But no wall clock can stop it while the group runs. A record and a stream's head are each 7 bytes longer.
+
 ## Limits
 
 - A group of one has one clock, which is a majority. If it jumps ahead, `Time` follows. `Steady` follows only if
   the jump falls between the last entry and a restart, and then leases end early.
 - A timer that is set while `Time` trails would fire early once `Time` catches up, so delays count from `Time` plus a
   logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
-  Timers, delays, back-offs and TTLs are guarded against that too. Retention can then end early by that clock's error.
+  Timers, delays, back-offs and TTLs are guarded against that too.
 - If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
 - A monotonic clock may be off by one part in a thousand, which is twice what Linux slews it by. Both of the log's clocks run that much slow, and the
   ceiling that much fast. So `Time` trails by up to half a millisecond more until the next round, and a lease lasts 0.1% longer. We first

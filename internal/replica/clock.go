@@ -106,11 +106,10 @@ func (c *clock) age(now int64) {
 
 func mostDrift(elapsed int64) int64 { return (elapsed + driftParts - 1) / driftParts }
 
-func (c *clock) stamp(host Host) stamp {
-	now := host.Mono().Microseconds()
+func (c *clock) stamp(wall, now int64) stamp {
 	c.age(now)
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
-	ceiling := max(now+c.offset.ceiling, host.Wall().UnixMicro())
+	ceiling := max(now+c.offset.ceiling, wall)
 	c.told = max(c.told, c.last.time, now+c.offset.time)
 	return stamp{time: c.told, steady: now + c.offset.steady, lag: c.lag(), ceiling: ceiling}
 }
@@ -131,11 +130,16 @@ func (r *Replica) Now() Stamp {
 	if !r.leader.leading {
 		return r.clock.last.inTerm(r.applied.term)
 	}
+	return r.stamp().inTerm(r.term)
+}
+
+// stamp reads each clock once. If the ceiling saw a jump before Time did, retention would never count it.
+func (r *Replica) stamp() stamp {
+	wall, now := r.host.Wall().UnixMicro(), r.host.Mono().Microseconds()
 	if len(r.peers) == 0 { // its own clock is the majority, so a jump need not wait for a round
-		wall := r.host.Wall().UnixMicro()
-		r.clock.offset.time = max(r.clock.offset.time, wall-r.host.Mono().Microseconds())
+		r.clock.offset.time = max(r.clock.offset.time, wall-now)
 	}
-	return r.clock.stamp(r.host).inTerm(r.term)
+	return r.clock.stamp(wall, now)
 }
 
 func (r *Replica) tickClock() {

@@ -41,7 +41,7 @@ func (r *Replica) proposeForMachine(k kind, body []byte) (index uint64, err erro
 
 func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	l := &r.leader
-	l.scratch = appendEntry(l.scratch[:0], l.format, k, r.clock.stamp(r.host), body)
+	l.scratch = appendEntry(l.scratch[:0], l.format, k, r.stamp(), body)
 	var err error
 	if k == kindMembers {
 		err = r.proposeMembers(l.scratch)

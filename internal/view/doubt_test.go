@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // Two clocks are an hour apart, and the earlier is believed. Whichever proves wrong, a delay takes its time.
@@ -37,6 +38,42 @@ func TestDelaysAndTTLsSetWhileTheTimeIsInDoubt(t *testing.T) {
 			expect(2, 0)
 			p.pass(1)
 			expect(0, 2)
+		})
+	}
+}
+
+// Log time may trail by a Lag that is known, or by as much as the ceiling allows. Its jump makes nothing older.
+func TestRetentionCountsOnlyTimeThatHasPassed(t *testing.T) {
+	const age, hour = 1000, 3_600_000
+	for name, test := range map[string]struct{ lag, jump, pass int64 }{
+		"the later clock was fast":                  {0, 0, age},
+		"the earlier clock was slow":                {0, hour, age},
+		"it was known to be slow":                   {hour, hour, age},
+		"it was slow, and an outage went uncounted": {0, hour + 1 + age, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := emptyPartition(t)
+			p.settings.StreamRetentionMs, p.settings.WatchWindowMs, p.settings.IdempotencyRetentionMs = age, age, age
+			p.apply(&viewpb.Entry{Config: p.config()})
+			p.at.Lag, p.at.Ceiling = test.lag, p.at.Now+hour
+			p.do(effect(&api.Append{Stream: "s", Records: [][]byte{{1}}}))
+			p.send(&api.Command{IdempotencyKey: "once", Effects: []*api.Effect{effect(&api.Put{Key: "k"})}})
+			expect := func(kept bool) {
+				t.Helper()
+				p.settle()
+				record, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
+				change, _ := p.ask(query(&api.Changes{Key: "k", After: new(uint64(0))}))
+				reuse := p.send(&api.Command{IdempotencyKey: "once", Effects: []*api.Effect{effect(&api.Delete{Key: "k"})}})
+				if (record.Error == nil) != kept || (change.Error == nil) != kept || (reuse.Error != nil) != kept {
+					t.Fatalf("all should be kept: %v. The record: %v. The change: %v. Another use of the idempotency key: %v", kept, record, change, reuse)
+				}
+			}
+			p.at.Now, p.at.Lag = p.at.Now+test.jump, 0
+			expect(true)
+			p.pass(test.pass)
+			expect(true)
+			p.pass(101) // changes go in batches
+			expect(false)
 		})
 	}
 }

@@ -27,7 +27,7 @@ func TestMachineAgainstModel(t *testing.T) {
 		r := &run{
 			partition: emptyPartition(t), t: t, requestsBy: make(map[string]uint64), doneBelow: make(map[string]uint64),
 			replies: make(map[string][]byte), leases: []string{"1:1@a"},
-			model: &model{t: t, keys: make(map[string]modelKey), streams: make(map[string]modelStream)},
+			model: &model{aging: map[int64]int64{}, t: t, keys: make(map[string]modelKey), streams: make(map[string]modelStream)},
 		}
 		r.settings.WatchWindowMs = watchWindowMs
 		r.apply(&viewpb.Entry{Config: r.config()})

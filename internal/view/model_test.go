@@ -24,6 +24,8 @@ type model struct {
 	// jobs are in the order in which they were pushed or redriven.
 	jobs             []modelJob
 	defaultRetention int64
+	// aging is what retention has counted up to each log time. Of an outage, that is all but the rounding.
+	aging map[int64]int64
 	// highest is the highest version, job number or token so far, and moment orders becoming ready.
 	highest, moment uint64
 }
@@ -77,6 +79,7 @@ func (m *model) fresh(n uint64) uint64 {
 
 // begin starts an entry.
 func (m *model) begin(at state.Time) {
+	m.aging[at.Now] = m.aging[m.Now] + max(at.Steady-m.Steady, at.Now-m.Now-1)
 	m.Time = at
 	for name, key := range m.keys {
 		if key.expiresAt != 0 && key.expiresAt <= m.Now {
@@ -99,7 +102,7 @@ func (m *model) set(name string, key modelKey) {
 func (m *model) retain() {
 	for name, s := range m.streams {
 		limits := cmp.Or(s.own, &api.Retain{MaxAgeMs: m.defaultRetention})
-		for len(s.records) > 0 && (limits.MaxAgeMs > 0 && m.Now-s.records[0].TimeMs > limits.MaxAgeMs ||
+		for len(s.records) > 0 && (limits.MaxAgeMs > 0 && m.aging[m.Now]-m.aging[s.records[0].TimeMs] > limits.MaxAgeMs ||
 			limits.MaxBytes > 0 && s.bytes() > limits.MaxBytes) {
 			s.records = s.records[1:]
 		}

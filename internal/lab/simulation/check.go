@@ -17,6 +17,7 @@ const (
 	oldDisks     = "promise 6, old disks"
 	requestsOnce = "requests apply once"
 	timers       = "no early timers"
+	retention    = "nothing is removed early"
 	oneInstant   = "backups are of one instant"
 	bounds       = "limits hold"
 	agreement    = "replicas agree"

@@ -88,7 +88,7 @@ func TestSeeds(t *testing.T) {
 		return err == nil || !*failFast
 	})
 	if *seeds >= 12 && !t.Failed() {
-		for _, name := range []string{"faults", "digests", "key operations", "records", "job leases", "runs", "fenced steps", "turns", "attempts at the site",
+		for _, name := range []string{"faults", "digests", "key operations", "records", "ages", "job leases", "runs", "fenced steps", "turns", "attempts at the site",
 			"visits asked for", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "limits reached"} {
 			if total[name] == 0 {
 				t.Errorf("there were no %s to check", name)

@@ -24,7 +24,7 @@ func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 	key, log := logKey(tx), state.Borrow[viewpb.ChangeLog](tx)
 	tx.Load(key, log)
 	// A trim that is scheduled later than this was scheduled under a longer window.
-	if due := tx.After(tx.Settings().WatchWindowMs + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
+	if due := tx.Aged(tx.Settings().WatchWindowMs + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
 		tx.Reschedule(state.Chores, key, log.ScheduledMs, due)
 		log.ScheduledMs = due
 		tx.Save(key, log)
@@ -43,12 +43,12 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 	for change, value := range tx.Scan(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1)) {
 		var write viewpb.KeyWrite
 		state.Decode(value, &write)
-		if leaves := write.TimeMs + tx.Settings().WatchWindowMs + 1; leaves > tx.Now {
+		if leaves := write.AgingMs + tx.Settings().WatchWindowMs + 1; leaves > tx.Aging() {
 			log.ScheduledMs = leaves + trimEveryMs
 			break
 		}
 		if len(old) == state.StepRows {
-			log.ScheduledMs = tx.Now
+			log.ScheduledMs = tx.Aging()
 			break
 		}
 		old = append(old, tx.Copy(change))

@@ -49,7 +49,7 @@ func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
 func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.Doubt) (version uint64) {
 	write := state.Borrow[viewpb.KeyWrite](tx)
 	write.Version = tx.Next()
-	write.TimeMs = tx.Now
+	write.AgingMs = tx.Aging()
 	write.ExpiresAtMs = expiresAt
 	write.Value = value
 	write.Doubt = doubt
@@ -65,7 +65,7 @@ func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.D
 }
 
 func (e *entry) remove(tx *state.Tx) {
-	write := viewpb.KeyWrite{Version: tx.Next(), TimeMs: tx.Now, Deleted: true}
+	write := viewpb.KeyWrite{Version: tx.Next(), AgingMs: tx.Aging(), Deleted: true}
 	tx.Delete(e.key)
 	tx.Reschedule(state.Deadlines, e.key, e.row.ExpiresAtMs, 0)
 	logChange(tx, e, write.Version, tx.Encode(&write))

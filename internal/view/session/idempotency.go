@@ -28,7 +28,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	reply := run()
 	if reply != nil {
 		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply})
-		tx.Reschedule(state.Chores, key, 0, tx.After(tx.Settings().IdempotencyRetentionMs))
+		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
 }

@@ -76,8 +76,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	session.Highest = max(session.Highest, id.Number)
 	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
 	if session.ScheduledMs == 0 {
-		session.ScheduledMs = session.KeepUntilMs
-		tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
+		scheduleExpiry(tx, key, session)
 	}
 	c.changed = true
 	return reply
@@ -159,10 +158,15 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 		}
 		rows = maxDeletes
 	}
-	session.ScheduledMs = max(session.KeepUntilMs, tx.Now+1)
-	tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
+	scheduleExpiry(tx, key, &session)
 	tx.Save(key, &session)
 	return rows
+}
+
+// scheduleExpiry only says when to look. A session ends by log time, since that is what refuses its retries.
+func scheduleExpiry(tx *state.Tx, key state.Key, session *viewpb.Session) {
+	session.ScheduledMs = tx.Aging() + max(session.KeepUntilMs-tx.Now, 1)
+	tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
 }
 
 const maxNumber = 1<<64 - 1

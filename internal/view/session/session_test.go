@@ -22,7 +22,7 @@ func request(number, doneBelow uint64, firstSentMs int64) *api.Command {
 
 // pass lets time go by, and does as many chores as the budget allows.
 func pass(tx *state.Tx, ms int64, budget int) {
-	tx.Begin(state.Time{Now: tx.Now + ms}, 1)
+	tx.Begin(state.Time{Now: tx.Now + ms, Steady: tx.Steady + ms}, 1)
 	tx.RunDue(state.Chores, budget, session.Expire)
 	tx.Enter(api.DefaultNamespace)
 }

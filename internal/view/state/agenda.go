@@ -12,7 +12,7 @@ import (
 //
 // There are three. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
 // holds workers' leases, which must not wait behind a wave of those. Chores holds clean-up, which may
-// be late, and must never stand in front of a timer.
+// be late, and must never stand in front of a timer. Its times are on the aging clock, and the others' in log time.
 
 // Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
 // Handling another row may have moved or removed it since, so the handler compares at with the
@@ -53,14 +53,24 @@ func (tx *Tx) agendaStart(agenda Table) *int64 {
 	return &tx.head.ChoresFromMs
 }
 
-// NextDue is a time before which nothing on the agenda is due.
-func (tx *Tx) NextDue(agenda Table) int64 { return *tx.agendaStart(agenda) }
+// agendaNow reads an agenda's clock.
+func (tx *Tx) agendaNow(agenda Table) int64 {
+	if agenda == Chores {
+		return tx.Aging()
+	}
+	return tx.Now
+}
+
+// NextDue is a log time before which nothing on the agenda is due.
+func (tx *Tx) NextDue(agenda Table) int64 {
+	return *tx.agendaStart(agenda) + (tx.Now - tx.agendaNow(agenda))
+}
 
 // RunDue handles due rows, oldest first, until they have touched budget rows.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	start := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
-	for budget > 0 && *start <= tx.Now {
+	for budget > 0 && *start <= tx.agendaNow(agenda) {
 		due, next := tx.collectDue(agenda, budget)
 		*start = next
 		for _, key := range due {
@@ -100,12 +110,13 @@ func lookAheadMs(gapMs int64) int64 {
 
 // collectDue copies up to limit of the agenda's keys that are due. No other is due before next.
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
-	horizon := tx.Now + lookAheadMs(tx.gapMs)
+	now := tx.agendaNow(agenda)
+	horizon := now + lookAheadMs(tx.gapMs)
 	if agenda == LeaseEnds { // It has few rows, and so need not cost an idle partition any looks.
 		horizon = math.MaxInt64
 	}
 	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.agendaStart(agenda)), tx.agendaKey(agenda, horizon)) {
-		if at := dueTime(key); at > tx.Now || len(due) == limit {
+		if at := dueTime(key); at > now || len(due) == limit {
 			return due, at
 		}
 		due = append(due, bytes.Clone(key))

@@ -47,3 +47,17 @@ func (t Time) LeaseEnd(ms int64) int64 { return t.Steady + ms + 1 }
 // FromSteady is the log time at which a steady time will come, unless log time jumps. So whoever
 // puts a lease on the agenda must look at the steady clock again when it is called.
 func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady }
+
+// Aging is the clock on which retention counts. Log time will not do: when it jumps to catch up, all that
+// was written while it trailed would grow older by the jump. This one gains only what has surely passed.
+func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
+
+// Aged is the first time on the aging clock at which what is written now is surely of some age.
+func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
+
+// age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
+// steady clock has counted, or how far log time has passed the last entry's ceiling.
+func (tx *Tx) age(at Time) {
+	tx.head.AgingMs += max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
+	tx.head.CeilingMs = max(at.Ceiling+1, at.After(0))
+}

@@ -65,6 +65,7 @@ func Open(s *store.Store) *Tx {
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.applying = true
+	tx.age(at)
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format
 	if tx.head.Term != term {

@@ -37,7 +37,7 @@ func (s *stream) maxAge(tx *state.Tx) int64 {
 // retention is the bound that a record must reach to be kept.
 func (s *stream) retention(tx *state.Tx) (bound mark) {
 	if age := s.maxAge(tx); age > 0 {
-		bound.timeMs = tx.Now - age
+		bound.agingMs = tx.Aging() - age
 	}
 	if s.MaxBytes > 0 && s.TotalBytes > s.MaxBytes {
 		bound.bytesBefore = s.TotalBytes - s.MaxBytes
@@ -45,7 +45,7 @@ func (s *stream) retention(tx *state.Tx) (bound mark) {
 	if !s.OwnRetention {
 		var defaults viewpb.StreamDefaults
 		tx.Load(defaultsKey, &defaults)
-		bound.timeMs = max(bound.timeMs, defaults.DroppedBeforeMs)
+		bound.agingMs = max(bound.agingMs, defaults.DroppedBeforeMs)
 	}
 	return bound
 }
@@ -53,8 +53,8 @@ func (s *stream) retention(tx *state.Tx) (bound mark) {
 // advanceFirst moves First up to what retention keeps.
 func (s *stream) advanceFirst(tx *state.Tx) {
 	first := s.search(tx, s.retention(tx))
-	at := s.markAt(tx, first)
-	s.First, s.FirstTimeMs, s.FirstBytesBefore = first, at.timeMs, at.bytesBefore
+	s.markFirst(s.markAt(tx, first))
+	s.First = first
 }
 
 // planTrim makes sure that Trim comes no later than it is needed.
@@ -62,13 +62,13 @@ func (s *stream) planTrim(tx *state.Tx) {
 	var due int64
 	switch age := s.maxAge(tx); {
 	case s.Stored < s.First:
-		due = tx.Now
+		due = tx.Aging()
 	case s.First == s.End:
 		return
 	case s.MaxBytes > 0 && s.TotalBytes-s.FirstBytesBefore > s.MaxBytes:
-		due = tx.After(minTrimEveryMs)
+		due = tx.Aged(minTrimEveryMs)
 	case age > 0:
-		due = s.trimTimeAfter(max(s.FirstTimeMs+age, tx.Now), age)
+		due = s.trimTimeAfter(max(s.FirstAgingMs+age, tx.Aging()), age)
 	default:
 		return
 	}
@@ -111,11 +111,11 @@ func DefaultChanged(tx *state.Tx, earlierMs int64) {
 	var defaults viewpb.StreamDefaults
 	tx.Load(defaultsKey, &defaults)
 	if earlierMs > 0 {
-		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.Now-earlierMs)
+		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.Aging()-earlierMs)
 	}
-	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Now)
+	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Aging())
 	defaults.SweepFrom = state.Key{byte(Heads)}
-	defaults.ScheduledMs = tx.Now
+	defaults.ScheduledMs = tx.Aging()
 	tx.Save(defaultsKey, &defaults)
 }
 
@@ -131,7 +131,7 @@ func Sweep(tx *state.Tx, at int64) int {
 	defaults.SweepFrom, defaults.ScheduledMs = nil, 0
 	for key := range tx.Scan(from, tx.BareKey(Heads).End()) {
 		if len(heads) == state.StepRows {
-			defaults.SweepFrom, defaults.ScheduledMs = bytes.Clone(key), tx.Now
+			defaults.SweepFrom, defaults.ScheduledMs = bytes.Clone(key), tx.Aging()
 			break
 		}
 		heads = append(heads, bytes.Clone(key))

@@ -22,7 +22,7 @@ const (
 // stream is a stream's head row. One that was never written is simply empty, and one that was keeps
 // its head for ever, so that its offsets go on.
 //
-// Each record has its time and the size of all the records before it. Both only rise with the
+// Each record has its two times and the size of all the records before it. These only rise with the
 // offset, so a binary search finds a time, or where retention by age or by size begins.
 type stream struct {
 	viewpb.StreamHead
@@ -71,12 +71,13 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 		return nil, err
 	}
 	if s.First == s.End {
-		s.FirstTimeMs, s.FirstBytesBefore = tx.Now, s.TotalBytes
+		s.markFirst(s.markAt(tx, s.End))
 	}
 	first := s.End
 	record := state.Borrow[viewpb.StreamRecord](tx)
+	record.TimeMs, record.AgingMs = tx.Now, tx.Aging()
 	for _, data := range a.Records {
-		record.TimeMs, record.BytesBefore, record.Data = tx.Now, s.TotalBytes, data
+		record.BytesBefore, record.Data = s.TotalBytes, data
 		tx.Create(s.recordKey(tx, s.End), record)
 		s.End++
 		s.TotalBytes += uint64(len(data))
@@ -135,7 +136,7 @@ func (s *stream) recordsFrom(tx *state.Tx, from uint64) iter.Seq[[]byte] {
 func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 	bound := s.retention(tx)
 	if _, byOffset := q.From.(*api.Read_Offset); !byOffset {
-		bound.timeMs = max(bound.timeMs, q.GetTimeMs())
+		bound.timeMs = q.GetTimeMs()
 		return s.search(tx, bound), nil
 	}
 	offset := q.GetOffset()
@@ -159,9 +160,10 @@ func Describe(tx *state.Tx, q *api.DescribeStream) *api.StreamInfo {
 	}
 }
 
-// mark is a point in a stream by both of its measures.
+// mark is a point in a stream by each of its measures.
 type mark struct {
 	timeMs      int64
+	agingMs     int64
 	bytesBefore uint64
 }
 
@@ -169,13 +171,17 @@ type mark struct {
 func (s *stream) markAt(tx *state.Tx, offset uint64) mark {
 	switch offset {
 	case s.End:
-		return mark{tx.Now, s.TotalBytes}
+		return mark{tx.Now, tx.Aging(), s.TotalBytes}
 	case s.First:
-		return mark{s.FirstTimeMs, s.FirstBytesBefore}
+		return mark{s.FirstTimeMs, s.FirstAgingMs, s.FirstBytesBefore}
 	}
 	var record viewpb.StreamRecord
 	tx.Load(s.recordKey(tx, offset), &record)
-	return mark{record.TimeMs, record.BytesBefore}
+	return mark{record.TimeMs, record.AgingMs, record.BytesBefore}
+}
+
+func (s *stream) markFirst(at mark) {
+	s.FirstTimeMs, s.FirstAgingMs, s.FirstBytesBefore = at.timeMs, at.agingMs, at.bytesBefore
 }
 
 // reaches tells whether an offset from First on is at or beyond a bound, as the end always is.
@@ -184,7 +190,7 @@ func (s *stream) reaches(tx *state.Tx, offset uint64, bound mark) bool {
 		return true
 	}
 	at := s.markAt(tx, offset)
-	return at.timeMs >= bound.timeMs && at.bytesBefore >= bound.bytesBefore
+	return at.timeMs >= bound.timeMs && at.agingMs >= bound.agingMs && at.bytesBefore >= bound.bytesBefore
 }
 
 // search finds the least offset from First on that reaches a bound. That is usually near First, so

@@ -349,7 +349,7 @@ type Head struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last number that was given out.
 	Counter uint64 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
-	// Nothing on each agenda is due before this.
+	// Nothing on each agenda is due before this, by its own clock.
 	DeadlinesFromMs int64  `protobuf:"varint,2,opt,name=deadlines_from_ms,json=deadlinesFromMs,proto3" json:"deadlines_from_ms,omitempty"`
 	ChoresFromMs    int64  `protobuf:"varint,3,opt,name=chores_from_ms,json=choresFromMs,proto3" json:"chores_from_ms,omitempty"`
 	LeaseEndsFromMs int64  `protobuf:"varint,11,opt,name=lease_ends_from_ms,json=leaseEndsFromMs,proto3" json:"lease_ends_from_ms,omitempty"`
@@ -359,6 +359,9 @@ type Head struct {
 	// The last entry's stamp, by which queries judge what has expired, also just after a restart.
 	NowMs    int64 `protobuf:"varint,6,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	SteadyMs int64 `protobuf:"varint,7,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// The aging clock, and a time that was surely after the last entry.
+	AgingMs   int64 `protobuf:"varint,12,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	CeilingMs int64 `protobuf:"varint,13,opt,name=ceiling_ms,json=ceilingMs,proto3" json:"ceiling_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
@@ -454,6 +457,20 @@ func (x *Head) GetNowMs() int64 {
 func (x *Head) GetSteadyMs() int64 {
 	if x != nil {
 		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Head) GetAgingMs() int64 {
+	if x != nil {
+		return x.AgingMs
+	}
+	return 0
+}
+
+func (x *Head) GetCeilingMs() int64 {
+	if x != nil {
+		return x.CeilingMs
 	}
 	return 0
 }
@@ -886,7 +903,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\x96\x03\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xd0\x03\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -895,7 +912,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
 	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +
-	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x1d\n" +
+	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x19\n" +
+	"\baging_ms\x18\f \x01(\x03R\aagingMs\x12\x1d\n" +
+	"\n" +
+	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
 	"\alimited\x18\n" +

@@ -366,6 +366,16 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.CeilingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CeilingMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.AgingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgingMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LeaseEndsFromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseEndsFromMs))
 		i--
@@ -874,6 +884,12 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.LeaseEndsFromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseEndsFromMs))
+	}
+	if m.AgingMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgingMs))
+	}
+	if m.CeilingMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CeilingMs))
 	}
 	if len(m.LeaptFrom) > 0 {
 		l = 0
@@ -2021,6 +2037,44 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaseEndsFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
+			}
+			m.AgingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CeilingMs", wireType)
+			}
+			m.CeilingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CeilingMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3925,6 +3979,44 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaseEndsFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
+			}
+			m.AgingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CeilingMs", wireType)
+			}
+			m.CeilingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CeilingMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,12 +23,13 @@ const (
 
 // KeyWrite is one write to a key. The same bytes are the key's row and its row in the change log.
 type KeyWrite struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	TimeMs      int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	ExpiresAtMs int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Deleted     bool                   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Value       []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// When it was made, on the aging clock.
+	AgingMs     int64  `protobuf:"varint,2,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	ExpiresAtMs int64  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Deleted     bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Value       []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// About expires_at_ms.
 	Doubt         *Doubt `protobuf:"bytes,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -72,9 +73,9 @@ func (x *KeyWrite) GetVersion() uint64 {
 	return 0
 }
 
-func (x *KeyWrite) GetTimeMs() int64 {
+func (x *KeyWrite) GetAgingMs() int64 {
 	if x != nil {
-		return x.TimeMs
+		return x.AgingMs
 	}
 	return 0
 }
@@ -166,10 +167,10 @@ var File_internal_view_viewpb_keys_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\xbc\x01\n" +
+	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\xbe\x01\n" +
 	"\bKeyWrite\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\"\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"\baging_ms\x18\x02 \x01(\x03R\aagingMs\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12)\n" +

@@ -80,8 +80,8 @@ func (m *KeyWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.TimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+	if m.AgingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgingMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -145,8 +145,8 @@ func (m *KeyWrite) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.TimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	if m.AgingMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgingMs))
 	}
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
@@ -232,9 +232,9 @@ func (m *KeyWrite) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
 			}
-			m.TimeMs = 0
+			m.AgingMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -244,7 +244,7 @@ func (m *KeyWrite) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TimeMs |= int64(b&0x7F) << shift
+				m.AgingMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -519,9 +519,9 @@ func (m *KeyWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
 			}
-			m.TimeMs = 0
+			m.AgingMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -531,7 +531,7 @@ func (m *KeyWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TimeMs |= int64(b&0x7F) << shift
+				m.AgingMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -29,8 +29,9 @@ type StreamHead struct {
 	End    uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The size of all the records ever appended.
 	TotalBytes uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	// The time_ms and bytes_before of the record at first, if there is one.
+	// The time_ms, aging_ms and bytes_before of the record at first, if there is one.
 	FirstTimeMs      int64  `protobuf:"varint,5,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
+	FirstAgingMs     int64  `protobuf:"varint,11,opt,name=first_aging_ms,json=firstAgingMs,proto3" json:"first_aging_ms,omitempty"`
 	FirstBytesBefore uint64 `protobuf:"varint,6,opt,name=first_bytes_before,json=firstBytesBefore,proto3" json:"first_bytes_before,omitempty"`
 	// The limits are the stream's own, in place of the cluster's default.
 	OwnRetention  bool   `protobuf:"varint,7,opt,name=own_retention,json=ownRetention,proto3" json:"own_retention,omitempty"`
@@ -106,6 +107,13 @@ func (x *StreamHead) GetFirstTimeMs() int64 {
 	return 0
 }
 
+func (x *StreamHead) GetFirstAgingMs() int64 {
+	if x != nil {
+		return x.FirstAgingMs
+	}
+	return 0
+}
+
 func (x *StreamHead) GetFirstBytesBefore() uint64 {
 	if x != nil {
 		return x.FirstBytesBefore
@@ -142,8 +150,10 @@ func (x *StreamHead) GetScheduledMs() int64 {
 }
 
 type StreamRecord struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it was appended, in log time and on the aging clock.
+	TimeMs  int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	AgingMs int64 `protobuf:"varint,4,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	// The size of all the stream's earlier records.
 	BytesBefore   uint64 `protobuf:"varint,2,opt,name=bytes_before,json=bytesBefore,proto3" json:"bytes_before,omitempty"`
 	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
@@ -188,6 +198,13 @@ func (x *StreamRecord) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *StreamRecord) GetAgingMs() int64 {
+	if x != nil {
+		return x.AgingMs
+	}
+	return 0
+}
+
 func (x *StreamRecord) GetBytesBefore() uint64 {
 	if x != nil {
 		return x.BytesBefore
@@ -205,7 +222,7 @@ func (x *StreamRecord) GetData() []byte {
 // StreamDefaults is what changes of the cluster's default retention have left behind.
 type StreamDefaults struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Earlier defaults had already dropped the records older than this, and they must not come back.
+	// Earlier defaults had already dropped the records older than this on the aging clock, and they must not come back.
 	DroppedBeforeMs int64 `protobuf:"varint,1,opt,name=dropped_before_ms,json=droppedBeforeMs,proto3" json:"dropped_before_ms,omitempty"`
 	// While the streams are being brought under the present default: the key to go on from.
 	SweepFrom     []byte `protobuf:"bytes,2,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
@@ -435,7 +452,7 @@ var File_internal_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xc2\x02\n" +
+	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xe8\x02\n" +
 	"\n" +
 	"StreamHead\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x04R\x06stored\x12\x14\n" +
@@ -443,16 +460,18 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\"\n" +
-	"\rfirst_time_ms\x18\x05 \x01(\x03R\vfirstTimeMs\x12,\n" +
+	"\rfirst_time_ms\x18\x05 \x01(\x03R\vfirstTimeMs\x12$\n" +
+	"\x0efirst_aging_ms\x18\v \x01(\x03R\ffirstAgingMs\x12,\n" +
 	"\x12first_bytes_before\x18\x06 \x01(\x04R\x10firstBytesBefore\x12#\n" +
 	"\rown_retention\x18\a \x01(\bR\fownRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\b \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\t \x01(\x04R\bmaxBytes\x12!\n" +
 	"\fscheduled_ms\x18\n" +
-	" \x01(\x03R\vscheduledMs\"^\n" +
+	" \x01(\x03R\vscheduledMs\"y\n" +
 	"\fStreamRecord\x12\x17\n" +
-	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
+	"\baging_ms\x18\x04 \x01(\x03R\aagingMs\x12!\n" +
 	"\fbytes_before\x18\x02 \x01(\x04R\vbytesBefore\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"~\n" +
 	"\x0eStreamDefaults\x12*\n" +

@@ -111,7 +111,7 @@ func (r *run) conclude() {
 	}
 	r.Wanted = false
 	r.EndedAtMs = r.tx.Now
-	r.ExpiresAtMs = r.tx.After(r.tx.Settings().RunRetentionMs)
+	r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	r.tx.Tally.Ended[r.Ending.Status]++
 	r.forgetSignals()
 	for _, follower := range r.Followers {

@@ -21,6 +21,20 @@ func TestStartIsIdempotentUntilRetentionIsOver(t *testing.T) {
 	want(t, "same incarnation", bytes.Equal(c.worker(home, longLease).take().Incarnation, h.Incarnation), false)
 }
 
+func TestLogTimeThatCatchesUpRemovesNoRunAndNoSignal(t *testing.T) {
+	c, _, h := story(t)
+	c.at.Ceiling = c.at.Now + 2*retention
+	h.finish("")
+	early := &api.Signal{RunId: in(home, "later"), Name: "go", Key: "once", BeforeStart: true}
+	c.do(early)
+	c.at.Now = c.at.Ceiling
+	for _, pass := range []int64{retention, 1} {
+		c.pass(pass)
+		want(t, "created", c.do(&api.Start{RunId: h.id(), Workflow: flow}).GetStart().Created, pass == 1)
+		want(t, "accepted", c.do(early).GetSignal().Accepted, pass == 1)
+	}
+}
+
 func TestTheIncarnationDoesNotDependOnTheLog(t *testing.T) {
 	incarnations := func(busy bool) string {
 		c := newCluster(t)

@@ -48,7 +48,7 @@ func (r *run) signal(s *api.Signal) (accepted bool) {
 		r.UnreadSignalBytes += uint64(len(s.Payload))
 	}
 	if !r.started() {
-		r.ExpiresAtMs = r.tx.After(r.tx.Settings().RunRetentionMs)
+		r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	}
 	r.save()
 	return true

@@ -73,6 +73,9 @@ var bugs = []bug{
 	{"timer-fires-early", []edit{
 		{"internal/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
 	}},
+	{"retention-counts-on-log-time", []edit{
+		{"internal/view/state/time.go", "return tx.head.AgingMs", "return tx.Now"},
+	}},
 	{"pause-frees-the-run", []edit{
 		{"internal/view/workflow/control.go", "r.Revoked = true", "r.release(true)"},
 	}},
@@ -150,5 +153,6 @@ var pointedTests = map[string]pointedTest{
 	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
 	"rousing-cuts-the-lease-short": {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
 	"stale-read-in-the-wrong-half": {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
+	"retention-counts-on-log-time": {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
 	"backup-copies-a-later-state":  {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }

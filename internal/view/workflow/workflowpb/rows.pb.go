@@ -78,7 +78,7 @@ type Run struct {
 	// How it ends, as soon as no step is out in another partition.
 	Ending    *Ending `protobuf:"bytes,30,opt,name=ending,proto3" json:"ending,omitempty"`
 	EndedAtMs int64   `protobuf:"varint,31,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
-	// When a run that has ended, or has not started, is removed.
+	// When a run that has ended, or has not started, is removed, on the aging clock.
 	ExpiresAtMs int64 `protobuf:"varint,32,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// The fork that has taken over its effects.
 	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
