@@ -26,7 +26,8 @@ histories, whatever was canceled, forked or restored.
 ## Wrong guesses
 
 - That `keelson cluster wait` shows that a damaged disk has been mended. Damage in a table that nobody has read is still there. In one run the next
-  fault spoiled a second replica of the same partition, which then waited for good, as it should. The fault now ends with an empty disk.
+  fault spoiled a second replica of the same partition, which then waited for good, as it should. The fault now ends with an empty disk. At first that came
+  with no wait before it, so a replica that never mended itself would have passed. A review put the wait back.
 - That a cluster can be asked to come to rest while its nodes are drained one after another. Beside Tidewell's load, three drains followed each other
   through the whole 90 s of such a wait. The limit has stayed, and no move or split now begins during one.
 - That a proxy is transparent while its node starts. It accepts connections first, so founding has to be repeated.

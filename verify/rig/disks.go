@@ -45,8 +45,8 @@ func rewind(h *hand, op *record.Op) error {
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
 }
 
-// corrupt lets a node serve with a damaged file. Then it gets an empty disk, since damage that it has
-// yet to notice would make the next fault's disk the second one lost.
+// corrupt lets a node serve with a damaged file, and catch up by itself. Then it gets an empty disk, since
+// damage that it has yet to notice would make the next fault's disk the second one lost.
 func corrupt(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
 	if !h.Settle() {
@@ -57,6 +57,7 @@ func corrupt(h *hand, op *record.Op) error {
 		return err
 	}, &n.process)
 	h.linger(2*time.Second, 5*time.Second)
+	h.Settle()
 	defer h.Settle()
 	return errors.Join(err, h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process))
 }
