@@ -233,3 +233,6 @@ folders. A fifth aim missed, and struck some seconds after its split. The audit 
 **The wrong half.** A busy session soon has an index from the new half, which no replica from before the fork has reached. So a quiet one now writes, hears of the split,
 and asks a follower that was cut off just before the commit point. With only that campaign, the planted bug was caught both times that the split went ahead, of four.
 The 57 runs made 18 such reads, and all were refused.
+
+**A clock that nobody read.** Seed 830204 ended with "the fault missed its target". While a node is corrupted, it is the victim of every fault of all nodes.
+This one had been drained, so each outage with a wrong clock gave that to a node without replicas. Such a clock now goes to a node that has one.

@@ -90,6 +90,13 @@ func (s *strike) healQuietly(heal cluster.Heal) error {
 
 // outageWithWrongClock brings the nodes back one by one, so that a bare majority has to guess the time.
 func (s *strike) outageWithWrongClock() error {
+	// Only a replica reads the clock, and aiming again would not help if the victim is the corrupted node.
+	layout := s.layout()
+	hosts := slices.DeleteFunc(s.inside(), func(n *cluster.Node) bool { return len(layout.PartitionsOn(n.ID())) == 0 })
+	if len(hosts) > 0 && !slices.Contains(hosts, s.node) {
+		s.node = pick(s.Rand, hosts)
+		s.detail = "it has no replica, so " + s.node.Name
+	}
 	heal, err := s.node.Impose(s.ctx, fault.Conditions{Skew: pick(s.Rand, []time.Duration{time.Hour, -time.Hour})})
 	if err = errors.Join(err, parallel.Each(s.inside(), (*cluster.Node).Kill)); err != nil {
 		return err
