@@ -41,6 +41,3 @@ func Sleep(d time.Duration) {
 		return err != nil
 	})
 }
-
-// Yield lets other threads that wait for this core run first.
-func Yield() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) } // It cannot fail.

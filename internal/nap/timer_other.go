@@ -6,6 +6,3 @@ import "time"
 
 // Sleep is time.Sleep on systems other than Linux.
 func Sleep(d time.Duration) { time.Sleep(d) }
-
-// Yield does nothing on systems other than Linux.
-func Yield() {}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/nap"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
@@ -21,14 +20,6 @@ const inboxEvents = 128
 
 // alarmSlack is how far off the alarm may be. Moving it can wake a thread.
 const alarmSlack = 100 * time.Microsecond
-
-// A follower applies for milliseconds on end. Nobody waits for that, but the kernel may have put a thread
-// that is in a hurry on the same core. So it gives way after each yieldAfter of work. It does so only
-// maxYields times in a row, or one that is behind could not catch up on a crowded machine.
-const (
-	yieldAfter = 400 * time.Microsecond
-	maxYields  = 8
-)
 
 // loop is one life of a replica, from Open to Close, and its partition.Host. The partition is reached
 // by putting a function in the inbox, and is used only in turns, which never overlap.
@@ -105,22 +96,14 @@ func (l *loop) keepTurning() error {
 		if l.ctx.Err() != nil {
 			l.failure = cmp.Or(l.failure, errors.New("the node is stopping"))
 		}
-		l.turnUntilDone()
+		for l.turn() {
+		}
 		if l.failure != nil {
 			return l.failure // and keeps the lock, for the partition is about to be closed
 		}
 		l.turning.Unlock()
 		if len(l.inbox) > 0 {
 			l.nudge()
-		}
-	}
-}
-
-func (l *loop) turnUntilDone() {
-	for yields, since := 0, l.Mono(); l.turn(); {
-		if !l.leading && yields < maxYields && l.Mono()-since >= yieldAfter {
-			nap.Yield()
-			yields, since = yields+1, l.Mono()
 		}
 	}
 }
