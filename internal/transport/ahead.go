@@ -26,13 +26,16 @@ func (c *Conn) SendAhead(ctx context.Context, msgs ...Message) error {
 	first := len(c.ahead) == 0
 	err := c.enqueueIn(&c.ahead, msgs)
 	if first && len(c.ahead) > 0 {
-		go c.writeAhead()
+		go c.writeAhead(c.gathering)
 	}
 	return err
 }
 
-func (c *Conn) writeAhead() {
-	runtime.Gosched()
+// writeAhead lets the others of a burst join in. On a quiet Conn that would only wake a thread.
+func (c *Conn) writeAhead(busy bool) {
+	if busy {
+		runtime.Gosched()
+	}
 	c.write(c.claimAhead(), 0)
 }
 
