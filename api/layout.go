@@ -46,6 +46,9 @@ func (l *Layout) NodeAt(addr string) *Node {
 // Removed tells a node that has left the cluster from one that joined after this layout.
 func (l *Layout) Removed(node uint32) bool { return node <= l.GetLastNode() && l.Addr(node) == "" }
 
+// Removals counts the nodes that have been removed.
+func (l *Layout) Removals() int { return int(l.GetLastNode()) - len(l.GetNodes()) }
+
 // Partition is the one with this id, or nil.
 func (l *Layout) Partition(id uint32) *Partition {
 	for _, p := range l.GetPartitions() {

@@ -668,3 +668,13 @@ ignored `Lag`, and no retention was guarded where it falls short.
 
 **Tests.** `TestRecordsKeepTheirAgeWhenLogTimeCatchesUp`, `TestRetentionCountsOnlyTimeThatHasPassed`, `TestLogTimeThatCatchesUpRemovesNoRunAndNoSignal`.
 Every seed of the simulator now checks the age of records that go, but none of 64 met this bug when it was planted again.
+
+## A removed node passed on a revoked token's calls
+
+**Found by** `make verify`, once, with seed 2852: a stale read succeeded 8 ms after every node had confirmed that its token was revoked. It went through a node that was being removed.
+
+**Cause.** A revocation asks the nodes in the layout. A removed node is not there, and nobody tells it so until it next dials. It was granted no new links, but kept those that it had.
+
+**Fix.** Each node closes its gateways' links when it learns of a removal. And a dialer's version is judged after its link has waited for a leader, not before.
+
+**Test.** `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers`. The second change has no test of its own.

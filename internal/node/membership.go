@@ -117,9 +117,7 @@ func (s peerServices) Relink(context.Context, *api.Empty) (*api.Empty, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, hosted := range m.Replicas.All() {
-		hosted.CloseLinks()
-	}
+	m.Replicas.CloseLinks()
 	return &api.Empty{}, nil
 }
 

@@ -368,6 +368,27 @@ func TestANodeThatMissesARevocationIsNoWayIntoTheOthers(t *testing.T) {
 	}
 }
 
+// No revocation asks a node that has left the layout.
+func TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers(t *testing.T) {
+	var m moat
+	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
+	far := c.AddNode()
+	keys := apiconnect.NewKeysClient(c.token("stolen", api.Right_RIGHT_WRITE).At(c.Addrs[far]))
+	_, err := keys.Put(c.ctx, &api.Put{Key: "before"})
+	c.must(err)
+	m.deafen()
+	id := c.Node(far).Layout().LastNode
+	_, err = apiconnect.NewClusterClient(c.Client.At(c.Addrs[0])).SetDuty(c.ctx, &api.SetDuty{Node: id, Duty: api.Duty_DUTY_REMOVE})
+	c.must(err)
+	c.Await("the removal", func() bool { return c.Node(0).Layout().Removed(id) })
+	c.want("who did not confirm", len(c.revoke("stolen")), 0)
+	briefly, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if _, err := keys.Put(briefly, &api.Put{Key: "after"}); err == nil {
+		t.Fatal("the revoked token could write")
+	}
+}
+
 // The node would soon hear of it, but must not pass the token's calls on meanwhile.
 func TestAGatewayThatHasMissedARevocationIsGrantedNoLink(t *testing.T) {
 	c := start(t, nodetest.Options{})

@@ -64,7 +64,7 @@ func (l *loop) closeUnfitLinks() {
 	}
 }
 
-// CloseLinks has every gateway dial again. That keeps out the nodes that were given up, or have missed a revocation.
+// CloseLinks has every gateway dial again. That keeps out the nodes that were removed or given up, or have missed a revocation.
 func (h *Hosted) CloseLinks() {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -26,7 +26,9 @@ func (m *Member) SetLayout(layout *api.Layout) {
 	if layout.Version <= m.Layout().Version {
 		return
 	}
-	m.layout.Store(layout)
+	if before := m.layout.Swap(layout); layout.Removals() > before.Removals() {
+		m.Replicas.CloseLinks() // A removed node hears of no more revocations, and may not know that it is out.
+	}
 	m.Keyring.SetLayout(layout)
 	m.Gossip.Spread()
 	m.Gateway.SetLayout(layout)

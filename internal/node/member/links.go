@@ -111,10 +111,13 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 		err = errNoReplica
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
-	case versionOf(r.Header) < m.Layout().Revoked:
-		err = errMissedRevocation
 	default:
-		err = m.link(r.Context(), hosted, purpose == followerLink, accept)
+		err = m.link(r.Context(), hosted, purpose == followerLink, func() (*transport.Conn, error) {
+			if versionOf(r.Header) < m.Layout().Revoked { // judged only now, since the link may have waited
+				return nil, errMissedRevocation
+			}
+			return accept()
+		})
 	}
 	if err != nil && !answered {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -129,6 +129,13 @@ func (s *Set) SetLayout(layout *api.Layout) {
 	}
 }
 
+// CloseLinks has every gateway dial again, and show that it belongs to the cluster and has missed no revocation.
+func (s *Set) CloseLinks() {
+	for _, hosted := range s.All() {
+		hosted.CloseLinks()
+	}
+}
+
 // Close takes the last turn, and never ends it.
 func (s *Set) Close() {
 	s.turn <- struct{}{}
