@@ -39,6 +39,10 @@ Then 96 admins of other namespaces, some with names next to a victim's, sent 2.9
 partitions. They were made by reflection, with extreme numbers, odd names and request numbers used twice, and 1.1 million succeeded. None saw or changed the victim's
 data. The first run met one panic: a claim under the number of an earlier put.
 
+## What it costs
+
+At 80,000 steps a second, TLS and tokens add 3 to 8% to the nodes' CPU, and nothing that shows to the p99 ([the runs](../docs/benchmarks.md#what-security-limits-and-monitoring-cost)).
+
 ## What is left
 
 - **A writer could use up a node's memory.** 800 transactions at once, each of 65,000 empty effects, took it to 1,055 MiB before they were refused. 800 valid ones,
