@@ -236,3 +236,6 @@ The 57 runs made 18 such reads, and all were refused.
 
 **A clock that nobody read.** Seed 830204 ended with "the fault missed its target". While a node is corrupted, it is the victim of every fault of all nodes.
 This one had been drained, so each outage with a wrong clock gave that to a node without replicas. Such a clock now goes to a node that has one.
+
+**Four runs that never ended.** Seeds 830102 to 830105 timed out at `727ae01`, on eight cores that 999 other nodes were using by mistake. With the machine to themselves they passed.
+Their records stop before the final reads, and `--judge` then calls writes and jobs gone that nobody had yet looked for. We traced three keys to last writes whose versions no client had seen, and did not trace the jobs.
