@@ -671,7 +671,8 @@ Every seed of the simulator now checks the age of records that go, but none of 6
 
 ## A removed node passed on a revoked token's calls
 
-**Found by** `make verify`, once, with seed 2852: a stale read succeeded 8 ms after every node had confirmed that its token was revoked. It went through a node that was being removed.
+**Found by** `make verify`, once, with seed 2852: a stale read succeeded 8 ms after every node had confirmed that its token was revoked. It went through a node that was being removed. The logs do not show
+the moment of the removal, so the cause below is inferred. The test shows that it was a real way in.
 
 **Cause.** A revocation asks the nodes in the layout. A removed node is not there, and nobody tells it so until it next dials. It was granted no new links, but kept those that it had.
 

@@ -29,7 +29,8 @@ histories, whatever was canceled, forked or restored.
   fault spoiled a second replica of the same partition, which then waited for good, as it should. The fault now ends with an empty disk. At first that came
   with no wait before it, so a replica that never mended itself would have passed. A review put the wait back.
 - That a cluster can be asked to come to rest while its nodes are drained one after another. Beside Tidewell's load, three drains followed each other
-  through the whole 90 s of such a wait. The limit has stayed, and no move or split now begins during one.
+  through the whole 90 s of such a wait. The limit has stayed, and no move or split now begins during one. That narrows the check: it no longer begins
+  either while a replica is being rebuilt. The simulator still does.
 - That a proxy is transparent while its node starts. It accepts connections first, so founding has to be repeated.
 
 ## What it does not see
