@@ -609,7 +609,6 @@ attempts were larger than announced.
 
 **Fix.** A branch's site may use only what is kept, which is 4 KiB more than the step says. If that is too little nothing is applied, and the site says by how much.
 The worker hears of a conflict, and home keeps enough for the next attempt, or refuses it as too large. The main line is out alone, and is as it was.
-Waits in parallel can still all end with large signals: such a run is paused if it grows too large to replay.
 
 **Test.** `TestBranchesThatAreOutTogetherAndEndLargeDoNotOverfillTheHistory`.
 

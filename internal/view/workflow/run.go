@@ -10,8 +10,8 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// maxActivationBytes keeps every claim within one message. The history's limit is checked before a
-// step, so only waits that are open in parallel, and all end large, can get this far.
+// maxActivationBytes keeps every claim within one message. A history stays within its limit and its reserve, which
+// leaves room here for the input and the open steps. The check against it is only a last defence.
 const maxActivationBytes = api.MaxHistoryBytes + 4*api.MaxValueBytes
 
 // run is a run's row while one operation works on it: load, change, save.

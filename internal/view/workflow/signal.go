@@ -38,10 +38,7 @@ func (r *run) signal(s *api.Signal) (accepted bool) {
 		return false
 	}
 	r.fireTimers()
-	if i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name }); i >= 0 {
-		r.recordWinner(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace})
-		r.addNews()
-	} else {
+	if !r.endWait(s) {
 		key := r.tx.Key(signals).Name(r.id).Name(s.Name).Uint(r.tx.Next()).In(r.slot)
 		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload, Trace: r.tx.Trace})
 		r.UnreadSignals++
@@ -51,6 +48,22 @@ func (r *run) signal(s *api.Signal) (accepted bool) {
 		r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	}
 	r.save()
+	return true
+}
+
+// endWait gives a signal to the first wait that is open for it, and tells whether one has read it. A wait
+// for which the history has no room fails, and leaves the signal unread.
+func (r *run) endWait(s *api.Signal) (read bool) {
+	signal := &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace}
+	for !read {
+		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name })
+		if i < 0 {
+			return false
+		}
+		read = r.fits(r.Open[i], signal)
+		r.recordWinner(r.Open[i], signal)
+		r.addNews()
+	}
 	return true
 }
 

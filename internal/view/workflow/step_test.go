@@ -156,20 +156,6 @@ func TestAPopThatWouldNotFitInTheHistoryTakesNothing(t *testing.T) {
 	}
 }
 
-func TestARunTooLargeToClaimIsPaused(t *testing.T) {
-	c, w, h := story(t)
-	const waits = 13
-	for i := range waits {
-		h.step(fmt.Sprintf("0.%d/0", i), signalOr("s", minute))
-	}
-	h.yield(0)
-	for range waits {
-		c.signal(h.id(), "s", strings.Repeat("x", api.MaxValueBytes))
-	}
-	c.wantStatus(h.id(), paused)
-	w.findsNothing()
-}
-
 func TestAStepCanSignalItsOwnRun(t *testing.T) {
 	c, _, h := story(t)
 	h.step("0.0/0", signalOr("go", minute))

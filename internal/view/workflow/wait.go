@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -28,7 +29,9 @@ func (r *run) wait(step *api.Step) *api.Event {
 	end := r.childsEnd(wait.ChildRunId)
 	switch {
 	case inTime(signal) && (end == nil || signal.TimeMs <= end.TimeMs):
-		r.markRead(key, signal)
+		if r.fits(o, signal) {
+			r.markRead(key, signal)
+		}
 		return r.recordWinner(o, signal)
 	case inTime(end):
 		return r.recordWinner(o, end)
@@ -52,8 +55,30 @@ func (r *run) deadline(wait *api.Wait) (at int64, doubt *viewpb.Doubt) {
 	return at, doubt
 }
 
-// recordWinner records an open step's outcome.
+// smallArrivalBytes is about the size of the failure that says that an outcome does not fit. Refusing less would save no room.
+const smallArrivalBytes = 256
+
+// fits tells whether the history has room for an outcome of an open step. Nobody knows the size of a signal or of a
+// child's result when the wait for it begins, so the history's limit is checked again when it ends. Otherwise large
+// ones would use up the room that is kept for compensations, or make the run too large to hand to a worker.
+func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
+	size := len(outcome.Result) + outcome.Failure.SizeVT()
+	if size <= smallArrivalBytes || r.Cancel != nil && outcome.Failure == r.Cancel {
+		return true
+	}
+	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating}
+	return eventBytes(step)+size <= r.room(step)
+}
+
+// recordWinner records an open step's outcome, or, if that does not fit, a failure which says so.
 func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
+	if !r.fits(o, outcome) {
+		outcome = &pb.Arrival{Failure: &api.Failure{
+			Kind: api.Failure_KIND_REFUSED, Details: api.Encode(&api.Error{Code: api.Code_CODE_TOO_LARGE}),
+			Message: fmt.Sprintf("the %d bytes that this wait would get would take the run's history over %d: keep large values in keys, "+
+				"or continue as new", len(outcome.Result)+outcome.Failure.SizeVT(), api.MaxHistoryBytes),
+		}}
+	}
 	event := state.Borrow[api.Event](r.tx)
 	*event = api.Event{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
