@@ -79,15 +79,17 @@ func TestAnInterruptedOperationIsNotCalledUnknownButExitsSo(t *testing.T) {
 }
 
 func TestALongWaitSaysWhatItIsFor(t *testing.T) {
-	var out strings.Builder
+	var out, result strings.Builder
 	var now time.Time
-	tell := (&session{globals: new(globals), out: &out}).waitTeller(func() time.Time { return now })
+	cmd := newRoot()
+	cmd.SetErr(&out)
+	tell := (&session{globals: new(globals), cmd: cmd, out: &result}).waitTeller(func() time.Time { return now })
 	for _, amiss := range []string{"brief", "down", "down", "down", "behind", "brief"} {
 		now = now.Add(tellEvery / 2)
 		tell(errors.New(amiss))
 	}
-	if out.String() != "not yet: down\nnot yet: behind\n" {
-		t.Fatalf("it said %q", out.String())
+	if out.String() != "not yet: down\nnot yet: behind\n" || result.Len() > 0 {
+		t.Fatalf("it said %q on standard error, and %q on standard output", out.String(), result.String())
 	}
 }
 

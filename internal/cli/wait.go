@@ -34,13 +34,18 @@ func (g *globals) clusterWait() *cobra.Command {
 	return cmd
 }
 
-// waitTeller prints what a wait is for, when that has changed.
+// waitTeller says what a wait is for, when that has changed. People get it on standard error, so that
+// what a script reads from standard output does not depend on how long the wait took.
 func (s *session) waitTeller(now func() time.Time) func(amiss error) {
 	shown, shownAt := "", now()
 	return func(amiss error) {
 		if amiss.Error() != shown && now().Sub(shownAt) >= tellEvery {
 			shown, shownAt = amiss.Error(), now()
-			_ = s.print(&api.Operation{Kind: "wait", Waiting: shown}, "not yet: %s", shown) // the last line reports a broken output
+			if s.json {
+				_ = printJSON(s.out, &api.Operation{Kind: "wait", Waiting: shown}) // the last line reports a broken output
+			} else {
+				s.cmd.PrintErrln("not yet:", shown)
+			}
 		}
 	}
 }

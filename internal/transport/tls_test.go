@@ -75,7 +75,8 @@ func TestABatchIsEncryptedAndLeavesInOneWrite(t *testing.T) {
 }
 
 func TestAHandshakeHasABound(t *testing.T) {
-	addr, config := serveTLS(t, func(http.ResponseWriter, *http.Request) {})
+	// A server that closed with the body unread would reset the connection, which looks like a refusal.
+	addr, config := serveTLS(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
 	lender := httptest.NewTLSServer(nil)
 	defer lender.Close()
 	own := lender.TLS.Certificates[0]
