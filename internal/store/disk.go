@@ -43,11 +43,13 @@ type disk struct {
 	wasteful  atomic.Bool // much of the blob files is dead
 
 	repeatable bool
+	flushEnded chan struct{} // holds a token once one of Pebble's flushes has ended
 }
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
+	d.flushEnded = make(chan struct{}, 1)
 	d.fs = newGuardedFS(fs, g, &d.leisure)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
@@ -145,6 +147,7 @@ func (d *disk) write(f *Flush) error {
 	if err := errors.Join(b.Set(stampKey, stamp, nil), b.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
+	d.awaitOwnFlush()
 	flushed, err := d.db.AsyncFlush()
 	if err != nil {
 		return err
@@ -207,6 +210,26 @@ func (d *disk) warm(parts []*part) error {
 		}
 	}
 	return it.Close()
+}
+
+// awaitOwnFlush makes a repeatable store wait for the flush that Pebble begins by itself for a large batch.
+// Otherwise the scheduler would decide whether the flush that write asks for joins that one or follows it,
+// and so whether the manifest gets one record or two.
+func (d *disk) awaitOwnFlush() {
+	for d.repeatable && d.db.Metrics().MemTable.Count > 1 {
+		select {
+		case <-d.flushEnded:
+		case <-d.guard.failed:
+			return
+		}
+	}
+}
+
+func (d *disk) noteFlushEnd(pebble.FlushInfo) {
+	select {
+	case d.flushEnded <- struct{}{}:
+	default:
+	}
 }
 
 // awaitCleaning makes a repeatable store wait for Pebble to delete the files that it is done with.

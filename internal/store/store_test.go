@@ -393,3 +393,35 @@ func TestValuesThatGoInOrderAreWrittenOnce(t *testing.T) {
 		t.Errorf("%d blob files are kept, and %d are alive", kept, life)
 	}
 }
+
+// Pebble begins to flush a large batch by itself, which must not race the flush that the store asks for.
+func TestARepeatableStoreWritesFilesOfTheSameSizesEveryTime(t *testing.T) {
+	fill := func() map[string]int64 {
+		fs := vfs.NewMem()
+		s, err := Open(fs, "state", Options{Repeatable: true})
+		must(err)
+		for n := range 12 {
+			s.Put(numbered(n), make([]byte, 1+n%4*(40<<10)))
+			mustFlush(t, s)
+		}
+		must(s.Close())
+		names, err := fs.List("state")
+		must(err)
+		sizes := map[string]int64{}
+		for _, name := range names {
+			info, err := fs.Stat(fs.PathJoin("state", name))
+			must(err)
+			sizes[name] = info.Size()
+		}
+		return sizes
+	}
+	want := fill()
+	for range 100 {
+		got := fill()
+		for name, size := range want {
+			if got[name] != size || len(got) != len(want) {
+				t.Fatalf("%s had %d bytes, and now has %d; there were %d files, and now are %d", name, size, got[name], len(want), len(got))
+			}
+		}
+	}
+}

@@ -41,6 +41,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 		Logger:             d.guard,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.guard.fail,
+			FlushEnd:        d.noteFlushEnd,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.guard.fail(info.Details) },
 		},
 
