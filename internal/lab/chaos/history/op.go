@@ -139,8 +139,12 @@ type Time int64
 
 var processStart = time.Now()
 
-// At converts a reading of this process's clock.
-func At(t time.Time) Time { return Time(processStart.UnixNano()).Add(t.Sub(processStart)) }
+// At converts a reading of this process's clocks. It takes the later of the two: the wall clock may be set
+// back, and the monotonic clock stands still while the machine is suspended. Nodes rightly count a suspension
+// toward their leases and timers, so by the monotonic clock alone those would seem to end early.
+func At(t time.Time) Time {
+	return max(Time(t.UnixNano()), Time(processStart.UnixNano()).Add(t.Sub(processStart)))
+}
 
 // Now is the present.
 func Now() Time { return At(time.Now()) }
