@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -260,6 +261,85 @@ func TestARestoreThatIsInterruptedAtAnyCallCanBeRepeated(t *testing.T) {
 	}
 }
 
+// abandonStaging interrupts a restore while the node is about to declare its first copy whole. The node's
+// work on that call stands still until resume is called.
+func abandonStaging(t *testing.T, dir string) (s site, resume func()) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	resumed := make(chan struct{})
+	var held atomic.Bool
+	disk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".partial") && !held.Swap(true) {
+			interrupt()
+			<-resumed
+		}
+		return nil
+	}))
+	s = start(t, nodetest.Options{Empty: true, Configure: func(_ int, cfg *node.Config) { cfg.FS = disk }})
+	resume = sync.OnceFunc(func() { close(resumed) })
+	t.Cleanup(resume)
+	if _, err := s.job(dir).Restore(ctx, nil, 0); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	return s, resume
+}
+
+// A node needs minutes to check a large copy, so an operator may well repeat a restore before it has finished.
+func TestNothingOvertakesTheWorkOfAnInterruptedRestore(t *testing.T) {
+	t.Parallel()
+	dir := start(t, nodetest.Options{}).putParcels().take()
+	followers := map[string]func(site) error{
+		"another restore": func(s site) error { _, err := s.job(dir).Restore(t.Context(), nil, 0); return err },
+		"the node's end":  func(s site) error { return s.Node(0).Close() },
+	}
+	for name, follow := range followers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, resume := abandonStaging(t, dir)
+			followed := make(chan error, 1)
+			go func() { followed <- follow(s) }()
+			select {
+			case err := <-followed:
+				t.Fatalf("it did not wait for the call that still works in the folder: %v", err)
+			case <-time.After(2 * time.Second): // A slow machine can only hide the bug.
+			}
+			resume()
+			s.check(<-followed)
+			s.Restart(0)
+			s.restore(dir).requireParcels()
+		})
+	}
+}
+
+// The calls of an interrupted restore may arrive late, and complete a copy that its successor is still sending.
+func TestAChunkForACopyThatIsWholeIsNoError(t *testing.T) {
+	t.Parallel()
+	dir, empty := start(t, nodetest.Options{}).putParcels().take(), startEmpty(t, 1)
+	var overtake sync.Once
+	_, err := empty.meddledJob(dir, func(c call) error {
+		if c.method == "WriteCopy" {
+			overtake.Do(func() { empty.stageAll(dir) })
+		}
+		return nil
+	}).Restore(t.Context(), nil, 0)
+	empty.check(err)
+	empty.requireParcels()
+}
+
+// stageAll interrupts a restore when all is staged, and nothing founded.
+func (s site) stageAll(dir string) {
+	var wishes atomic.Int64
+	_, err := s.meddledJob(dir, func(c call) error {
+		if c.method == "Restore" && wishes.Add(1) > 1 {
+			return syscall.ECONNRESET
+		}
+		return nil
+	}).Restore(s.Context(), nil, 0)
+	if !errors.Is(err, syscall.ECONNRESET) {
+		s.Errorf("the restore was not interrupted: %v", err)
+	}
+}
+
 // dyingDisk, once it is armed, deletes one table of a folder in place of all of it.
 type dyingDisk struct {
 	vfs.FS
@@ -278,16 +358,7 @@ func TestCopiesThatWereHalfDiscardedAreSentAgain(t *testing.T) {
 	dir := start(t, nodetest.Options{}).putParcels().take()
 	disk := dyingDisk{vfs.Default, new(atomic.Bool)}
 	s := start(t, nodetest.Options{Empty: true, Configure: func(_ int, cfg *node.Config) { cfg.FS = disk }})
-	var wishes atomic.Int64
-	_, err := s.meddledJob(dir, func(c call) error {
-		if c.method == "Restore" && wishes.Add(1) > 1 { // All is staged, and nothing founded.
-			return syscall.ECONNRESET
-		}
-		return nil
-	}).Restore(t.Context(), nil, 0)
-	if !errors.Is(err, syscall.ECONNRESET) {
-		t.Fatal(err)
-	}
+	s.stageAll(dir)
 	disk.armed.Store(true)
 	another := &api.Copy{Backup: 1, Partition: 1}
 	if _, err := apiconnect.NewBackupsClient(s.Client.HTTP(0), "http://"+s.Addrs[0]).StageCopy(t.Context(), another); err == nil {

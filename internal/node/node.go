@@ -5,6 +5,7 @@
 //
 //	node.go        starting and stopping
 //	server.go      the port; routes.go lists all that it serves and to whom, and origin.go keeps web pages out
+//	handlers.go    waiting for requests to end before the folder is given up
 //	founding.go    an empty node is made part of a new cluster
 //	joining.go     an empty node finds its place in one that runs
 //	membership.go  becoming a member, and passing other nodes' calls on to it
@@ -79,6 +80,8 @@ type Node struct {
 	lock   io.Closer
 	server *http.Server
 	lobby  *lobby.Lobby
+	// handlers are the requests that the server is at work on.
+	handlers handlers
 	// refusals are those of the gateway, and those at the door.
 	refusals gateway.Refusals
 	// peers is how it reaches other nodes.
@@ -213,6 +216,7 @@ func (n *Node) Close() error {
 	if m := n.member.Swap(nil); m != nil {
 		m.Close()
 	}
+	n.handlers.close() // Some write to the folder, which is not ours once it is unlocked.
 	if n.lock != nil {
 		err = errors.Join(err, n.lock.Close())
 		n.lock = nil

@@ -36,7 +36,7 @@ func (n *Node) newServer() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler: n.refuseOtherSites(rpc.Explain(n.routes())), Protocols: &protocols,
+		Handler: n.handlers.track(n.refuseOtherSites(rpc.Explain(n.routes()))), Protocols: &protocols,
 		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ErrorLog:    log.New(serverLog{n.logger}, "", 0),

@@ -60,7 +60,7 @@ func Register(mux *access.Mux, n *Node) {
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
 		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin,
-	})(apiconnect.NewBackupsHandler(backupService{n}, rpc.Options()))
+	})(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, rpc.Options()))
 }
 
 // change is Member.ChangeLayout with a time-out, and an error that an operator can act on.

@@ -12,7 +12,10 @@ import (
 
 // backupService is the node as the Backups service. It keeps nothing of a backup but its replicas'
 // copies, so the caller may go away at any time. restore.go has the other half.
-type backupService struct{ *Node }
+type backupService struct {
+	*Node
+	staging stagingLocks
+}
 
 func (s backupService) Cut(ctx context.Context, _ *api.Empty) (*api.Manifest, error) {
 	m, err := s.Member()

@@ -26,7 +26,39 @@ func (s backupService) checkEmpty() error {
 	return nil
 }
 
-func (s backupService) StageCopy(_ context.Context, c *api.Copy) (*api.Copy, error) {
+// stagingLocks let one call at a time work on a partition's copy. A restore sends them one by one, but
+// the last call of an interrupted restore may still be at work when it is repeated, and would rename
+// or delete files under the new one. Partitions share the locks, so that their number is bounded.
+type stagingLocks []chan struct{}
+
+func newStagingLocks() stagingLocks {
+	locks := make(stagingLocks, 64)
+	for i := range locks {
+		locks[i] = make(chan struct{}, 1)
+	}
+	return locks
+}
+
+// lock fails if the caller has given up, since a later restore may have made progress by now.
+func (l stagingLocks) lock(ctx context.Context, partition uint32) (unlock func(), err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	held := l[partition%uint32(len(l))]
+	select {
+	case held <- struct{}{}:
+		return func() { <-held }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s backupService) StageCopy(ctx context.Context, c *api.Copy) (*api.Copy, error) {
+	unlock, err := s.staging.lock(ctx, c.Partition)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	if err := errors.Join(s.checkEmpty(), archive.CheckNames(c)); err != nil {
 		return nil, err
 	}
@@ -37,7 +69,12 @@ func (s backupService) StageCopy(_ context.Context, c *api.Copy) (*api.Copy, err
 	return &api.Copy{Files: lacking}, err
 }
 
-func (s backupService) WriteCopy(_ context.Context, chunk *api.Chunk) (*api.Empty, error) {
+func (s backupService) WriteCopy(ctx context.Context, chunk *api.Chunk) (*api.Empty, error) {
+	unlock, err := s.staging.lock(ctx, chunk.Partition)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	if err := s.checkEmpty(); err != nil {
 		return nil, err
 	}

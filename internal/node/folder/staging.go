@@ -33,6 +33,7 @@ func (f Folder) Staged(backup uint64) ([]uint32, error) {
 }
 
 // Stage makes room for a copy, and says which of its files are lacking. If none is, the copy is whole from then on.
+// Calls of Stage and WriteStaged for one partition must not overlap.
 func (f Folder) Stage(c *api.Copy) (lacking []*api.CopyFile, err error) {
 	whole := f.staging(c.Backup).ReplicaDir(c.Partition)
 	if _, err := f.FS.Stat(whole); err == nil {
@@ -54,8 +55,11 @@ func (f Folder) Stage(c *api.Copy) (lacking []*api.CopyFile, err error) {
 
 // WriteStaged writes a part of a file that Stage has found lacking. The caller has checked its name.
 func (f Folder) WriteStaged(chunk *api.Chunk) error {
-	partial := f.staging(chunk.Backup).ReplicaDir(chunk.Partition) + partialSuffix
-	file, err := f.FS.OpenReadWrite(f.FS.PathJoin(partial, chunk.Name), vfs.WriteCategoryUnspecified)
+	whole := f.staging(chunk.Backup).ReplicaDir(chunk.Partition)
+	if _, err := f.FS.Stat(whole); err == nil {
+		return nil // Late calls of an interrupted restore have completed the copy.
+	}
+	file, err := f.FS.OpenReadWrite(f.FS.PathJoin(whole+partialSuffix, chunk.Name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
