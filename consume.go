@@ -114,6 +114,17 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 
 // work handles one job, and acks or releases it.
 func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
+	// The lease began no earlier than it was asked for, but its answer may have been so long on its way
+	// that another consumer has the job by now.
+	unready := ctx.Err()
+	if unready == nil && time.Since(asked) > k.opts.Lease/3 {
+		asked = time.Now()
+		unready = k.extend(ctx, Lease(raw.Lease), asked)
+	}
+	if unready != nil {
+		k.client.driver.GiveBack(k.client.namespace, raw)
+		return
+	}
 	var job Job[T]
 	failure := job.fill(raw)
 	if failure == nil {
@@ -139,16 +150,9 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	}
 }
 
-// handleLeased calls handle, and keeps the lease meanwhile. That began no earlier than it was asked
-// for, but the answer may have been so long on its way that another consumer has the job by now.
+// handleLeased calls handle, and meanwhile keeps the lease, which began no earlier than asked.
 func (k *consumer[T]) handleLeased(ctx context.Context, job Job[T], asked time.Time) (err error) {
 	third := k.opts.Lease / 3
-	if time.Since(asked) > third {
-		asked = time.Now()
-		if err := k.extend(ctx, job.Lease, asked); err != nil {
-			return err
-		}
-	}
 	handling, lose := context.WithCancelCause(ctx)
 	defer lose(nil)
 	// A handler that winds down slowly after ctx has ended still needs its lease.

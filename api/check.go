@@ -23,6 +23,8 @@ func (c *Command) Check() *Error {
 	}
 	k.require(c.WaitMs == 0 || alone && (c.Effects[0].GetPop() != nil || c.Effects[0].GetClaim() != nil),
 		"only a pop or a claim that is alone in its command can wait")
+	k.require(!c.Abandoned || alone && c.Effects[0].GetPop() != nil && c.IdempotencyKey == "",
+		"only a pop that is alone in its command, and has no idempotency key, can be abandoned")
 	if c.Step != nil {
 		k.step(c)
 	} else {

@@ -151,7 +151,11 @@ type Command struct {
 	EndsTurn uint64 `protobuf:"varint,9,opt,name=ends_turn,json=endsTurn,proto3" json:"ends_turn,omitempty"`
 	// The span for which it is sent. The runs that it starts, the jobs that it pushes and its signals
 	// keep it. That of a step becomes its run's.
-	Trace         *Trace `protobuf:"bytes,10,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *Trace `protobuf:"bytes,10,opt,name=trace,proto3" json:"trace,omitempty"`
+	// Set on a further copy of a lone Pop, with the same id, once nobody is waiting for its jobs. This copy
+	// takes none, and neither will any other. If one has taken some already, they are given back as by
+	// Release.unseen, except for those whose leases have been extended.
+	Abandoned     bool `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +258,13 @@ func (x *Command) GetTrace() *Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Command) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 // RequestId lets a partition apply a command once, and give each retry the first reply.
@@ -2097,6 +2108,10 @@ type Call struct {
 	Query   []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// The query's consistency is STALE.
 	Stale bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The command is a lone Pop, which the node is to abandon (see Command.abandoned) if this connection ends
+	// before the answer. The client may be sending it again through another node just then. So a client that
+	// sets this must extend the jobs that a repeated pop brings, before anybody sees them.
+	AbandonOnClose bool `protobuf:"varint,7,opt,name=abandon_on_close,json=abandonOnClose,proto3" json:"abandon_on_close,omitempty"`
 	// Only between nodes: a third kind of body, one partition's messages for another.
 	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Only between nodes: a fourth, an encoded CutOrder.
@@ -2168,6 +2183,13 @@ func (x *Call) GetQuery() []byte {
 func (x *Call) GetStale() bool {
 	if x != nil {
 		return x.Stale
+	}
+	return false
+}
+
+func (x *Call) GetAbandonOnClose() bool {
+	if x != nil {
+		return x.AbandonOnClose
 	}
 	return false
 }
@@ -2326,7 +2348,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xf5\x02\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\x93\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2340,7 +2362,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04step\x18\b \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x1b\n" +
 	"\tends_turn\x18\t \x01(\x04R\bendsTurn\x12'\n" +
 	"\x05trace\x18\n" +
-	" \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\x80\x01\n" +
+	" \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x1c\n" +
+	"\tabandoned\x18\v \x01(\bR\tabandoned\"\x80\x01\n" +
 	"\tRequestId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -2480,13 +2503,14 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x12<\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xc3\x01\n" +
+	"\x04kind\"\xed\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
-	"\x05stale\x18\x05 \x01(\bR\x05stale\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\x12(\n" +
+	"\x10abandon_on_close\x18\a \x01(\bR\x0eabandonOnClose\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
 	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xa4\x02\n" +

@@ -576,8 +576,11 @@ type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Left out, the delay doubles with each attempt.
-	DelayMs       *int64 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
-	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	DelayMs *int64 `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3,oneof" json:"delay_ms,omitempty"`
+	Error   string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Nobody has seen the job. It is ready again at once, and this lease does not count as an attempt.
+	// delay_ms and error are ignored.
+	Unseen        bool `protobuf:"varint,4,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +634,13 @@ func (x *Release) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Release) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 // Redrive makes dead letters ready again, with fresh attempts: one job, or up to limit of a partition's.
@@ -1233,11 +1243,12 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"9\n" +
 	"\x06Extend\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
-	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\"b\n" +
+	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\"z\n" +
 	"\aRelease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x1e\n" +
 	"\bdelay_ms\x18\x02 \x01(\x03H\x00R\adelayMs\x88\x01\x01\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05errorB\v\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseenB\v\n" +
 	"\t_delay_ms\"L\n" +
 	"\aRedrive\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x15\n" +

@@ -50,6 +50,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
 | [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
 | [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
+| [Abandoned pops](abandoned-pops.md) | A pop whose caller has gone is sent once more as abandoned, and the log gives back what it took. |
 | [Limits across partitions](limits.md) | One slot counts for each limit, and gives a permit to each job or run. |
 
 ## Workflows

@@ -678,3 +678,11 @@ the moment of the removal, so the cause below is inferred. The test shows that i
 **Fix.** Each node closes its gateways' links when it learns of a removal. And a dialer's version is judged after its link has waited for a leader, not before.
 
 **Test.** `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers`. The second change has no test of its own.
+
+## Abandoned pops used up the attempts of new jobs
+
+**Found by** stopping consumers and then pushing: the new jobs became dead letters that no handler had seen. **Cause:** a pop stayed parked after its caller had gone, and
+the job that it leased was released like one that had failed. **Fix:** the pop is [abandoned in the log](abandoned-pops.md). `TestAnAbandonedPopCostsNoAttempt`.
+
+A relative: the leader looked for a withdrawn pop or claim only among those that were parked. One that had just come, or was in an entry, was parked afterwards, and took
+the next job or run for a client that had died. `TestAPollThatIsWithdrawnBeforeItIsParkedTakesNoWork`.

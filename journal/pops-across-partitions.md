@@ -1,7 +1,7 @@
 # One queue over many partitions
 
 A queue's jobs live in every partition, and a consumer wants the next one from anywhere. A leader can park a
-pop, and even put it in the same entry as the push that feeds it. But a parked pop cannot be taken back.
+pop, and even put it in the same entry as the push that feeds it. But a parked pop takes whatever comes until it is [abandoned](abandoned-pops.md).
 
 ## Options
 
@@ -30,5 +30,5 @@ Counts. Parked pops halve the latency of a quiet queue, but gave no clear gain i
 load, and they do not fit a small consumer on a large cluster. Where only one leader can have the job (one
 partition, a namespace with one route, or a pop that names a route) the pop is still parked.
 
-What is left: a pop that is unanswered for two seconds is given up so that other partitions can be tried. A job
-that then arrives is released, which uses one of its attempts. If the answer is lost, the job waits out its lease.
+What is left: a pop that is unanswered for two seconds is given up so that other partitions can be tried. It is
+then [abandoned](abandoned-pops.md), which costs no job an attempt.

@@ -32,8 +32,6 @@ type call struct {
 	hasDeadline bool
 	// urgent calls are sent ahead of the others.
 	urgent bool
-	// onLateReply, if set, is given the reply to an attempt whose caller has gone.
-	onLateReply func(*api.Reply)
 	// onSent, if set, is called whenever the call has its place on a connection.
 	onSent func()
 
@@ -63,7 +61,7 @@ func (d *Driver) newCall(slot, waitMs uint32) *call {
 }
 
 func (d *Driver) recycle(c *call) {
-	if cap(c.body) <= maxPooledBytes && c.onLateReply == nil { // or its attempt may still be pending
+	if cap(c.body) <= maxPooledBytes {
 		*c = call{body: c.body, ended: c.ended}
 		d.calls.Put(c)
 	}
@@ -138,7 +136,7 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 		return d.replyOf(lane, c, a), nil
 	case <-ctx.Done():
 		c.maybeApplied = c.wire.Command != nil
-		d.abandon(lane, c)
+		c.withdraw(lane)
 		return nil, ctx.Err()
 	}
 }
@@ -208,18 +206,4 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 func (c *call) withdraw(lane *lane) {
 	lane.endAttempt(c.wire.Tag, answer{})
 	<-c.ended
-}
-
-// abandon ends the caller's part in an attempt that has been sent.
-func (d *Driver) abandon(lane *lane, c *call) {
-	if c.onLateReply == nil {
-		c.withdraw(lane)
-		return
-	}
-	go func(ended <-chan answer, onLateReply func(*api.Reply)) {
-		var reply api.Reply
-		if a := <-ended; a.heard && reply.UnmarshalVT(a.reply) == nil {
-			onLateReply(&reply)
-		}
-	}(c.ended, c.onLateReply)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// parkedPopWait bounds how long a pop stays parked after its caller has gone.
+	// parkedPopWait bounds how long an abandoned pop, which can take no job, goes on taking up room at the leader.
 	parkedPopWait = 5 * time.Second
 	// answerTime is left between the end of a parked pop and its caller's deadline.
 	answerTime = 100 * time.Millisecond
@@ -20,6 +20,9 @@ const (
 	partPatience = 2 * time.Second
 	// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
 	releaseTimeout = 5 * time.Second
+	// releasePatience is how long a caller who has given up is kept waiting for that. It is usually enough
+	// for one commit, so that a process which stops its consumer and then exits leaves no job leased.
+	releasePatience = 40 * time.Millisecond
 )
 
 // Pop leases up to pop.Limit jobs, all from one partition. It returns none if none was ready within
@@ -59,21 +62,33 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 		Effects: []*api.Effect{{Kind: &api.Effect_Pop{Pop: pop}}}}
 }
 
-// popLive pops once. A lease begins no earlier than it was asked for, but its answer may be so long on
-// its way that another consumer has the job by now. So late ones are extended, or else left out.
+// popLive returns only jobs whose leases are known to be live. There are two reasons to doubt one, and in both
+// cases it is extended, or else left out. Its answer may have been so long on its way that another consumer
+// has the job by now. Or the pop was sent more than once, and a node that lost its connection to us has
+// given the job back.
 func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	lease := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease)
-	asked := time.Now()
-	reply, err := d.Do(ctx, popCommand(namespace, slot, pop, wait))
-	jobs := poppedJobs(reply)
-	for late := lease / 2; len(jobs) > 0 && time.Since(asked) >= late; late = lease {
-		asked = time.Now()
-		if jobs, err = d.extend(ctx, namespace, jobs, pop.LeaseMs); err != nil {
-			go d.giveBack(namespace, jobs)
-			return nil, giveUp(cmp.Or(ctx.Err(), err), nil, true)
+	for {
+		asked := time.Now() // The lease begins no earlier.
+		reply, repeated, err := d.do(ctx, popCommand(namespace, slot, pop, wait), nil, true)
+		if err != nil {
+			return nil, err
+		}
+		jobs := poppedJobs(reply)
+		doubtful := repeated || time.Since(asked) >= lease/2
+		for ; doubtful && len(jobs) > 0 && err == nil; doubtful = time.Since(asked) >= lease {
+			asked = time.Now()
+			jobs, err = d.extend(ctx, namespace, jobs, pop.LeaseMs)
+		}
+		if err = cmp.Or(ctx.Err(), err); err != nil && len(jobs) > 0 {
+			d.GiveBack(namespace, jobs...)
+			return nil, giveUp(err, nil, true)
+		}
+		// A repeated pop may be empty only because a node has abandoned it. One that waits is made again by its caller.
+		if len(jobs) > 0 || !repeated || wait > 0 {
+			return jobs, nil
 		}
 	}
-	return jobs, err
 }
 
 // extend returns the jobs whose leases are not known to be lost.
@@ -152,12 +167,46 @@ func poppedJobs(reply *api.Reply) []*api.Job {
 	return reply.Results[0].GetPop().GetJobs()
 }
 
-// giveBack makes jobs that were leased for nobody ready again.
-func (d *Driver) giveBack(namespace string, jobs []*api.Job) {
-	ctx, cancel := context.WithTimeout(d.life, releaseTimeout)
-	defer cancel()
-	for _, job := range jobs {
-		release := &api.Release{Lease: job.Lease, DelayMs: new(int64), Error: job.LastError}
-		_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_Release{Release: release}}}})
+func isLonePop(cmd *api.Command) bool {
+	return len(cmd.Effects) == 1 && cmd.Effects[0].GetPop() != nil && len(cmd.Conditions) == 0 && cmd.Step == nil && cmd.IdempotencyKey == ""
+}
+
+// abandon is for a pop whose caller has given up, while a copy of it may be parked or may have leased jobs.
+// It sends the pop once more as abandoned, and only then frees its number, so that the partition still has its reply.
+func (d *Driver) abandon(lane *lane, pop *api.Command, s *session) {
+	cmd := &api.Command{Id: pop.Id, Namespace: pop.Namespace, Slot: pop.Slot, WaitMs: pop.WaitMs, Effects: pop.Effects, Abandoned: true}
+	c := d.newCall(cmd.Slot, 0)
+	c.wire.Command = c.encode(cmd)
+	d.cleanUp(func(ctx context.Context) {
+		_, _ = d.settle(ctx, lane, c) // If this fails, the leases run out.
+		d.recycle(c)
+		lane.markDone(cmd, s)
+	})
+}
+
+// GiveBack makes leased jobs that nobody has seen ready again. Their leases do not count as attempts.
+func (d *Driver) GiveBack(namespace string, jobs ...*api.Job) {
+	d.cleanUp(func(ctx context.Context) {
+		var releasing sync.WaitGroup
+		for _, job := range jobs {
+			release := &api.Effect{Kind: &api.Effect_Release{Release: &api.Release{Lease: job.Lease, Unseen: true}}}
+			releasing.Go(func() {
+				_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{release}}) // If this fails, the lease runs out.
+			})
+		}
+		releasing.Wait()
+	})
+}
+
+// cleanUp does work for a caller who has given up. It waits a little for that, and leaves the rest to the background.
+func (d *Driver) cleanUp(work func(context.Context)) {
+	ctx, done := context.WithTimeout(d.life, releaseTimeout)
+	go func() {
+		defer done()
+		work(ctx)
+	}()
+	select {
+	case <-ctx.Done():
+	case <-time.After(releasePatience):
 	}
 }

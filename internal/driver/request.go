@@ -24,35 +24,41 @@ func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
 
 // DoInTurn is Do for the command that a turn was taken for, and passes the turn on. That may be nil.
 func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*api.Reply, error) {
+	reply, _, err := d.do(ctx, cmd, turn, false)
+	return reply, err
+}
+
+// do also tells whether a copy of the command went unanswered. abandonOnClose is the field of api.Call.
+func (d *Driver) do(ctx context.Context, cmd *api.Command, turn *Turn, abandonOnClose bool) (_ *api.Reply, repeated bool, _ error) {
 	defer turn.Pass()
 	cmd.EndsTurn = turn.numberToEnd()
 	size, refusal := prepare(cmd)
 	if refusal != nil {
-		return nil, refusal
+		return nil, false, refusal
 	}
 	lane := d.lane(cmd.Slot)
 	if lane == nil {
-		return nil, errNoSlot(cmd.Slot)
+		return nil, false, errNoSlot(cmd.Slot)
 	}
 	room, weight := lane.roomFor(cmd.WaitMs, size)
 	if err := room.Acquire(ctx, weight); err != nil {
-		return nil, giveUp(err, nil, false)
+		return nil, false, giveUp(err, nil, false)
 	}
 	defer room.Release(weight)
 
 	var pause Backoff
 	for {
-		reply, maybeApplied, err := d.submit(ctx, lane, cmd, turn)
+		reply, maybeApplied, err := d.submit(ctx, lane, cmd, turn, abandonOnClose)
 		if err == nil {
-			return reply, nil
+			return reply, maybeApplied, nil
 		}
 		refusal := Refusal(err)
 		if refusal.Code != api.Code_CODE_TOO_OLD {
-			return nil, err
+			return nil, false, err
 		}
 		d.clockOffsetMs.Store(refusal.TimeMs - time.Now().UnixMilli())
 		if maybeApplied {
-			return nil, err
+			return nil, false, err
 		}
 		// Every copy was refused, so it is safe to begin again under a new id and a better clock.
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
@@ -87,24 +93,26 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 }
 
 // submit gives the command a new id, and settles it under that id.
-func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, turn *Turn) (reply *api.Reply, maybeApplied bool, err error) {
+func (d *Driver) submit(
+	ctx context.Context, lane *lane, cmd *api.Command, turn *Turn, abandonOnClose bool,
+) (reply *api.Reply, maybeApplied bool, err error) {
 	session := lane.assignID(cmd)
-	defer lane.markDone(cmd, session)
 	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
 	c := d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
-	c.wire.Command = c.encode(cmd)
+	c.wire.Command, c.wire.AbandonOnClose = c.encode(cmd), abandonOnClose
 	// Until such a command arrives, others wait for its turn or may undo what it has read. Those that
 	// share a turn must also stay in order.
 	c.urgent = turn != nil || cmd.Step != nil && len(cmd.Conditions) > 0
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
-	if len(cmd.Effects) == 1 && cmd.Effects[0].GetPop() != nil && cmd.IdempotencyKey == "" {
-		namespace := cmd.Namespace
-		c.onLateReply = func(reply *api.Reply) { d.giveBack(namespace, poppedJobs(reply)) }
-	}
 	reply, err = d.settle(ctx, lane, c)
+	if err != nil && c.maybeApplied && isLonePop(cmd) {
+		d.abandon(lane, cmd, session)
+	} else {
+		lane.markDone(cmd, session)
+	}
 	return reply, c.maybeApplied, err
 }
 

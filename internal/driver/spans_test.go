@@ -254,7 +254,7 @@ func TestAJobThatArrivesForAnAbandonedPopIsReleased(t *testing.T) {
 		t.Fatalf("a canceled pop gave %v", jobs)
 	}
 	p.locked(func() { tell(held) })
-	if jobs := must(c.Pop(c.ctx, "", pop, time.Hour))(t); jobs[0].Attempt != 2 {
+	if jobs := must(c.Pop(c.ctx, "", pop, time.Hour))(t); jobs[0].Attempt != 1 {
 		t.Errorf("popped %v", jobs)
 	}
 }

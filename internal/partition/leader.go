@@ -44,6 +44,8 @@ type leader struct {
 	served map[uint64]bool
 	// newPolls have not been looked at yet.
 	newPolls []*Request
+	// withdrawn names the requests that were withdrawn since the last admitPolls, and were not found parked.
+	withdrawn map[callerTag]bool
 
 	// riders are the reads that the next entry will confirm, and receipts the relay batches that are
 	// applied and not yet answered.
@@ -62,6 +64,7 @@ func newLeader(p *Partition) *leader {
 		queue:       queue{lines: map[lineName]*line{}},
 		polls:       newParkingLot(),
 		served:      map[uint64]bool{},
+		withdrawn:   map[callerTag]bool{},
 		remoteSteps: newParkingLot(),
 		courier:     newCourier(p),
 		turns:       newTurns(p),
@@ -73,7 +76,7 @@ func (l *leader) submit(r *Request) {
 		l.sample.add(r.command.Slot)
 	}
 	switch {
-	case r.command.GetWaitMs() > 0:
+	case r.command.GetWaitMs() > 0 && !r.command.Abandoned:
 		l.submitPoll(r)
 	case l.queue.hasRoom(r, l.host.Mono()):
 		l.enqueue(r)

@@ -117,10 +117,13 @@ func (l *parkingLot) patience(now time.Duration) time.Duration {
 	return max(l.byDeadline[0].deadline-now, replica.TickInterval)
 }
 
-func (l *parkingLot) withdraw(caller Caller, tag uint64) {
-	if r := l.byTag[callerTag{caller, tag}]; r != nil {
+// withdraw reports whether the request was parked here.
+func (l *parkingLot) withdraw(call callerTag) bool {
+	r := l.byTag[call]
+	if r != nil {
 		l.remove(r)
 	}
+	return r != nil
 }
 
 // deadlines is a heap, with the earliest on top.

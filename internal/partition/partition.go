@@ -83,7 +83,7 @@ func (p *Partition) Submit(r *Request) {
 	case r.query != nil:
 		p.reads.arrived = append(p.reads.arrived, r)
 	case r.command == nil && !r.isRelay && r.cutOrder == nil: // an empty call withdraws the one with its tag
-		p.eachParkingLot(func(l *parkingLot) { l.withdraw(r.caller, r.tag) })
+		p.withdraw(callerTag{r.caller, r.tag})
 	case p.leader == nil:
 		p.refuse(r, errNotLeader)
 	case r.cutOrder != nil:
@@ -100,6 +100,18 @@ func (p *Partition) Forget(caller Caller) {
 	p.eachParkingLot(func(l *parkingLot) {
 		l.takeAny(func(r *Request) bool { return r.caller == caller })
 	})
+	if p.leader != nil {
+		p.leader.withdrawUnparked(func(r *Request) bool { return r.caller == caller })
+	}
+}
+
+// withdraw drops a waiting request whose client has gone.
+func (p *Partition) withdraw(call callerTag) {
+	found := false
+	p.eachParkingLot(func(l *parkingLot) { found = l.withdraw(call) || found })
+	if !found && p.leader != nil {
+		p.leader.withdrawn[call] = true
+	}
 }
 
 func (p *Partition) eachParkingLot(do func(*parkingLot)) {

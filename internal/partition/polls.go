@@ -38,6 +38,10 @@ func sourceHash(effect *api.Effect) uint64 {
 
 // admitPolls parks new polls, and queues those that need not or may not wait any longer.
 func (l *leader) admitPolls() {
+	if len(l.withdrawn) > 0 {
+		l.withdrawUnparked(func(r *Request) bool { return l.withdrawn[callerTag{r.caller, r.tag}] })
+		clear(l.withdrawn)
+	}
 	for _, r := range l.newPolls {
 		if l.views.HasAnswer(r.command) {
 			l.enqueue(r)
@@ -50,6 +54,20 @@ func (l *leader) admitPolls() {
 	now := l.host.Mono()
 	for r := l.polls.takeOverdue(now); r != nil; r = l.polls.takeOverdue(now) {
 		l.enqueue(r)
+	}
+}
+
+// withdrawUnparked is for the polls that are not parked just now, because they have only just come or are in an
+// entry. If they were parked afterwards, they would take the next work for a caller who has gone.
+func (l *leader) withdrawUnparked(gone func(*Request) bool) {
+	l.newPolls = slices.DeleteFunc(l.newPolls, gone)
+	for _, b := range append(slices.Clip(l.inFlight), l.next) {
+		if b == nil {
+			continue
+		}
+		for _, r := range b.polls {
+			r.withdrawn = r.withdrawn || gone(r)
+		}
 	}
 }
 
@@ -105,9 +123,13 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 				if !known {
 					work = l.views.EstimateWork(r.command) + coming[topic]
 				}
-				left[from] = work - r.limit
+				left[from] = work
 				if work <= 0 {
 					return false
+				}
+				// A pop that was abandoned while it was parked will take nothing, and must not hold up those behind it.
+				if r.command.Effects[0].GetPop() == nil || !l.views.HasAnswer(r.command) {
+					left[from] -= r.limit
 				}
 			}
 			b.entry.Polls = append(b.entry.Polls, r.body)
@@ -121,7 +143,9 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 // answerPoll is for a poll whose entry has been applied. Without a reply, it has found nothing.
 func (l *leader) answerPoll(r *Request, reply []byte, index uint64) {
 	if reply == nil {
-		l.polls.park(r)
+		if !r.withdrawn {
+			l.polls.park(r)
+		}
 		return
 	}
 	l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, reply), Index: index})

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
 )
@@ -111,4 +113,73 @@ func TestACopyOfAPopThatEndedEmptyTakesNoJob(t *testing.T) {
 	d.commit()
 	want(t, "jobs of the copy", d.jobs(straggler), 0)
 	want(t, "jobs of the next in line", d.jobs(other), 1)
+}
+
+func abandoned(pop *api.Command) *api.Command {
+	again := proto.CloneOf(pop)
+	again.Abandoned = true
+	return again
+}
+
+func TestAbandonedPopsTakeNoJobAndHoldUpNoOther(t *testing.T) {
+	d := newDesk(t)
+	for range 3 {
+		cmd := pop(api.MaxWait)
+		d.send(cmd)
+		d.commit()
+		d.send(abandoned(cmd))
+	}
+	live := d.send(pop(api.MaxWait))
+	d.commit()
+	pushed := d.send(push())
+	d.commit()
+	want(t, "jobs of the pop that is still wanted", d.jobs(live), 1)
+	want(t, "its entry", d.answers[live].Index, d.answers[pushed].Index)
+}
+
+func TestAbandoningAPopGivesBackItsJobUnlessThatWasExtended(t *testing.T) {
+	for _, extended := range []bool{false, true} {
+		d := newDesk(t)
+		job, cmd := push(), pop(0)
+		job.Effects[0].GetPush().MaxAttempts = 1
+		d.send(job)
+		first := d.send(cmd)
+		d.commit()
+		if extended {
+			lease := d.reply(first).Results[0].GetPop().Jobs[0].Lease
+			d.send(only(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: lease}}}))
+		}
+		d.send(abandoned(cmd))
+		second := d.send(pop(0))
+		d.send(abandoned(cmd)) // A straggler must not end the next lease.
+		third := d.send(pop(0))
+		d.commit()
+		want(t, "the next pop has the job", d.jobs(second) == 1, !extended)
+		want(t, "jobs of the pop after that", d.jobs(third), 0)
+		if !extended {
+			want(t, "its attempt", d.reply(second).Results[0].GetPop().Jobs[0].Attempt, 1)
+		}
+	}
+}
+
+// Claims take the same way as pops.
+func TestAPollThatIsWithdrawnBeforeItIsParkedTakesNoWork(t *testing.T) {
+	for _, leave := range []func(*desk, uint64){
+		func(d *desk, tag uint64) { d.p.Submit(partition.Decode(d, &api.Call{Tag: tag})) },
+		func(d *desk, _ uint64) { d.p.Forget(d) },
+	} {
+		d := newDesk(t)
+		cmd := pop(api.MaxWait)
+		d.send(cmd) // gives it an id
+		d.commit()
+		d.p.Forget(d)
+		d.tags++
+		d.p.Submit(partition.Decode(d, &api.Call{Tag: d.tags, Slot: cmd.Slot, Command: api.Encode(cmd)}))
+		gone := d.tags
+		leave(d, gone)
+		d.commit()
+		d.send(push())
+		d.commit()
+		want(t, "jobs of the pop that was withdrawn", d.jobs(gone), unanswered)
+	}
 }

@@ -52,6 +52,8 @@ type Request struct {
 	// sourceHash, and a poll that was sent twice has the same bodyHash both times.
 	limit                int
 	sourceHash, bodyHash uint64
+	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
+	withdrawn bool
 }
 
 func waitOf(ms uint32) time.Duration {

@@ -18,6 +18,10 @@ func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
 		reply.Kind = &api.Reply_Step{Step: outcome}
 		return reply, err
 	}
+	if cmd.Abandoned {
+		reply.Results = []*api.Result{{Kind: &api.Result_Pop{Pop: new(api.PopResult)}}}
+		return reply, nil
+	}
 	results, err := execute(tx, cmd.Conditions, cmd.Effects)
 	reply.Results = results
 	return reply, err

@@ -176,6 +176,9 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		}
 		return api.Encode(reply)
 	})
+	if cmd.Abandoned {
+		reply = abandon(tx, reply)
+	}
 	// A claim's reply is short until CompleteReply has added what the claim took room for.
 	m.replyBytes += max(len(reply), tx.Room.Bytes())
 	return reply

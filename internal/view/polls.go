@@ -57,6 +57,23 @@ func (m *Machine) EstimateWork(poll *api.Command) int {
 	return workflow.CountClaimable(m.tx, poll.Effects[0].GetClaim())
 }
 
+// abandon is for the abandoned copy of a pop, and takes the pop's stored reply. It gives back the jobs that
+// an earlier copy has leased, and returns the reply for this copy.
+func abandon(tx *state.Tx, stored []byte) []byte {
+	var reply api.Reply
+	if reply.UnmarshalVT(stored) != nil || len(reply.Results) != 1 {
+		return stored
+	}
+	err := guarded(tx, func() *api.Error {
+		queue.Abandon(tx, reply.Results[0].GetPop())
+		return nil
+	})
+	if err != nil {
+		return err.Encoded()
+	}
+	return stored
+}
+
 func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
 
 func foundNoWork(reply *api.Reply) bool {

@@ -17,6 +17,8 @@ type proxy struct {
 	// lose is told of each command that is answered. It can have the connection cut in place of that
 	// answer, which also loses all else that is under way.
 	lose func(*api.Command) bool
+	// onCommand, if set, is told of each command once that has been passed on to the node.
+	onCommand atomic.Pointer[func(*api.Command)]
 }
 
 // firstReplies is for losing the first reply to every command.
@@ -68,6 +70,9 @@ func (p *proxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
 				commands.Store(call.Tag, cmd)
 			}
 			_ = node.Send(call) // the other direction notices a break
+			if tell := p.onCommand.Load(); tell != nil && cmd.Id != nil {
+				(*tell)(cmd)
+			}
 		}
 	}
 }

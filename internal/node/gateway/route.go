@@ -48,11 +48,13 @@ type route struct {
 
 // pending is a call that waits for its answer, under a tag of the route's.
 type pending struct {
-	body   []byte
-	grant  *api.Grant
-	kind   bodyKind
-	slot   uint32
-	weight uint32
+	body  []byte
+	grant *api.Grant
+	kind  bodyKind
+	// abandonOnClose is the call's field of that name.
+	abandonOnClose bool
+	slot           uint32
+	weight         uint32
 	// sends counts the links that it has gone out on.
 	sends uint32
 	from  Sender
@@ -128,7 +130,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	link := r.link
 	for i, call := range batch {
-		p := pending{grant: call.Grant, slot: call.Slot, weight: weights[i], from: from, tag: call.Tag}
+		p := pending{grant: call.Grant, slot: call.Slot, weight: weights[i], from: from, tag: call.Tag, abandonOnClose: call.AbandonOnClose}
 		p.body, p.kind = bodyOf(call)
 		if len(r.pending) >= routeCalls || r.bytes+int(p.weight) > routeBytes {
 			refused = append(refused, p)
@@ -182,16 +184,33 @@ func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending
 	return removed, r.link
 }
 
+// withdraw drops the calls of a sender that has gone, and tells the leader to drop those that are parked there.
+// A pop may have leased jobs already, whose answer will now reach nobody. So it is sent once more, as abandoned.
 func (r *route) withdraw(from Sender) {
 	var messages []transport.Message
-	_, link := r.remove(func(tag uint64, p pending) bool {
+	removed, link := r.remove(func(tag uint64, p pending) bool {
 		if p.from == from {
 			messages = append(messages, &api.Call{Tag: tag})
 		}
 		return p.from == from
 	})
 	send(link, messages)
+	var pops []*api.Call
+	for _, p := range removed {
+		if p.abandonOnClose && p.kind == commandBody && p.sends > 0 {
+			pops = append(pops, &api.Call{Slot: p.slot, Grant: p.grant, Command: slices.Concat(p.body, abandonedField)})
+		}
+	}
+	r.gateway.Forward(nobody{}, pops)
 }
+
+// abandonedField sets Command.abandoned when it is appended to an encoded command.
+var abandonedField = api.Encode(&api.Command{Abandoned: true})
+
+// nobody is the Sender of calls whose answers do not matter.
+type nobody struct{}
+
+func (nobody) Answer([]*api.Answer) {}
 
 func (r *route) isEmpty() bool {
 	r.mu.Lock()

@@ -118,3 +118,40 @@ func TestARouteCountsLongListsByTheirItems(t *testing.T) {
 		}
 	})
 }
+
+func TestThePopOfAClientThatHasGoneIsAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		links := make(chan *transport.Conn, 1)
+		layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
+		g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+			near, far := transport.Pipe()
+			links <- far
+			return near, nil
+		})
+		defer g.Close()
+		client, served := transport.Pipe()
+		go g.Serve(t.Context(), served, Client{Refusals: new(Refusals)})
+		command := func(number uint64) []byte { return api.Encode(&api.Command{Id: &api.RequestId{Number: number}}) }
+		if err := client.Send(&api.Call{Tag: 1, Command: command(1)}, &api.Call{Tag: 2, Command: command(2), AbandonOnClose: true}); err != nil {
+			t.Fatal(err)
+		}
+		leader := Calls{Conn: <-links}
+		defer leader.Conn.Close()
+		synctest.Wait()
+		client.Close()
+		for {
+			calls, err := leader.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, call := range calls {
+				if cmd := new(api.Command); cmd.UnmarshalVT(call.Command) == nil && cmd.Abandoned {
+					if cmd.Id.Number != 2 {
+						t.Fatalf("command %d was abandoned", cmd.Id.Number)
+					}
+					return
+				}
+			}
+		}
+	})
+}

@@ -211,6 +211,12 @@ func (j *job) fail(tx *state.Tx, delayMs int64) {
 	j.save(tx)
 }
 
+// giveBack ends a lease that nobody has seen, and does not count it as an attempt.
+func (j *job) giveBack(tx *state.Tx) {
+	j.Attempts-- // which also keeps the job from becoming a dead letter
+	j.fail(tx, 0)
+}
+
 // finish removes a job that has left its last state.
 func (j *job) finish(tx *state.Tx) {
 	j.unblockNext(tx)

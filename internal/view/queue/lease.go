@@ -35,6 +35,7 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 		return err
 	}
 	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
+	j.Extended = true
 	j.save(tx)
 	return nil
 }
@@ -45,6 +46,10 @@ func Release(tx *state.Tx, release *api.Release) *api.Error {
 	if err != nil {
 		return err
 	}
+	if release.Unseen {
+		j.giveBack(tx)
+		return nil
+	}
 	const enoughDoublings = 20
 	delay := min(api.FirstJobBackOff<<min(j.Attempts-1, enoughDoublings), api.MaxJobBackOff).Milliseconds()
 	if release.DelayMs != nil {
@@ -53,6 +58,19 @@ func Release(tx *state.Tx, release *api.Release) *api.Error {
 	j.LastError = release.Error
 	j.fail(tx, delay)
 	return nil
+}
+
+// Abandon gives back the jobs of a pop whose answer nobody is waiting for. A job whose lease was extended
+// stays where it is, since the answer to another copy of the pop must have reached somebody.
+func Abandon(tx *state.Tx, popped *api.PopResult) {
+	for _, job := range popped.GetJobs() {
+		if _, _, route, _ := api.ParseLease(job.Lease); !tx.Owns(api.RouteSlot(tx.Namespace, route)) {
+			continue // It has gone to the other half of a split, where its lease will run out.
+		}
+		if j, err := loadLeased(tx, job.Lease); err == nil && !j.Extended {
+			j.giveBack(tx)
+		}
+	}
 }
 
 // Due ends a job's delay or lease.

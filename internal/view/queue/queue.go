@@ -71,6 +71,7 @@ func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
 	result := new(api.PopResult)
 	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
 		j.Attempts++
+		j.Extended = false
 		j.Token = tx.Next()
 		j.LeaseEndMs = leaseEnd(tx, pop.LeaseMs)
 		j.Secret = secret(tx.Origin, j.Token)

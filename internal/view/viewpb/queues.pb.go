@@ -122,6 +122,8 @@ type JobRow struct {
 	Secret uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
 	// While held, ready or leased.
 	Permits []*Permit `protobuf:"bytes,24,rep,name=permits,proto3" json:"permits,omitempty"`
+	// While leased: the lease has been extended, so it is known to have reached its holder.
+	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
 	// For the run that it may become.
 	Trace         *api.Trace `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,6 +328,13 @@ func (x *JobRow) GetPermits() []*Permit {
 	return nil
 }
 
+func (x *JobRow) GetExtended() bool {
+	if x != nil {
+		return x.Extended
+	}
+	return false
+}
+
 func (x *JobRow) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -415,7 +424,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x86\a\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa2\a\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -444,7 +453,8 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x04next\x18\x15 \x01(\x04R\x04next\x12)\n" +
 	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
 	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12.\n" +
-	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
+	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1a\n" +
+	"\bextended\x18\x19 \x01(\bR\bextended\x12'\n" +
 	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\x7f\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +

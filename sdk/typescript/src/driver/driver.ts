@@ -1,12 +1,12 @@
 import { create, fromBinary, toBinary, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
-import { Backoff, type Abort } from "../async.js";
+import { Backoff, ignore, within, type Abort } from "../async.js";
 import { codeOf, giveUp, invalid, isRetryable, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
 import type { Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Connection } from "./connection.js";
-import type { Call } from "./frames.js";
+import { isCommand, type Call } from "./frames.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
 import { MAX_COMMAND_BYTES } from "./limits.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
@@ -17,6 +17,13 @@ import { addressCommand, addressQuery, nameSlot } from "./route.js";
  */
 const FIRST_PATIENCE_MS = 2500;
 const MAX_PATIENCE_MS = 20_000;
+/** Bounds the effort to give back a job that nobody wants. Its lease covers the rest. */
+const RELEASE_TIMEOUT_MS = 5000;
+/**
+ * How long a caller who has given up is kept waiting for that. It is usually enough for one commit, so that a process which stops
+ * its consumer and then exits leaves no job leased.
+ */
+const RELEASE_PATIENCE_MS = 40;
 const WORKERS_EFFECTS: EffectInit["case"][] = ["renew", "claim", "yield", "finish"];
 
 export type CommandInit = MessageInitShape<typeof CommandSchema>;
@@ -80,7 +87,20 @@ export class Driver {
   }
 
   /** Applies a command at most once. One without a route, such as a lone pop, goes to the slot that it has. */
-  async apply(init: CommandInit, signal?: Abort): Promise<Reply> {
+  apply(init: CommandInit, signal?: Abort): Promise<Reply> {
+    return this.#apply(init, signal);
+  }
+
+  /**
+   * Applies a lone pop, which the node abandons if the connection ends first. So if the pop was `repeated`, its jobs may have been
+   * given back, and must be extended before anybody sees them.
+   */
+  async pop(init: CommandInit, signal?: Abort): Promise<{ reply: Reply; repeated: boolean }> {
+    const pop = { repeated: false };
+    return { reply: await this.#apply(init, signal, pop), repeated: pop.repeated };
+  }
+
+  async #apply(init: CommandInit, signal?: Abort, pop?: { repeated: boolean }): Promise<Reply> {
     const command = create(CommandSchema, init);
     command.namespace = this.namespace;
     addressCommand(command);
@@ -90,22 +110,41 @@ export class Driver {
       const session = lane.borrowSession(command.waitMs > 0);
       const number = session.begin();
       let request: Request | undefined;
+      let abandoning: Promise<unknown> | undefined;
       try {
         const [doneBelow, firstSentMs] = [BigInt(session.doneBelow), BigInt(Date.now() + this.#clockMs)];
         command.id = create(RequestIdSchema, { session: session.id, number: BigInt(number), doneBelow, firstSentMs });
-        const call: Call = { kind: "command", slot: command.slot, body: encode(CommandSchema, command) };
+        const call: Call = { kind: pop ? "pop" : "command", slot: command.slot, body: encode(CommandSchema, command) };
         request = { call, lane, waitMs: command.waitMs, byWorker, doubt: false };
-        return await this.#settle(request, signal);
+        const reply = await this.#settle(request, signal);
+        if (pop) pop.repeated = request.doubt;
+        return reply;
       } catch (error) {
+        if (request?.doubt && isLonePop(command)) await briefly((abandoning = this.#abandon(command, lane)));
         if (codeOf(error) !== Code.TOO_OLD) throw error;
         this.#clockMs = Number((error as KeelsonError).refusal.timeMs) - Date.now();
         if (request?.doubt) throw error;
         // Every copy was refused, so it is safe to begin again under a new id and a better clock.
       } finally {
-        session.end(number);
-        lane.returnSession(session);
+        // The partition must keep a pop's reply until it has heard that the pop is abandoned.
+        if (abandoning) void abandoning.then(() => lane.returnSession(session, number));
+        else lane.returnSession(session, number);
       }
     }
+  }
+
+  /** Is for a pop whose caller has given up, while a copy of it may be parked or may have leased jobs. It never rejects. */
+  #abandon(pop: Command, lane: Lane): Promise<unknown> {
+    const call: Call = { kind: "command", slot: pop.slot, body: encode(CommandSchema, { ...pop, abandoned: true }) };
+    const request = { call, lane, waitMs: 0, byWorker: false, doubt: true };
+    return within(RELEASE_TIMEOUT_MS, undefined, (limit) => this.#settle(request, limit)).catch(ignore); // the leases end anyway
+  }
+
+  /** Makes leased jobs that nobody has seen ready again. Their leases do not count as attempts. */
+  giveBack(jobs: { lease: string }[]): Promise<void> {
+    const release = (limit: AbortSignal) =>
+      Promise.allSettled(jobs.map(({ lease }) => this.applyOne({ case: "release", value: { lease, unseen: true } }, {}, limit)));
+    return briefly(within(RELEASE_TIMEOUT_MS, undefined, release));
   }
 
   /** Applies a command of one effect, and gives that effect's result. */
@@ -151,7 +190,7 @@ export class Driver {
   /** Makes attempts until one gets a reply other than "try again". */
   async #settle(request: Request, signal?: Abort): Promise<Reply> {
     const { call, lane, waitMs } = request;
-    const [isCommand, weight] = [call.kind === "command", call.body.length + REQUEST_BYTES];
+    const [writes, weight] = [isCommand(call.kind), call.body.length + REQUEST_BYTES];
     const room = request.byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
     const entering = room?.enter(weight, signal) ?? true;
     if (entering !== true && !(await entering)) throw giveUp(signal?.reason, false);
@@ -161,7 +200,7 @@ export class Driver {
         const ended = signal?.aborted ? signal : this.connection.life;
         if (ended.aborted) throw giveUp(ended.reason, request.doubt, this.connection.barred?.refusal ?? last);
         const answer = await this.connection.attempt(call, waitMs, patienceMs, signal);
-        request.doubt ||= isCommand && (typeof answer === "string" ? answer !== "unsent" : answer.resent);
+        request.doubt ||= writes && (typeof answer === "string" ? answer !== "unsent" : answer.resent);
         if (answer === "timed out") {
           patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
           this.connection.note(lane.partition, false);
@@ -173,8 +212,8 @@ export class Driver {
         // A refusal that does not come from the log knows nothing of earlier copies.
         last.outcomeUnknown ||= request.doubt && answer.index === 0n;
         // A query has to be made anew for another partition.
-        if (!isRetryable(last.code) || (last.code === Code.MOVED && !isCommand)) throw new KeelsonError(last);
-        request.doubt ||= isCommand && last.outcomeUnknown;
+        if (!isRetryable(last.code) || (last.code === Code.MOVED && !writes)) throw new KeelsonError(last);
+        request.doubt ||= writes && last.outcomeUnknown;
         await (pause ??= new Backoff()).wait(signal);
       }
     } finally {
@@ -190,6 +229,18 @@ export class Driver {
     if (reply.error?.code === Code.UNAVAILABLE) this.connection.note(lane.partition, false);
     else if (reply.error?.code !== Code.OVERLOADED && call.kind !== "stale query") this.connection.note(lane.partition, true);
   }
+}
+
+function isLonePop({ effects, conditions, step, idempotencyKey }: Command): boolean {
+  return effects.length === 1 && effects[0]!.kind.case === "pop" && conditions.length === 0 && !step && !idempotencyKey;
+}
+
+/** Waits a little for work that is done for a caller who has given up, and leaves the rest to the background. */
+function briefly(work: Promise<unknown>): Promise<void> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, RELEASE_PATIENCE_MS);
+    void work.finally(() => (clearTimeout(timer), resolve()));
+  });
 }
 
 function callOf(query: Query): Call {

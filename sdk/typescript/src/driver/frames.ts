@@ -11,20 +11,26 @@ const MAX_HEAD_BYTES = 32;
 
 /** An encoded command or query, and where it goes. */
 export interface Call {
-  kind: "command" | "query" | "stale query";
+  /** A "pop" is a command that the node is to abandon if the connection ends before its answer. */
+  kind: "command" | "pop" | "query" | "stale query";
   slot: number;
   body: Uint8Array;
 }
 
+export function isCommand(kind: Call["kind"]): boolean {
+  return kind === "command" || kind === "pop";
+}
+
 /** The keys of a Call's fields on the wire. */
-const [TAG, SLOT, COMMAND, QUERY, STALE] = [1 << 3, 2 << 3, (3 << 3) | 2, (4 << 3) | 2, 5 << 3];
+const [TAG, SLOT, COMMAND, QUERY, STALE, ABANDON_ON_CLOSE] = [1 << 3, 2 << 3, (3 << 3) | 2, (4 << 3) | 2, 5 << 3, 7 << 3];
 
 /** Gives the bytes of one write. The generated code would allocate twice for each call, and copy each body twice more. */
 export function frameCalls(calls: [tag: number, call: Call][]): Uint8Array {
   const out = Buffer.allocUnsafe(calls.reduce((sum, [, { body }]) => sum + MAX_HEAD_BYTES + body.length, 0));
   let at = 0;
   for (const [tag, { kind, slot, body }] of calls) {
-    const head = [TAG, tag, SLOT, slot, STALE, kind === "stale query" ? 1 : 0, kind === "command" ? COMMAND : QUERY, body.length];
+    const [flag, isSet] = [kind === "pop" ? ABANDON_ON_CLOSE : STALE, kind === "pop" || kind === "stale query"];
+    const head = [TAG, tag, SLOT, slot, flag, isSet ? 1 : 0, isCommand(kind) ? COMMAND : QUERY, body.length];
     for (let number of [head.reduce((sum, each) => sum + varintBytes(each), body.length), ...head]) {
       for (; number >= 0x80; number = Math.floor(number / 0x80)) out[at++] = 0x80 + (number % 0x80);
       out[at++] = number;

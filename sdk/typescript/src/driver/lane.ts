@@ -56,7 +56,9 @@ export class Lane {
     return waits ? (this.#spare.pop() ?? new Session(this.#prefix)) : this.#shared;
   }
 
-  returnSession(session: Session): void {
+  /** Notes that the command with this number will never be sent again. */
+  returnSession(session: Session, number: number): void {
+    session.end(number);
     if (session !== this.#shared) this.#spare.push(session);
   }
 }

@@ -1,4 +1,4 @@
-import { ignore, onAbort, within } from "../async.js";
+import { onAbort, within } from "../async.js";
 import { codeOf, giveUp } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import { Consistency } from "../gen/api/command_pb.js";
@@ -8,7 +8,7 @@ import { partOf, type Driver } from "./driver.js";
 import { MAX_WAIT_MS } from "./limits.js";
 import { cut, isMoved, spanOf, type Span } from "./spans.js";
 
-/** Bounds how long a pop stays parked after its caller has gone. */
+/** Bounds how long an abandoned pop, which can take no job, goes on taking up room at the leader. */
 const PARKED_POP_MS = 5000;
 /** How long a pop over many partitions spends on one that does not answer. */
 const PART_PATIENCE_MS = 2000;
@@ -48,7 +48,7 @@ export class Popper {
     for (;;) {
       // Where only one leader can have jobs, the pop waits there, and shares an entry with the push.
       const onePlace = request.route || this.#driver.owner(all.slot).slotEnd >= all.slotEnd;
-      const popped = await (onePlace ? this.#popOrLeave(request, all.slot, PARKED_POP_MS, signal) : this.#popAnywhere(request, signal));
+      const popped = await (onePlace ? this.#popLive(request, all.slot, PARKED_POP_MS, signal) : this.#popAnywhere(request, signal));
       if (popped?.jobs.length) return popped;
     }
   }
@@ -59,7 +59,7 @@ export class Popper {
     let popped: Popped | undefined;
     try {
       popped = await within(PART_PATIENCE_MS, signal, (limit) =>
-        this.#popOrLeave(request, part.span.slot, 0, limit).catch((error: unknown) => {
+        this.#popLive(request, part.span.slot, 0, limit).catch((error: unknown) => {
           if (!limit.aborted || signal?.aborted) throw error;
           return undefined;
         }),
@@ -70,44 +70,41 @@ export class Popper {
     return popped;
   }
 
-  /** A caller who leaves does not stop the pop. What that brings is then given back. */
-  #popOrLeave(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped> {
-    return new Promise((resolve, reject) => {
-      if (signal?.aborted) return reject(giveUp(signal.reason, false));
-      const forget = onAbort(signal, () => reject(giveUp(signal?.reason, true)));
-      this.#popLive(request, slot, waitMs)
-        .then((popped) => (signal?.aborted ? this.#giveBack(popped.jobs) : resolve(popped)), reject)
-        .finally(forget);
-    });
-  }
-
-  /** The answer to a pop may be so long on its way that another consumer has the job by now. So late ones are extended, or left out. */
-  async #popLive(request: PopRequest, slot: number, waitMs: number): Promise<Popped> {
+  /**
+   * Gives only jobs whose leases are known to be live. There are two reasons to doubt one, and in both cases it is extended, or
+   * else left out. Its answer may have been so long on its way that another consumer has the job by now. Or the pop was sent more
+   * than once, and a node that lost its connection to us has given the job back.
+   */
+  async #popLive(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped> {
     let since = performance.now();
-    const result = await this.#driver.applyOne({ case: "pop", value: { ...request } }, { slot, waitMs });
+    const { reply, repeated } = await this.#driver.pop(
+      { slot, waitMs, effects: [{ kind: { case: "pop", value: { ...request } } }] },
+      signal,
+    );
+    const result = reply.results[0]!.kind;
     let jobs = result.case === "pop" ? result.value.jobs : [];
     const leaseMs = Number(request.leaseMs);
-    for (let lateMs = leaseMs / 2; jobs.length > 0 && performance.now() - since >= lateMs; lateMs = leaseMs) {
-      since = performance.now();
-      const kept = await Promise.all(jobs.map((job) => this.#extend(job, request.leaseMs)));
-      jobs = jobs.filter((_, i) => kept[i]);
+    try {
+      for (let lateMs = repeated ? 0 : leaseMs / 2; jobs.length > 0 && performance.now() - since >= lateMs; lateMs = leaseMs) {
+        since = performance.now();
+        const kept = await Promise.all(jobs.map((job) => this.#extend(job, request.leaseMs, signal)));
+        jobs = jobs.filter((_, i) => kept[i]);
+      }
+      signal?.throwIfAborted();
+    } catch (error) {
+      await this.#driver.giveBack(jobs);
+      throw giveUp(signal?.aborted ? signal.reason : error, true);
     }
     return { jobs, since };
   }
 
-  async #extend({ lease }: Job, leaseMs: bigint): Promise<boolean> {
+  async #extend({ lease }: Job, leaseMs: bigint, signal?: AbortSignal): Promise<boolean> {
     try {
-      await this.#driver.applyOne({ case: "extend", value: { lease, leaseMs } });
+      await this.#driver.applyOne({ case: "extend", value: { lease, leaseMs } }, {}, signal);
       return true;
     } catch (error) {
       if (codeOf(error) === Code.LEASE_LOST) return false;
-      throw giveUp(error, true);
-    }
-  }
-
-  #giveBack(jobs: Job[]): void {
-    for (const { lease, lastError } of jobs) {
-      this.#driver.applyOne({ case: "release", value: { lease, delayMs: 0n, error: lastError } }).catch(ignore); // the lease ends anyway
+      throw error;
     }
   }
 
