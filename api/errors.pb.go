@@ -138,7 +138,7 @@ type Error struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// False means that the request was not applied, and never will be.
 	OutcomeUnknown bool `protobuf:"varint,3,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	// CONFLICT and OUT_OF_BOUNDS on a key: the key as it is.
+	// CONFLICT and OUT_OF_BOUNDS on a key: the key as it is. For a step that another partition refused, it has no value.
 	Current *KeyValue `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
 	// CONFLICT on a stream: its end. TRUNCATED: the first offset or position kept.
 	Offset uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`

@@ -22,6 +22,10 @@ const (
 	MaxAppendRecords = 4096
 	// MaxFields bounds the fields of one request, at any depth. Each item of a list is one.
 	MaxFields = 65536
+	// MaxWorkBytes bounds the stored rows that one transaction or step reads and writes before its last
+	// operation. Each row counts for its size, and RowWorkBytes more.
+	MaxWorkBytes = 32 << 20
+	RowWorkBytes = 256
 
 	// MaxPage bounds the items of one answer: a page, a pop or a claim. A larger limit is lowered to it.
 	MaxPage = 1000

@@ -152,7 +152,7 @@ func (l *leader) turnAway(b *batch, cause error) {
 	l.courier.delivered = append(l.courier.delivered, b.entry.Delivered...)
 }
 
-// applied answers an entry's requests.
+// applied answers an entry's requests. Those that its budget did not reach wait for another entry.
 func (l *leader) applied(index uint64, applied *view.Applied) {
 	b := new(batch)
 	if len(l.inFlight) > 0 && l.inFlight[0].index == index {
@@ -171,6 +171,16 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	for _, r := range b.riders {
 		l.reads.admit(r)
+	}
+	done := len(applied.Commands)
+	if done < len(b.commands) {
+		l.queue.putBack(b.commands[done:], b.commands[done-1].line)
+		b.commands = b.commands[:done]
+	}
+	if done := len(applied.Polls); done < len(b.polls) {
+		leftOut := slices.DeleteFunc(b.polls[done:], func(r *Request) bool { return r.withdrawn })
+		l.newPolls = append(l.newPolls, leftOut...)
+		b.polls = b.polls[:done]
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)

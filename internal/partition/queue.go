@@ -72,19 +72,47 @@ func (q *queue) hasRoom(r *Request, now time.Duration) bool {
 	return q.len < queuedRequests && q.bytes < queuedBytes
 }
 
-func (q *queue) add(r *Request) {
+func (q *queue) lineFor(r *Request) *line {
 	l := q.lines[r.line]
 	if l == nil {
 		l = &line{name: r.line}
 		q.lines[r.line] = l
 		q.order = append(q.order, l)
 	}
+	return l
+}
+
+func (q *queue) add(r *Request) {
+	l := q.lineFor(r)
 	q.added++
 	r.number = q.added
 	l.requests = append(l.requests, r)
 	l.bytes += r.weight
 	q.len++
 	q.bytes += r.weight
+}
+
+// putBack returns to the front of their lines the commands that an entry had no budget for.
+//
+// An entry applies its commands in the order of their numbers. The line that used up the budget gets new numbers, and the
+// others keep theirs. So one client's costly commands take turns with other clients', and cannot keep those waiting.
+func (q *queue) putBack(requests []*Request, costly lineName) {
+	back := map[lineName][]*Request{}
+	for _, r := range requests {
+		r.leftOut = true
+		if r.line == costly {
+			q.added++
+			r.number = q.added
+		}
+		l := q.lineFor(r)
+		back[r.line] = append(back[r.line], r)
+		l.bytes += r.weight
+		q.len++
+		q.bytes += r.weight
+	}
+	for name, requests := range back {
+		q.lines[name].requests = append(requests, q.lines[name].requests...)
+	}
 }
 
 func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= entryBytes }
@@ -116,8 +144,21 @@ func (q *queue) take() []*Request {
 	q.order = slices.Insert(q.order, 0, passed...)
 	q.len -= len(taken)
 	q.bytes -= size
-	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.turn(), b.turn()) })
 	return taken
+}
+
+// turn orders the requests of an entry. It is their number, with two exceptions, since an entry's budget may not
+// reach its last commands. A command that fills an entry by itself goes last, unless it has been left out before.
+// A renewal that has been left out goes first, or its lease could lapse.
+func (r *Request) turn() uint64 {
+	switch {
+	case r.leftOut && r.line == renewalsLine:
+		return 0
+	case !r.leftOut && r.weight >= entryBytes && !r.isRelay:
+		return r.number + 1<<63
+	}
+	return r.number
 }
 
 // share is how many requests a line may put into an entry before the next line has its turn.

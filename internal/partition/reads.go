@@ -34,19 +34,27 @@ type reads struct {
 	restUntil time.Duration
 	// answered counts the bytes of all answers.
 	answered int
+	// A round answers all that are woken. One that reads a lot is spread over several turns of the loop, so that it holds
+	// up no writes, and midRound is then set. roundBegan is answered as it was at the beginning of the round.
+	midRound   bool
+	roundBegan int
 }
 
 // admitReads sends each new query the way that its consistency calls for.
 func (p *Partition) admitReads() {
 	rs, now := &p.reads, p.host.Mono()
 	var linearizable []*Request
+	waiting := rs.browsing.len()
+	if rs.midRound {
+		waiting += len(rs.woken)
+	}
 	for _, r := range rs.arrived {
 		r.since = now
 		if p.leader != nil {
 			p.leader.turns.end(r.query.Namespace, r.query.EndsTurn)
 		}
 		switch consistency := r.query.Consistency; {
-		case rs.confirming+len(linearizable)+len(rs.early)+rs.browsing.len() >= parkedRequests,
+		case rs.confirming+len(linearizable)+len(rs.early)+waiting >= parkedRequests,
 			r.query.WaitMs > 0 && rs.parked.len() >= parkedRequests:
 			p.refuse(r, errOverloaded)
 		case r.query.Partition != 0 && r.query.Partition != p.id:
@@ -121,8 +129,16 @@ func (p *Partition) answerReads() {
 	if rs.browsing.len() == 0 {
 		rs.slicedAt = now
 	}
-	answeredBefore := rs.answered
-	for _, r := range rs.woken {
+	if !rs.midRound {
+		rs.roundBegan = rs.answered
+	}
+	answeredBefore, workBefore := rs.roundBegan, p.views.Work()
+	for i, r := range rs.woken {
+		if p.views.Work()-workBefore > state.PhaseWork {
+			rs.woken = slices.Delete(rs.woken, 0, i)
+			rs.midRound = true
+			return
+		}
 		switch {
 		case view.Browses(r.query):
 			r.topic, r.answeredBefore = browsingTopic, answeredBefore
@@ -132,7 +148,7 @@ func (p *Partition) answerReads() {
 			p.answerOrPark(r, reply, topic, now)
 		}
 	}
-	rs.woken = emptied(rs.woken)
+	rs.woken, rs.midRound = emptied(rs.woken), false
 }
 
 // patience is how long the reads can do without another look.

@@ -42,6 +42,8 @@ type Request struct {
 	// Where it stands in the queue.
 	line   lineName
 	number uint64
+	// leftOut says that it was in an entry whose budget did not reach it.
+	leftOut bool
 
 	// Where it is parked.
 	topic  state.Topic

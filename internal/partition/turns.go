@@ -23,6 +23,8 @@ type turns struct {
 
 	last    uint64 // the number of the latest turn
 	sweptAt time.Duration
+	// answered counts the bytes of the answers of one call of grant.
+	answered int
 }
 
 type keyName struct{ namespace, key string }
@@ -72,6 +74,7 @@ func (t *turns) join(r *Request) bool {
 // grant answers the first in each line whose turn is free.
 func (t *turns) grant() {
 	now := t.host.Mono()
+	t.answered = 0
 	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
 		// One that has waited this long is about to be sent again, and would leave its turn unused.
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
@@ -105,6 +108,11 @@ func (t *turns) sweep(now time.Duration) {
 func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	r := k.line[0]
 	k.line = slices.Delete(k.line, 0, 1)
+	if t.answered >= readBytesPerRound {
+		t.end(k.namespace, turn)
+		t.refuse(r, errOverloaded)
+		return
+	}
 	reply, _ := t.views.Query(r.query)
 	if found, ok := reply.Kind.(*api.Reply_Key); ok {
 		for _, write := range k.writes {
@@ -112,7 +120,9 @@ func (t *turns) answerFirst(k *busyKey, turn uint64) {
 		}
 		reply.Turn = turn
 	}
-	t.out.add(r, &api.Answer{Reply: api.Encode(reply), Index: t.Applied()})
+	encoded := api.Encode(reply)
+	t.answered += len(encoded)
+	t.out.add(r, &api.Answer{Reply: encoded, Index: t.Applied()})
 }
 
 // end ignores the turn of another namespace, whose number is easy to guess.

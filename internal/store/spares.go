@@ -22,9 +22,10 @@ type spares struct {
 
 func stepsFor(bodyBytes int) int { return (rowHeader + bodyBytes + spareStep - 1) / spareStep }
 
-// retire takes a row that has left the active layer for good, or nil.
+// retire takes a row that has left the active layer for good, or nil. A large one is of no use as a spare,
+// and to hold it would keep a copy of a row for each write to it in an entry.
 func (s *spares) retire(r *row) {
-	if r != nil && !r.given && len(s.retired) < maxRetired {
+	if r != nil && !r.given && stepsFor(len(r.body())) < len(s.free) && len(s.retired) < maxRetired {
 		s.retired = append(s.retired, r)
 	}
 }
@@ -49,7 +50,7 @@ func (s *Store) Recycle() {
 		if s.strict {
 			clear(r.body())
 		}
-		if steps := stepsFor(len(r.body())); steps < len(spares.free) && len(spares.free[steps]) < maxSpares {
+		if steps := stepsFor(len(r.body())); len(spares.free[steps]) < maxSpares {
 			spares.free[steps] = append(spares.free[steps], r)
 		}
 	}

@@ -263,25 +263,23 @@ func TestOneEntrysRepliesAreBounded(t *testing.T) {
 	add(&api.Put{Key: "bystander"})
 
 	jobs := map[string]bool{}
-	for entries := 0; len(commands) > 0; entries++ {
-		var refused [][]byte
+	for len(commands) > 0 {
 		var size int
-		for i, encoded := range p.apply(&viewpb.Entry{Commands: commands}).replies {
+		replies := p.apply(&viewpb.Entry{Commands: commands}).replies
+		for i, encoded := range replies {
 			size += len(encoded)
-			if reply := p.decode(encoded); reply.Error.GetCode() == api.Code_CODE_OVERLOADED && (entries > 0 || i < pops) {
-				refused = append(refused, commands[i])
-			} else if reply.Error != nil {
+			if reply := p.decode(encoded); reply.Error != nil {
 				t.Fatalf("command %d: %v", i, reply.Error)
 			} else if popped := reply.Results[0].GetPop(); popped != nil {
 				jobs[popped.Jobs[0].Id] = true
 			}
 		}
-		if size > bound || len(refused) == len(commands) {
-			t.Fatalf("the replies have %d bytes, and %d of %d are refusals", size, len(refused), len(commands))
+		if size > bound || len(replies) == 0 {
+			t.Fatalf("%d replies to %d commands have %d bytes", len(replies), len(commands), size)
 		}
-		commands = refused
+		commands = commands[len(replies):]
 	}
 	if len(jobs) != pops {
-		t.Fatalf("%d pops, sent again when refused, got %d jobs", pops, len(jobs))
+		t.Fatalf("%d pops, logged again when left out, got %d jobs", pops, len(jobs))
 	}
 }

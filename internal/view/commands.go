@@ -30,6 +30,9 @@ func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
 // execute judges every condition, then applies all the effects in order, or none.
 func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) ([]*api.Result, *api.Error) {
 	for _, condition := range conditions {
+		if err := tx.CheckBudget(); err != nil {
+			return nil, err
+		}
 		if err := judge(tx, condition); err != nil {
 			return nil, err
 		}
@@ -38,6 +41,9 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	var failed *api.Effect
 	err := tx.Atomically(func() *api.Error {
 		for i, effect := range effects {
+			if err := tx.CheckBudget(); err != nil {
+				return err
+			}
 			results[i] = state.Borrow[api.Result](tx)
 			if err := apply(tx, effect, results[i]); err != nil {
 				failed = effect

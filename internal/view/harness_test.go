@@ -47,6 +47,7 @@ type logged struct {
 	data    []byte
 	replies [][]byte
 	woken   []state.Topic
+	work    int
 }
 
 func emptyPartition(t tester) *partition {
@@ -109,6 +110,7 @@ func (p *partition) apply(entry *viewpb.Entry) logged {
 func (p *partition) replay(entry logged) logged {
 	applied, err := p.Apply(entry.at, entry.term, entry.data)
 	p.check(err)
+	entry.work = applied.Work
 	entry.replies, entry.woken = slices.Concat(applied.Relayed, applied.Commands, applied.Polls), slices.Clone(applied.Woken)
 	return entry
 }
@@ -191,7 +193,7 @@ func (p *partition) rows(except ...state.Table) map[string]string {
 }
 
 func sameOutcome(a, b logged) bool {
-	return slices.EqualFunc(a.replies, b.replies, bytes.Equal) && slices.Equal(a.woken, b.woken)
+	return slices.EqualFunc(a.replies, b.replies, bytes.Equal) && slices.Equal(a.woken, b.woken) && a.work == b.work
 }
 
 // effect wraps an operation.

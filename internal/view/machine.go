@@ -15,7 +15,6 @@ package view
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -33,14 +32,6 @@ const (
 	choreRowsPerInsert = 2
 )
 
-// replyBytesPerEntry bounds what one entry's commands can make a replica read, store and send: a pop
-// of a few bytes may have a reply of megabytes. Those after it are refused, and leave no record.
-// Pops and claims get only half, so that a flood of them keeps out nothing else.
-const replyBytesPerEntry = 12 << 20
-
-var noRoomForReply = api.Errorf(api.Code_CODE_OVERLOADED,
-	"the partition has more large replies to make than it can hold: try again").Encoded()
-
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
 	tx       *state.Tx
@@ -48,14 +39,13 @@ type Machine struct {
 	applied  Applied
 	// commands spares most entries the allocation of their list.
 	commands [256][]byte
-	// replyBytes counts the replies of the present entry.
-	replyBytes int
 }
 
 // Applied is what an entry gave. It is valid until the next Apply.
 type Applied struct {
 	// An encoded Reply for each of the entry's relayed batches, commands and polls. That of a poll
-	// is nil if it found no work.
+	// is nil if it found no work. Commands and Polls end early if the entry's budget ran out. The rest
+	// were not applied and have left no trace, so the leader logs them again.
 	Relayed, Commands, Polls [][]byte
 	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
 	// another partition. Its reply then stays up to date until that topic is woken.
@@ -66,6 +56,19 @@ type Applied struct {
 	// Split says that the partition has given up some of its slots.
 	Split bool
 	Tally state.Tally
+	// Work is what it took, and ItemWork what the costliest of its commands, messages and due rows took.
+	Work, ItemWork int
+}
+
+// checkWork reports an entry that has overrun its budget as a bug. So it fails any test, fuzzer or simulation.
+func (a *Applied) checkWork() {
+	// Each phase may begin an item when its budget is almost spent. What lies outside the phases, such
+	// as the sweep, the census and the delivery notes, counts as one more.
+	const phases = 6 + 1
+	if a.ItemWork > state.MaxItemWork || a.Work > phases*(state.PhaseWork+a.ItemWork) {
+		OnBug(fmt.Sprintf("an entry did %d bytes of work, and its costliest item %d, where a phase may do %d and an item %d",
+			a.Work, a.ItemWork, state.PhaseWork, state.MaxItemWork), nil)
+	}
 }
 
 // New continues from the state in s.
@@ -101,7 +104,6 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx, out := m.tx, &m.applied
 	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0]}
 
-	m.replyBytes = 0
 	tx.Begin(at, term)
 	tx.Claiming = entry.Claiming
 	out.Split = entry.Split != nil
@@ -113,6 +115,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	if entry.Config != nil {
 		configure(tx, entry.Config)
 	}
+	tx.BeginPhase()
 	for _, batch := range entry.Relayed {
 		out.Relayed = append(out.Relayed, m.receive(batch))
 	}
@@ -120,7 +123,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		tx.Enter("")
 		relay.Delivered(tx, number)
 	}
+	tx.BeginPhase()
 	for _, command := range entry.Commands {
+		if tx.PhaseSpent() {
+			break
+		}
 		out.Commands = append(out.Commands, m.command(command, false))
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
@@ -131,12 +138,18 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.RunDue(state.Deadlines, ration, handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, handleDue)
+	tx.BeginPhase()
 	for _, poll := range entry.Polls {
+		if tx.PhaseSpent() {
+			break
+		}
 		out.Polls = append(out.Polls, m.command(poll, true))
 	}
 	m.sessions.Close(tx)
 	tx.Sweep(uncount)
 	out.Woken, out.Tally = tx.End(), tx.Tally
+	out.Work, out.ItemWork = tx.EntryWork()
+	out.checkWork()
 	return out, nil
 }
 
@@ -155,14 +168,13 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
 	}
-	if !m.hasRoomForReply(cmd) {
-		return noRoomForReply
-	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded()
 	}
 	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
+	repeated := true
 	reply := m.sessions.Once(tx, cmd, func() []byte {
+		repeated = false
 		var reply *api.Reply
 		err := guarded(tx, func() (err *api.Error) {
 			reply, err = perform(tx, cmd)
@@ -179,13 +191,13 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	if cmd.Abandoned {
 		reply = abandon(tx, reply)
 	}
-	// A claim's reply is short until CompleteReply has added what the claim took room for.
-	m.replyBytes += max(len(reply), tx.Room.Bytes())
+	// A reply counts as work, since it is stored. But that of a claim is short until the leader has added the runs'
+	// histories. A new claim has taken room for those. For a repeated one, every replica reads what the leader will.
+	tx.Spend(tx.Room.Bytes())
+	if repeated {
+		m.CompleteReply(cmd, reply)
+	}
 	return reply
-}
-
-func (m *Machine) hasRoomForReply(cmd *api.Command) bool {
-	return m.replyBytes < replyBytesPerEntry/2 || m.replyBytes < replyBytesPerEntry && !slices.ContainsFunc(cmd.Effects, takesWork)
 }
 
 // decodeCommand decodes into borrowed memory, as far as the generated code allows.

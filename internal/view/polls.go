@@ -74,8 +74,6 @@ func abandon(tx *state.Tx, stored []byte) []byte {
 	return stored
 }
 
-func takesWork(effect *api.Effect) bool { return effect.GetPop() != nil || effect.GetClaim() != nil }
-
 func foundNoWork(reply *api.Reply) bool {
 	result := reply.Results[0]
 	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0

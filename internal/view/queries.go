@@ -17,6 +17,9 @@ func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	return m.query(q)
 }
 
+// Work is the work that entries and queries have done so far. Only the difference between two calls means anything.
+func (m *Machine) Work() int { return m.tx.Work() }
+
 func (m *Machine) query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	err := m.owns(q.Slot, q.SlotEnd)
 	if err == nil {

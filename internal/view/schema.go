@@ -25,6 +25,7 @@ func Schemas() state.Schemas {
 		state.IdempotencyKeys: {Name: "idempotency-keys", Parts: "nn", Value: new(viewpb.IdempotencyRecord)},
 		state.Outbox:          {Name: "outbox", Parts: "u", Value: new(viewpb.RelayMessage)},
 		state.Inbox:           {Name: "inbox", Parts: "uu"},
+		state.Backlogs:        {Name: "backlogs", Parts: "n"},
 		state.Census:          {Name: "census", Parts: "nun"},
 	}
 	for _, schemas := range []state.Schemas{kv.Schemas, stream.Schemas, queue.Schemas, workflow.Schemas, limit.Schemas} {

@@ -47,7 +47,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 			log.ScheduledMs = leaves + trimEveryMs
 			break
 		}
-		if len(old) == state.StepRows {
+		if len(old) == state.StepRows || len(old) > 0 && tx.ShouldYield() {
 			log.ScheduledMs = tx.Aging()
 			break
 		}

@@ -10,6 +10,8 @@
 //
 // Both halves of a split inherit the marks, and the outbox. So two may carry one message, and the
 // new half's own cannot overtake what its slots had sent before.
+//
+// The outbox is also where a partition leaves work for itself that an entry has no budget for: see local.go.
 package relay
 
 import (
@@ -52,7 +54,10 @@ func Delivered(tx *state.Tx, number uint64) {
 	tx.Delete(outboxKey(tx, number))
 }
 
-// Receive hands deliver each message of the batch that has not been applied yet.
+var errNoBudget = api.Errorf(api.Code_CODE_OVERLOADED, "the entry had no budget for all of the batch: send it again")
+
+// Receive hands deliver each message of the batch that has not been applied yet. If the entry's budget runs out,
+// it refuses the batch, and keeps the messages that it has applied. The sender then repeats the batch, and all behind it.
 func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayMessage)) *api.Error {
 	// A batch for only some of the slots would raise the mark past the messages for the others.
 	if config := tx.Config(); batch.Slot != config.Slot || batch.SlotEnd != config.SlotEnd {
@@ -69,12 +74,17 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 		from, term := rest[0].From, rest[0].Term
 		applied := mark(tx, from, term)
 		for ; len(rest) > 0 && rest[0].From == from && rest[0].Term == term; rest = rest[1:] {
+			if tx.PhaseSpent() {
+				setMark(tx, from, term, applied)
+				return errNoBudget
+			}
 			if message := rest[0]; message.Number > applied {
 				applied = message.Number
+				shortenBacklog(tx, message)
 				deliver(message)
 			}
 		}
-		tx.Put(inboxKey(tx, from, term), binary.BigEndian.AppendUint64(nil, applied))
+		setMark(tx, from, term, applied)
 	}
 	return nil
 }
@@ -85,6 +95,10 @@ func mark(tx *state.Tx, from uint32, term uint64) uint64 {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0
+}
+
+func setMark(tx *state.Tx, from uint32, term, number uint64) {
+	tx.Put(inboxKey(tx, from, term), binary.BigEndian.AppendUint64(nil, number))
 }
 
 func outboxKey(tx *state.Tx, number uint64) state.Key {

@@ -16,8 +16,8 @@ import (
 
 // Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
 // Handling another row may have moved or removed it since, so the handler compares at with the
-// time that the row itself remembers. It touches at most about StepRows rows, schedules itself
-// again if there is more to do, and returns how many it touched.
+// time that the row itself remembers. It touches at most about StepRows rows, or fewer if ShouldYield says so,
+// schedules itself again if there is more to do, and returns how many it touched. Batch helps with that.
 type Due func(tx *Tx, row Key, at int64) (rows int)
 
 // StepRows bounds the work of one call of a Due.
@@ -66,16 +66,17 @@ func (tx *Tx) NextDue(agenda Table) int64 {
 	return *tx.agendaStart(agenda) + (tx.Now - tx.agendaNow(agenda))
 }
 
-// RunDue handles due rows, oldest first, until they have touched budget rows.
+// RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	start := tx.agendaStart(agenda)
+	tx.BeginPhase()
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
 	for budget > 0 && *start <= tx.agendaNow(agenda) {
 		due, next := tx.collectDue(agenda, budget)
 		*start = next
 		for _, key := range due {
 			at, row := dueTime(key), dueRow(key)
-			if budget <= 0 {
+			if budget <= 0 || tx.PhaseSpent() {
 				*start = min(*start, at)
 				return
 			}

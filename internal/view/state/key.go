@@ -20,6 +20,7 @@ const (
 	Inbox
 	Census
 	LeaseEnds
+	Backlogs
 )
 
 // Each view numbers its own tables, from its base.

@@ -14,7 +14,7 @@ type Slots struct{ From, End uint32 }
 // Has tells whether a slot is in the range.
 func (s Slots) Has(slot uint32) bool { return s.From <= slot && slot < s.End }
 
-// Page bounds one answer by its items, by its bytes, and by the rows that were passed over to find
+// Page bounds one answer by its items, by its bytes, and by the rows that were passed over and the work that was done to find
 // them. It always has room for a first item.
 //
 // A query's page may be filled in several time slices. To a view, the end of one is like that of the page.
@@ -28,6 +28,7 @@ type Page struct {
 	considered       int
 	// scannedTo is how far earlier time slices have come through deleted rows.
 	scannedTo Key
+	meter     *meter
 }
 
 const (
@@ -46,7 +47,7 @@ func NewPage(limit int) Page { return Page{limit: limit} }
 
 // Page is what is left of the present query's answer.
 func (tx *Tx) Page(limit uint32) *Page {
-	tx.Room.limit = api.PageLimit(limit)
+	tx.Room.limit, tx.Room.meter = api.PageLimit(limit), &tx.meter
 	return &tx.Room
 }
 
@@ -86,9 +87,12 @@ func (p *Page) Consider(wanted bool, size int) bool {
 	if p.considered > minRowsPerSlice && !p.unbroken && p.pause() {
 		return false
 	}
-	if wanted {
+	switch {
+	case p.considered > 1 && p.meter.item() > PhaseWork:
+		p.full = true
+	case wanted:
 		p.full = !p.Fits(size)
-	} else {
+	default:
 		p.skipped++
 		p.full = p.skipped > maxSkipped
 	}
@@ -107,7 +111,10 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 		if bytes.Compare(p.scannedTo, from) > 0 {
 			next = p.scannedTo
 		}
-		visit := func(key, value []byte) bool { return yield(key, value) }
+		visit := func(key, value []byte) bool {
+			tx.countRow(key, value)
+			return yield(key, value)
+		}
 		for {
 			next = tx.store.ScanSome(next, to, unseenRows, visit)
 			if next == nil {

@@ -3,7 +3,7 @@
 // store, and none of them has a clock, a socket or a goroutine.
 //
 // A view is given a Tx. It names its rows with a Key, reads and writes them with Load and Save, and
-// asks for later attention with Reschedule (agenda.go). page.go bounds the answers to queries,
+// asks for later attention with Reschedule (agenda.go). budget.go bounds the work of an entry, page.go the answers to queries,
 // census.go counts rows for operators, split.go hides and sweeps out what a split has given away, and
 // borrow.go lends memory for the length of one command.
 package state
@@ -41,6 +41,7 @@ type Tx struct {
 	woken    []Topic
 	inserted int
 	census   census
+	meter    meter
 	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
@@ -55,6 +56,7 @@ var (
 // Open reads what a Tx keeps at hand.
 func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
+	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
 	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs, Format: tx.head.Format}
@@ -65,6 +67,7 @@ func Open(s *store.Store) *Tx {
 func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.applying = true
+	tx.meter.beginEntry()
 	tx.age(at)
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format
@@ -86,6 +89,7 @@ func (tx *Tx) End() []Topic {
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room = NewPage(api.MaxPage)
+	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()
 }
@@ -110,6 +114,12 @@ func (tx *Tx) Limited() bool { return tx.head.Limited }
 
 // NoteLimit says that a limit has been set.
 func (tx *Tx) NoteLimit() { tx.head.Limited = true }
+
+// Backlogged is false until NoteBacklog is first called. Until then, a local message pays for no look-up: see relay.Direct.
+func (tx *Tx) Backlogged() bool { return tx.head.Backlogged }
+
+// NoteBacklog says that the partition has left a message to itself for a later entry.
+func (tx *Tx) NoteBacklog() { tx.head.Backlogged = true }
 
 // Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
 func (tx *Tx) Next() uint64 {
@@ -141,8 +151,10 @@ func (tx *Tx) Lost(number uint64) bool {
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	savepoint := tx.store.Savepoint()
 	moves := len(tx.census.moves)
-	tally := tx.Tally
+	tally, atomic := tx.Tally, tx.meter.atomic
+	tx.meter.atomic = true
 	err := fn()
+	tx.meter.atomic = atomic
 	if err != nil {
 		tx.store.RollBack(savepoint)
 		tx.census.moves, tx.Tally = tx.census.moves[:moves], tally
@@ -165,13 +177,21 @@ func (tx *Tx) BareKey(table Table) Key { return append(tx.Scratch(keyRoom), byte
 func (tx *Tx) Copy(key Key) Key { return tx.BareKey(key.Table()).Bytes(key[1:]...) }
 
 // Get reads a row. The value never changes, and may be kept.
-func (tx *Tx) Get(key Key) ([]byte, bool) { return tx.store.Get(key) }
+func (tx *Tx) Get(key Key) ([]byte, bool) {
+	value, ok := tx.store.Get(key)
+	tx.countRow(key, value)
+	return value, ok
+}
 
 // Put writes a row. It copies the value.
-func (tx *Tx) Put(key Key, value []byte) { tx.store.Put(key, value) }
+func (tx *Tx) Put(key Key, value []byte) {
+	tx.countWrite(key, value)
+	tx.store.Put(key, value)
+}
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
 func (tx *Tx) Insert(key Key, value []byte) {
+	tx.countWrite(key, value)
 	tx.inserted++
 	tx.store.Insert(key, value)
 }
@@ -183,14 +203,21 @@ func (tx *Tx) Keep(key Key) { tx.store.Keep(key) }
 func (tx *Tx) Inserted() int { return tx.inserted }
 
 // Delete removes a row.
-func (tx *Tx) Delete(key Key) { tx.store.Delete(key) }
+func (tx *Tx) Delete(key Key) {
+	tx.countRow(key, nil)
+	tx.store.Delete(key)
+}
 
 // Scan yields the rows of [from, to) in order. They are valid only during their step, in which
 // the caller may Get, but neither write nor Scan.
 func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		for key, value := range tx.store.Scan(from, to) {
-			if !tx.foreign(key) && !yield(key, value) {
+			if tx.foreign(key) {
+				continue
+			}
+			tx.countRow(key, value)
+			if !yield(key, value) {
 				return
 			}
 		}
@@ -218,6 +245,7 @@ type Row interface {
 // Replace them, and never change them in place or append to them.
 func (tx *Tx) Load(key Key, row Row) bool {
 	value, ok := tx.store.Get(key)
+	tx.countRow(key, value)
 	if ok {
 		Decode(value, row)
 	}
@@ -231,6 +259,7 @@ func (tx *Tx) LoadBriefly(key Key, row Row) bool {
 		return tx.Load(key, row)
 	}
 	value, ok := tx.store.Peek(key)
+	tx.countRow(key, value)
 	if ok {
 		Decode(value, row)
 	}
@@ -238,7 +267,7 @@ func (tx *Tx) LoadBriefly(key Key, row Row) bool {
 }
 
 // Save writes a row.
-func (tx *Tx) Save(key Key, row Row) { tx.store.Put(key, tx.encodeForCopy(row)) }
+func (tx *Tx) Save(key Key, row Row) { tx.Put(key, tx.encodeForCopy(row)) }
 
 // Create is Save for a row that is known not to exist.
 func (tx *Tx) Create(key Key, row Row) { tx.Insert(key, tx.encodeForCopy(row)) }

@@ -30,6 +30,8 @@ func loadGroup(tx *state.Tx, name string) *group {
 func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Error) {
 	g := loadGroup(tx, sync.Group)
 	result := new(api.SyncGroupResult)
+	// The row is small beside what it costs to decode, search and share out its streams.
+	tx.Spend((len(g.Streams) + len(g.Members) + len(sync.AddStreams)) * api.RowWorkBytes)
 	g.add(sync.AddStreams)
 	holding := make(map[*viewpb.Group_Stream]bool)
 	for _, position := range sync.Holding {

@@ -1,8 +1,6 @@
 package stream
 
 import (
-	"bytes"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -126,25 +124,19 @@ func Sweep(tx *state.Tx, at int64) int {
 	if defaults.ScheduledMs != at {
 		return 1
 	}
-	var heads []state.Key
-	from := defaults.SweepFrom
-	defaults.SweepFrom, defaults.ScheduledMs = nil, 0
-	for key := range tx.Scan(from, tx.BareKey(Heads).End()) {
-		if len(heads) == state.StepRows {
-			defaults.SweepFrom, defaults.ScheduledMs = bytes.Clone(key), tx.Aging()
-			break
-		}
-		heads = append(heads, bytes.Clone(key))
-	}
-	for _, key := range heads {
+	rows, next := tx.Batch(defaults.SweepFrom, tx.BareKey(Heads).End(), func(key state.Key) {
 		tx.Namespace = key.Namespace()
 		parts := key.Parts()
 		if s := load(tx, parts.Name()); !s.OwnRetention {
 			s.advanceFirst(tx)
 			s.save(tx)
 		}
+	})
+	defaults.SweepFrom, defaults.ScheduledMs = next, 0
+	if next != nil {
+		defaults.ScheduledMs = tx.Aging()
 	}
 	tx.Reschedule(state.Chores, defaultsKey, 0, defaults.ScheduledMs)
 	tx.Save(defaultsKey, &defaults)
-	return len(heads)
+	return rows
 }

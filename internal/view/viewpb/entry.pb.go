@@ -71,6 +71,7 @@ func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
 // whatever is due between the commands and the polls. An empty entry only lets time pass.
+// Messages, commands and polls that are beyond the entry's budget are not applied, and leave no trace.
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Config *Config                `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
@@ -366,6 +367,8 @@ type Head struct {
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
+	// The partition has once left a message to itself for a later entry. Until then, nothing looks for one.
+	Backlogged bool `protobuf:"varint,14,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
 	LeaptFrom []uint64 `protobuf:"varint,20,rep,packed,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	LeaptTo   []uint64 `protobuf:"varint,21,rep,packed,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -485,6 +488,13 @@ func (x *Head) GetSweepFrom() []byte {
 func (x *Head) GetLimited() bool {
 	if x != nil {
 		return x.Limited
+	}
+	return false
+}
+
+func (x *Head) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
 	}
 	return false
 }
@@ -903,7 +913,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xd0\x03\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xf0\x03\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -919,7 +929,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
 	"\alimited\x18\n" +
-	" \x01(\bR\alimited\x12\x1d\n" +
+	" \x01(\bR\alimited\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x0e \x01(\bR\n" +
+	"backlogged\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
 	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +

@@ -366,6 +366,16 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Backlogged {
+		i--
+		if m.Backlogged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CeilingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CeilingMs))
 		i--
@@ -890,6 +900,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.CeilingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CeilingMs))
+	}
+	if m.Backlogged {
+		n += 2
 	}
 	if len(m.LeaptFrom) > 0 {
 		l = 0
@@ -2079,6 +2092,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlogged = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint64
@@ -4021,6 +4054,26 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Backlogged = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint64

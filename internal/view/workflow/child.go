@@ -1,12 +1,13 @@
 package workflow
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
+	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -16,20 +17,24 @@ import (
 // itself ends or continues as new. Every start or follow is answered with exactly one end, if only
 // to say why there will be no other, so no wait is left hanging.
 
-// sendNotice sends a message with a notice.
-func sendNotice(tx *state.Tx, message *pb.Message) {
-	notice := message.GetNotice()
-	to := notice.RunId
-	if notice.GetEnded() != nil {
-		to = notice.Follower.RunId
-	}
-	if notice.GetStart() != nil {
-		message.Trace = tx.Trace
-	}
-	if slot := api.NameSlot(tx.Namespace, to); tx.Owns(slot) {
-		takeNotice(tx, notice, message.Origin)
-	} else {
-		send(tx, slot, message)
+// sendNotice sends messages with notices. Those for this partition are taken at once while the budget lasts. What
+// they lead to joins the end of the list, so a cancel goes down a tree of runs in a loop, and not by recursion.
+func sendNotice(tx *state.Tx, messages ...*pb.Message) {
+	for ; len(messages) > 0; messages = messages[1:] {
+		message := messages[0]
+		notice := message.GetNotice()
+		to := notice.RunId
+		if notice.GetEnded() != nil {
+			to = notice.Follower.RunId
+		}
+		if notice.GetStart() != nil {
+			message.Trace = tx.Trace
+		}
+		if slot := api.NameSlot(tx.Namespace, to); relay.Direct(tx, slot) {
+			messages = append(messages, takeNotice(tx, notice, message.Origin)...)
+		} else {
+			post(tx, slot, message)
+		}
 	}
 }
 
@@ -42,7 +47,8 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: ended}, nil)
 }
 
-func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) {
+// takeNotice returns the notices that a cancel leads to, for its caller to send.
+func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.Message) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
 		load(tx, notice.RunId).startFor(notice, kind.Start, origin)
@@ -52,11 +58,13 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) {
 		r := load(tx, notice.RunId)
 		if parent := r.parent(); !r.endDecided() && parent.GetRunId() == notice.Follower.RunId && parent.Ticket == notice.Follower.Ticket {
 			r.cancel(kind.Cancel)
+			further, r.outbox = r.outbox, nil
 			r.save()
 		}
 	case *pb.Notice_Ended:
 		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower.Ticket, kind.Ended)
 	}
+	return further
 }
 
 func (r *run) parent() *pb.Follower {
@@ -110,12 +118,12 @@ func (r *run) refuseFollower(follower *pb.Follower, format string, args ...any) 
 }
 
 func (r *run) childKey(id string) state.Key {
-	return r.tx.Key(children).Name(r.id).Name(id).In(r.slot)
+	return r.tx.Key(Children).Name(r.id).Name(id).In(r.slot)
 }
 
 // child gives nil if the run does not follow this one.
 func (r *run) child(id string) *pb.Child {
-	if child := new(pb.Child); r.HasChildren && r.tx.Load(r.childKey(id), child) {
+	if child := new(pb.Child); r.FirstChildTicket != 0 && r.tx.Load(r.childKey(id), child) && child.Ticket >= r.FirstChildTicket {
 		return child
 	}
 	return nil
@@ -125,7 +133,7 @@ func (r *run) child(id string) *pb.Child {
 func (r *run) follow(notice *pb.Notice, origin []byte) {
 	notice.Follower = &pb.Follower{RunId: r.id, Ticket: r.tx.Next()}
 	r.tx.Save(r.childKey(notice.RunId), &pb.Child{Ticket: notice.Follower.Ticket})
-	r.HasChildren = true
+	r.FirstChildTicket = cmp.Or(r.FirstChildTicket, notice.Follower.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))
 }
 
@@ -177,11 +185,32 @@ func (r *run) passCancel(id string) {
 	}
 }
 
+// forgetChildren makes the run's Child rows void at once. There can be thousands, each with a large
+// result, so it deletes only a first batch of them, and leaves the rest to a chore.
 func (r *run) forgetChildren() {
-	if r.HasChildren {
-		for _, key := range keysIn(r.tx, r.tx.Key(children).Name(r.id), math.MaxInt) {
-			r.tx.Delete(key)
-		}
+	if r.FirstChildTicket != 0 {
+		deleteChildren(r.tx, r.id, r.tx.Last(), r.tx.Key(Children).Name(r.id))
 	}
-	r.HasChildren = false
+	r.FirstChildTicket = 0
+}
+
+// deleteChildren deletes a run's Child rows from a key on, but for those that are newer than lastTicket.
+// The chore's place on the agenda is all the state that it has.
+func deleteChildren(tx *state.Tx, id string, lastTicket uint64, from state.Key) int {
+	rows, next := tx.Batch(from, tx.Key(Children).Name(id).End(), func(key state.Key) {
+		if child := new(pb.Child); tx.Load(key, child) && child.Ticket <= lastTicket {
+			tx.Delete(key)
+		}
+	})
+	if next != nil {
+		chore := tx.Key(Children).Name(id).Uint(lastTicket).Bytes(next...).In(next.Slot())
+		tx.Reschedule(state.Chores, chore, 0, tx.Aging())
+	}
+	return rows
+}
+
+func childrenDue(tx *state.Tx, chore state.Key) (rows int) {
+	parts := chore.Parts()
+	id, lastTicket := parts.Name(), parts.Uint()
+	return deleteChildren(tx, id, lastTicket, state.Key(parts))
 }

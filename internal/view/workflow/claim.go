@@ -95,7 +95,13 @@ type claim struct {
 	result api.ClaimResult
 	// skipped counts what it has taken that gave it no run.
 	skipped int
+	// began is Tx.Work at its beginning.
+	began int
 }
+
+// spent tells whether the claim has done enough work. The room in its reply is no bound on that, since
+// a run's row can be far larger than its activation, and a job may lead to a run that exists.
+func (c *claim) spent() bool { return c.tx.Work()-c.began > state.PhaseWork }
 
 // Claim gives a worker runs to hold. Its result has only the holds, and CompleteClaim adds the rest.
 //
@@ -104,14 +110,14 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
 	}
-	c := &claim{tx: tx, lease: req.Lease}
+	c := &claim{tx: tx, lease: req.Lease, began: tx.Work()}
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	all := supplies(tx, req)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
 	all = slices.Concat(all[first:], all[:first])
-	for ; len(all) > 0 && len(c.result.Runs) < room && c.skipped < state.StepRows; all = all[1:] {
+	for ; len(all) > 0 && len(c.result.Runs) < room && c.skipped < state.StepRows && !c.spent(); all = all[1:] {
 		s, left := all[0], room-len(c.result.Runs)
 		share := min(s.size, (left+len(all)-1)/len(all))
 		taken := c.take(s, share)
@@ -140,7 +146,7 @@ func (c *claim) take(s supply, n int) int {
 	var taken []*run
 	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
 		r := load(c.tx, string(item.Subject))
-		if !c.tx.Room.Fits(r.activationBytes()) {
+		if len(taken) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
 			return false
 		}
 		taken = append(taken, r)
@@ -159,11 +165,11 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 	start := &api.Start{RunId: job.RunID, Workflow: workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
-		if !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
-			sendStart(c.tx, start, job.Origin, job.Permits)
-			c.skipped++
-			return
-		}
+	}
+	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
+		sendStart(c.tx, start, job.Origin, job.Permits)
+		c.skipped++
+		return
 	}
 	r := load(c.tx, start.RunId)
 	if r.started() {
@@ -219,11 +225,17 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		return api.Errorf(api.Code_CODE_LEASE_LOST,
 			"the claim took runs that have since gone in a split: give the lease up, and open a new one")
 	}
+	size, began := 0, tx.Work()
+	tooLarge := func() bool { return size > maxClaimBytes || tx.Work()-began > maxClaimWork }
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
+		if tooLarge() {
+			return true
+		}
 		r, err := loadClaimed(tx, a.Hold)
 		if err != nil {
 			return true
 		}
+		size += r.activationBytes()
 		a.Workflow = r.Workflow
 		a.Incarnation = r.Incarnation
 		a.Input = r.readTape(r.Input)
@@ -240,5 +252,16 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		return false
 	})
+	if tooLarge() {
+		return api.Errorf(api.Code_CODE_LEASE_LOST,
+			"the claim took runs that have since grown too large for one reply: give the lease up, and open a new one")
+	}
 	return nil
 }
+
+// A claim takes only what fits in a reply. But its runs can grow before the reply is made, or made again for a retry.
+// These bounds on a reply are well above what any claim takes.
+const (
+	maxClaimBytes = maxActivationBytes + api.MaxPageBytes
+	maxClaimWork  = 2 * api.MaxWorkBytes
+)

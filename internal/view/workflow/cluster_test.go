@@ -37,6 +37,8 @@ type cluster struct {
 	term       uint64
 	partitions [partitionCount]*partition
 	woken      []state.Topic
+	// mostWork is that of the costliest entry so far.
+	mostWork int
 }
 
 type partition struct {
@@ -109,6 +111,7 @@ func (c *cluster) apply(p int, entry *viewpb.Entry) *view.Applied {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	c.mostWork = max(c.mostWork, applied.Work)
 	if part.follower != nil {
 		part.follower(c.at, c.term, data, applied)
 	}
@@ -235,7 +238,15 @@ func (c *cluster) unsent(from, to int) *viewpb.RelayBatch {
 
 func (c *cluster) receive(batch *viewpb.RelayBatch) {
 	c.t.Helper()
-	c.ok(c.decode(c.apply(owner(batch.Slot), &viewpb.Entry{Relayed: [][]byte{api.Encode(batch)}}).Relayed[0]))
+	// Each entry applies at least one message. As a leader does, it sends the batch again if the budget ran out.
+	var reply *api.Reply
+	for range len(batch.Messages) + 1 {
+		reply = c.decode(c.apply(owner(batch.Slot), &viewpb.Entry{Relayed: [][]byte{api.Encode(batch)}}).Relayed[0])
+		if reply.Error.GetCode() != api.Code_CODE_OVERLOADED {
+			break
+		}
+	}
+	c.ok(reply)
 }
 
 func (c *cluster) acknowledge(batch *viewpb.RelayBatch) {

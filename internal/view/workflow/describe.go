@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"bytes"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
@@ -82,9 +84,13 @@ type workers struct {
 
 func liveWorkers(tx *state.Tx) workers {
 	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
-	for _, key := range keysIn(tx, tx.Key(Leases), maxWorkersRead) {
+	began := tx.Work()
+	for key, value := range tx.Scan(tx.Key(Leases), tx.Key(Leases).End()) {
+		if len(w.names) == maxWorkersRead || tx.Work()-began > state.YieldWork {
+			break
+		}
 		lease, parts := new(pb.Lease), key.Parts()
-		tx.Load(key, lease)
+		state.Decode(bytes.Clone(value), lease)
 		w.names[parts.Uint()] = lease.Worker
 		for _, workflow := range lease.Workflows {
 			w.served[workflow] = true

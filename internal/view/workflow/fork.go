@@ -8,6 +8,9 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
+// eventWork is what it costs to decode and copy an event, however small it is.
+const eventWork = 4 * api.RowWorkBytes
+
 // Fork starts a new run from the beginning of a stopped run's history. Only one run may be able to
 // compensate a step, so a fork that copies effects becomes the source's only heir, and the source ends.
 func Fork(tx *state.Tx, f *api.Fork) *api.Error {
@@ -51,6 +54,7 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 			r.id, from, r.Next)
 	}
 	all := r.events()
+	r.tx.Spend(len(all) * eventWork)
 	last := slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })
 	events := all[:last+1] // none for a fork from step 0
 	inherits := slices.ContainsFunc(events, couldBeUndone)

@@ -128,7 +128,7 @@ func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 			found++
 		}
 		read++
-		if found == api.CrewSize || read == maxWorkersRead {
+		if found == api.CrewSize || read == maxWorkersRead || tx.ShouldYield() {
 			break
 		}
 	}
@@ -169,17 +169,18 @@ func endLease(tx *state.Tx, number uint64) (rows int) {
 }
 
 func releaseHeld(tx *state.Tx, number uint64) (rows int) {
-	keys := keysIn(tx, tx.Key(heldRuns).Uint(number), state.StepRows)
-	for _, key := range keys {
+	held := tx.Key(heldRuns).Uint(number)
+	rows, next := tx.Batch(held, held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
 		r.release(true)
 		r.save()
-	}
-	if len(keys) == state.StepRows {
+	})
+	if next != nil {
 		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), 0, tx.Now+1)
 	}
-	return len(keys)
+	return rows
 }
 
-// maxWorkersRead bounds the work of describing a run, or counting a crew. Workers beyond it go unnoticed.
+// maxWorkersRead bounds the work of describing a run, or counting a crew, and so does the budget.
+// Workers beyond either go unnoticed.
 const maxWorkersRead = 4096

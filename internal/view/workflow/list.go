@@ -100,7 +100,12 @@ func listings(tx *state.Tx, status api.RunStatus, from, to state.Key) iter.Seq2[
 	}
 	return func(yield func(state.Key, []byte) bool) {
 		var runs []*run
+		began := tx.Work()
 		for _, id := range ids {
+			if tx.Work()-began > state.YieldWork { // They are too large to load all at once.
+				tx.Browse(from, to)(yield)
+				return
+			}
 			runs = append(runs, load(tx, id))
 		}
 		table := from.Table()

@@ -24,7 +24,7 @@ var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
 // rechecked are the tables that lead to every run which waits for a message. One with a step out can go
 // from the first to the second, but not back.
-var rechecked = []state.Table{heldRuns, troubled, children}
+var rechecked = []state.Table{heldRuns, troubled, Children}
 
 // NoteLostEntries notes that entries are lost.
 func NoteLostEntries(tx *state.Tx) {
@@ -65,30 +65,28 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	if recheck.ScheduledMs != at {
 		return 1
 	}
-	keys := keysFrom(tx, recheck.From, state.StepRows)
-	for _, key := range keys {
+	from := state.Key(recheck.From)
+	rows, recheck.From = tx.Batch(from, from[:1].End(), func(key state.Key) {
 		tx.Namespace = key.Namespace()
-		if key.Table() == children {
+		if key.Table() == Children {
 			parts := key.Parts()
 			id, childID := parts.Name(), parts.Name()
 			load(tx, id).followAgain(childID)
 		} else {
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
-	}
-	if len(keys) == state.StepRows {
-		recheck.From = append(keys[len(keys)-1], 0)
-	} else {
-		recheck.From = tableAfter(state.Key(recheck.From).Table())
+	})
+	if recheck.From == nil {
+		recheck.From = tableAfter(from.Table())
 	}
 	if recheck.From == nil {
 		tx.Delete(recheckKey)
-		return len(keys)
+		return rows
 	}
 	recheck.ScheduledMs = tx.Now + 1 // behind the deadlines that are due
 	tx.Reschedule(state.Deadlines, recheckKey, 0, recheck.ScheduledMs)
 	tx.Save(recheckKey, &recheck)
-	return len(keys)
+	return rows
 }
 
 func tableAfter(table state.Table) state.Key {

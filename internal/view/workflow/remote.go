@@ -19,8 +19,8 @@ import (
 // So the event is final after the second, and the worker may be told of it then: see PeekOutcome. If its
 // next step reaches home before the outcome does, it is too early, and is sent again.
 //
-// A message for a slot of this partition is handled at once. All messages for one slot go the same
-// way, so they stay in order.
+// A message for a slot of this partition is handled at once, unless the entry should leave it to a later one.
+// relay.Direct decides that, and keeps the messages for one slot in order.
 
 // Deliver handles a message from another partition.
 func Deliver(tx *state.Tx, body []byte, execute Executor) {
@@ -37,7 +37,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	case *pb.Message_Sent:
 		applySent(tx, kind.Sent, execute)
 	case *pb.Message_Notice:
-		takeNotice(tx, kind.Notice, message.Origin)
+		sendNotice(tx, takeNotice(tx, kind.Notice, message.Origin)...)
 	case *pb.Message_Probe:
 		passProbe(tx, kind.Probe)
 	}
@@ -46,6 +46,11 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 // send gives the relay a message for the partition that has a slot.
 func send(tx *state.Tx, slot uint32, message *pb.Message) {
 	relay.Send(tx, viewpb.RelayMessage_VIEW_WORKFLOW, slot, tx.Encode(message))
+}
+
+// post is send for a message that would have been handled at once if relay.Direct had allowed it.
+func post(tx *state.Tx, slot uint32, message *pb.Message) {
+	relay.Post(tx, viewpb.RelayMessage_VIEW_WORKFLOW, slot, tx.Encode(message))
 }
 
 // tooEarly is the answer to a step that has overtaken the outcome of the one before. It must not be changed.
@@ -124,6 +129,9 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 	})
 	if outcome.Refusal == nil {
 		step.Sent = request.Step.Sent
+	} else if current := outcome.Refusal.Current; current != nil {
+		// Home keeps a refusal in the run's row, for each of hundreds of branches. A worker needs only the key's name.
+		current.Value = nil
 	}
 	return outcome
 }
@@ -177,8 +185,8 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 
 // sendEffect takes an effect from a step's outbox to its route.
 func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executor) {
-	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !tx.Owns(slot) {
-		send(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}})
+	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !relay.Direct(tx, slot) {
+		post(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}})
 		return
 	}
 	tx.Origin = origin

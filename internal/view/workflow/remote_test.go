@@ -199,7 +199,7 @@ func TestARefusedRemoteStepSendsNothingAndFreesItsPlace(t *testing.T) {
 	}
 	h.step("0", attempt())
 	c.settle()
-	want(t, "current value", string(h.await("0").GetStep().Refusal.Current.Value), "taken")
+	want(t, "key that it lost on", h.await("0").GetStep().Refusal.Current.Key, key)
 	want(t, "effects", c.value(in(site, "n"))+c.value(sent), "")
 
 	h.step("0", attempt())

@@ -164,8 +164,8 @@ func (r *run) save() {
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}
-	for _, message := range r.outbox {
-		sendNotice(r.tx, message)
+	if len(r.outbox) > 0 {
+		sendNotice(r.tx, r.outbox...)
 	}
 }
 

@@ -28,7 +28,7 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 		tx.Delete(key)
 		return nil
 	}
-	next, err := nextTime(s.Cron, tx.Now)
+	next, err := nextTime(tx, s.Cron)
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
 	}
@@ -41,7 +41,11 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	return nil
 }
 
-func nextTime(expression string, afterMs int64) (int64, error) {
+// cronWork is about what it costs to parse the longest expression, and to search five years for its next time.
+const cronWork = 64 << 10
+
+func nextTime(tx *state.Tx, expression string) (int64, error) {
+	tx.Spend(cronWork)
 	// The parser would read a zone's rules from the node's files, which may differ between replicas.
 	if strings.Contains(expression, "TZ=") {
 		return 0, errors.New("schedules are in UTC, and take no time zone")
@@ -50,7 +54,11 @@ func nextTime(expression string, afterMs int64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	next := schedule.Next(time.UnixMilli(afterMs).UTC())
+	// The parser accepts a field such as "," that allows no value. The search would then try every minute of five years.
+	if spec, ok := schedule.(*cron.SpecSchedule); ok && min(spec.Minute, spec.Hour, spec.Dom, spec.Month, spec.Dow) == 0 {
+		return 0, errors.New("one of its fields has no value")
+	}
+	next := schedule.Next(time.UnixMilli(tx.Now).UTC())
 	if next.IsZero() {
 		return 0, errors.New("it names no time in the next five years")
 	}
@@ -64,7 +72,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		return
 	}
 	s := row.Schedule
-	if next, err := nextTime(s.Cron, tx.Now); err == nil {
+	if next, err := nextTime(tx, s.Cron); err == nil {
 		row.NextAtMs = next
 		tx.Reschedule(state.Deadlines, key, 0, next)
 		tx.Save(key, row)

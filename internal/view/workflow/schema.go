@@ -11,7 +11,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Runs:      {Name: "runs", Parts: "nn", Value: new(pb.Run)},
 	chunks:    {Name: "chunks", Parts: "nuu"},
 	signals:   {Name: "signals", Parts: "nnnu", Value: new(pb.Arrival)},
-	children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
+	Children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
 	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
 	heldRuns:  {Name: "held", Parts: "nun"},
 	Listed:    {Name: "listed", Parts: "nun"},

@@ -6,6 +6,7 @@
 //   - Each place in a run is written once, and a step's effects apply if and only if its event is recorded.
 //   - A run has at most one holder, and nothing is accepted from any other.
 //   - While a step is out in another partition, its run is neither claimed nor ended.
+//   - No operation does unbounded work. What reaches other runs is a message, which a later entry may handle.
 //   - A wait has one winner, which the view picks and records without a worker.
 //
 // Begin with run.go: every operation loads a run's row, changes it and saves it. Then:
@@ -32,7 +33,7 @@ const (
 	Runs      = state.WorkflowTables + iota // run id
 	chunks                                  // tape's number, index
 	signals                                 // run id, name, number
-	children                                // run id, child's run id
+	Children                                // run id, child's run id
 	Leases                                  // number
 	heldRuns                                // lease, run id
 	Listed                                  // creation time reversed, run id
@@ -59,6 +60,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Visits:
 		visitDue(tx, row, at, execute)
 		return 1
+	case Children:
+		return childrenDue(tx, row)
 	case Rechecks:
 		return recheckDue(tx, at)
 	case Schedules:

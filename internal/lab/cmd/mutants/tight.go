@@ -24,6 +24,8 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/partition/limits.go", "outboxScan", "3"},
 	{"internal/view/machine.go", "dueRowsPerEntry", "1"},
 	{"internal/view/state/agenda.go", "StepRows", "1"},
+	{"internal/view/state/budget.go", "YieldWork", "4 << 10"},
+	{"internal/view/state/budget.go", "PhaseWork", "4 << 10"},
 	{"internal/view/state/split.go", "sweepRows", "2"},
 	{"internal/view/workflow/tape.go", "tailBytes", "128"},
 	{"internal/replica/config.go", "defaultExtraLogBytes", "256 << 10"},

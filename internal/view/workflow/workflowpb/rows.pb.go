@@ -57,8 +57,9 @@ type Run struct {
 	UnreadSignals     uint32    `protobuf:"varint,17,opt,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
 	UnreadSignalBytes uint64    `protobuf:"varint,18,opt,name=unread_signal_bytes,json=unreadSignalBytes,proto3" json:"unread_signal_bytes,omitempty"`
 	Branches          []*Branch `protobuf:"bytes,19,rep,name=branches,proto3" json:"branches,omitempty"`
-	// It has rows of the type Child.
-	HasChildren bool `protobuf:"varint,20,opt,name=has_children,json=hasChildren,proto3" json:"has_children,omitempty"`
+	// The ticket of its first Child row, or 0 if it has none. Rows with lower tickets are left from before
+	// it continued as new, or from an earlier run with its id, and are about to be deleted.
+	FirstChildTicket uint64 `protobuf:"varint,20,opt,name=first_child_ticket,json=firstChildTicket,proto3" json:"first_child_ticket,omitempty"`
 	// Who hears of its end. A child's parent is the first.
 	Followers   []*Follower `protobuf:"bytes,21,rep,name=followers,proto3" json:"followers,omitempty"`
 	IsChild     bool        `protobuf:"varint,22,opt,name=is_child,json=isChild,proto3" json:"is_child,omitempty"`
@@ -263,11 +264,11 @@ func (x *Run) GetBranches() []*Branch {
 	return nil
 }
 
-func (x *Run) GetHasChildren() bool {
+func (x *Run) GetFirstChildTicket() uint64 {
 	if x != nil {
-		return x.HasChildren
+		return x.FirstChildTicket
 	}
-	return false
+	return 0
 }
 
 func (x *Run) GetFollowers() []*Follower {
@@ -1107,7 +1108,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x99\v\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa4\v\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1130,8 +1131,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"signalKeys\x12%\n" +
 	"\x0eunread_signals\x18\x11 \x01(\rR\runreadSignals\x12.\n" +
 	"\x13unread_signal_bytes\x18\x12 \x01(\x04R\x11unreadSignalBytes\x129\n" +
-	"\bbranches\x18\x13 \x03(\v2\x1d.keelson.view.workflow.BranchR\bbranches\x12!\n" +
-	"\fhas_children\x18\x14 \x01(\bR\vhasChildren\x12=\n" +
+	"\bbranches\x18\x13 \x03(\v2\x1d.keelson.view.workflow.BranchR\bbranches\x12,\n" +
+	"\x12first_child_ticket\x18\x14 \x01(\x04R\x10firstChildTicket\x12=\n" +
 	"\tfollowers\x18\x15 \x03(\v2\x1f.keelson.view.workflow.FollowerR\tfollowers\x12\x19\n" +
 	"\bis_child\x18\x16 \x01(\bR\aisChild\x12!\n" +
 	"\ffairness_key\x18\x17 \x01(\tR\vfairnessKey\x12\x1e\n" +

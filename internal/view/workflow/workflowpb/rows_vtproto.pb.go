@@ -316,13 +316,8 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xaa
 		}
 	}
-	if m.HasChildren {
-		i--
-		if m.HasChildren {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.FirstChildTicket != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstChildTicket))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1242,8 +1237,8 @@ func (m *Run) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HasChildren {
-		n += 3
+	if m.FirstChildTicket != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstChildTicket))
 	}
 	if len(m.Followers) > 0 {
 		for _, e := range m.Followers {
@@ -2150,9 +2145,9 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasChildren", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstChildTicket", wireType)
 			}
-			var v int
+			m.FirstChildTicket = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2162,12 +2157,11 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstChildTicket |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasChildren = bool(v != 0)
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Followers", wireType)
@@ -4839,9 +4833,9 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasChildren", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstChildTicket", wireType)
 			}
-			var v int
+			m.FirstChildTicket = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4851,12 +4845,11 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.FirstChildTicket |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HasChildren = bool(v != 0)
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Followers", wireType)

@@ -36,7 +36,7 @@ export type Error = Message<"keelson.v1.Error"> & {
   outcomeUnknown: boolean;
 
   /**
-   * CONFLICT and OUT_OF_BOUNDS on a key: the key as it is.
+   * CONFLICT and OUT_OF_BOUNDS on a key: the key as it is. For a step that another partition refused, it has no value.
    *
    * @generated from field: keelson.v1.KeyValue current = 4;
    */

@@ -1,0 +1,114 @@
+package partition_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+func putLarge(key string) *api.Effect {
+	return &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: make([]byte, api.MaxValueBytes)}}}
+}
+
+// costly has a few hundred bytes, and reads the key "large" so often that it uses up an entry's budget.
+func costly() *api.Command {
+	cmd := only(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: "{large}/count", Delta: 1}}})
+	cmd.Conditions = slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "large"}}}}, 20)
+	return cmd
+}
+
+func TestCommandsBeyondAnEntrysBudgetApplyOnceLaterAndHoldUpNoOthers(t *testing.T) {
+	const flood = 100
+	d := newDesk(t)
+	d.do(putLarge("large"))
+	d.jam()
+	var tags []uint64
+	for range flood {
+		tags = append(tags, d.send(d.from(2, costly())))
+	}
+	other := d.send(d.from(3, push()))
+	d.commit()
+	for i, tag := range tags {
+		want(t, "count", d.reply(tag).Results[0].GetAdd().Number, int64(i+1))
+		want(t, "entry", d.answers[tag].Index, d.answers[tags[0]].Index+uint64(i))
+	}
+	want(t, "entry of the other client's push", d.answers[other].Index, d.answers[tags[1]].Index)
+}
+
+func TestARenewalOvertakesTheCostlyCommandsOfManyClients(t *testing.T) {
+	d := newDesk(t)
+	d.do(putLarge("large"))
+	d.jam()
+	first := d.send(d.from(2, costly()))
+	for client := range byte(50) {
+		d.send(d.from(3+client, costly()))
+	}
+	renewed := d.send(renewal())
+	d.commit()
+	want(t, "entry of the renewal", d.answers[renewed].Index, d.answers[first].Index+1)
+}
+
+func TestPollsBeyondAnEntrysBudgetGetTheirJobsLater(t *testing.T) {
+	const jobs = 20
+	d := newDesk(t)
+	for range jobs {
+		d.do(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q", Payload: make([]byte, api.MaxValueBytes)}}})
+	}
+	d.jam()
+	var tags []uint64
+	for range jobs {
+		tags = append(tags, d.send(pop(api.MaxWait)))
+	}
+	d.commit()
+	for _, tag := range tags {
+		want(t, "jobs", d.jobs(tag), 1)
+	}
+	want(t, "they took several entries", d.answers[tags[jobs-1]].Index > d.answers[tags[0]].Index, true)
+}
+
+func TestReadersInLineForALargeKeyGetOnlySoManyBytesAtOnce(t *testing.T) {
+	d := newDesk(t)
+	d.do(putLarge("large"))
+	var tags []uint64
+	for range 100 {
+		tags = append(tags, d.ask(&api.Query{
+			Namespace: "test", Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_AFTER_CONFLICT,
+			Kind: &api.Query_Get{Get: &api.Get{Key: "large"}},
+		}))
+	}
+	d.now += 2 * time.Second // They all lose their patience together.
+	d.advance()
+	var size int
+	for _, tag := range tags {
+		size += len(d.answers[tag].Reply)
+	}
+	want(t, "the answers are bounded", size < 20<<20, true)
+}
+
+func TestCostlyReadsAreSpreadOverTurnsOfTheLoop(t *testing.T) {
+	d := newDesk(t)
+	workflows := make([]string, api.MaxOperations)
+	for i := range workflows {
+		workflows[i] = fmt.Sprintf("%0*d", api.MaxNameBytes, i)
+	}
+	for range 30 { // To describe a run is to read these.
+		d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000, Workflows: workflows}}})
+	}
+	d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "run", Workflow: "w"}}})
+	const readers = 50
+	for range readers {
+		q := &api.Query{Namespace: "test", WaitMs: 100, Consistency: api.Consistency_CONSISTENCY_HINT}
+		q.Kind = &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: "run"}}
+		d.ask(q)
+	}
+	clear(d.answers)
+	d.now += time.Second
+	if _, err := d.p.Advance(); err != nil || len(d.answers) > readers/4 {
+		t.Fatalf("one turn gave %d answers, and the error %v", len(d.answers), err)
+	}
+	d.advance()
+	want(t, "answers in the end", len(d.answers), readers)
+}
