@@ -26,7 +26,7 @@ var errBroken = errors.New("a promise is broken")
 
 func main() {
 	root := &cobra.Command{Use: "verify", Short: "Check Keelson's promises from outside", SilenceUsage: true}
-	root.AddCommand(runCommand(), checkCommand(), workerCommand())
+	root.AddCommand(runCommand(), checkCommand(), awaitCommand(), workerCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -44,9 +44,8 @@ func runCommand() *cobra.Command {
 			return r.recordAndCheck(cmd.Context())
 		},
 	}
-	self, _ := os.Executable() // without it, the default is whichever keelson is on the path
 	flags := cmd.Flags()
-	flags.StringVar(&r.program, "keelson", filepath.Join(filepath.Dir(self), "keelson"), "the program to check")
+	flags.StringVar(&r.program, "keelson", keelsonBesideSelf(), "the program to check")
 	flags.DurationVar(&r.length, "for", 2*time.Minute, "how long the load and the faults go on")
 	flags.Uint64Var(&r.seed, "seed", 1, "decides the faults and the clients' choices, but not their timing")
 	flags.IntVar(&r.shape.Nodes, "nodes", 5, "nodes to start")
@@ -56,6 +55,25 @@ func runCommand() *cobra.Command {
 	flags.DurationVar(&r.skew, "clock-skew", 0, "how far the clocks of that cluster's machines may be from this one's")
 	flags.StringSliceVar(&r.faults, "faults", nil, "only these, of "+strings.Join(rig.Faults(true), ", "))
 	flags.StringVar(&r.beside, "beside", "", "a shell command to run meanwhile, with $KEELSON_ADDR set; it must succeed")
+	return cmd
+}
+
+func keelsonBesideSelf() string {
+	self, _ := os.Executable() // without it, the default is whichever keelson is on the path
+	return filepath.Join(filepath.Dir(self), "keelson")
+}
+
+// awaitCommand lets somebody who spoils disks from outside wait as a run's own faults do.
+func awaitCommand() *cobra.Command {
+	var cluster rig.Cluster
+	var node string
+	cmd := &cobra.Command{
+		Use: "await", Short: "Wait until the replicas that a running cluster has now have caught up, and fail after 90 s", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return cluster.AwaitReplicas(node) },
+	}
+	cmd.Flags().StringVar(&cluster.Program, "keelson", keelsonBesideSelf(), "the program to ask with")
+	cmd.Flags().StringSliceVar(&cluster.Addrs, "addr", nil, "nodes of a running cluster without TLS")
+	cmd.Flags().StringVar(&node, "node", "", "wait only for the replicas at this address")
 	return cmd
 }
 

@@ -5,7 +5,6 @@ package rig
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -37,8 +35,6 @@ type Cluster struct {
 	net     *network
 	certs   string
 	witness string
-	// settling is held while Settle waits. Moves and splits begin only between those times, or it might never end.
-	settling sync.Mutex
 }
 
 type node struct {
@@ -187,50 +183,11 @@ func (c *Cluster) Configure(flag, value string) error {
 
 func (c *Cluster) wait() error { return c.insist("cluster", "wait", "--at-most", "30s") }
 
-// Settle waits until every replica has caught up, and records whether that came about.
-func (c *Cluster) Settle() bool {
-	c.settling.Lock()
-	defer c.settling.Unlock()
-	return c.Log.Expect("every replica catches up", func() error {
-		err := c.wait()
-		if err != nil {
-			status, _ := c.run(settleTime, "cluster", "status")
-			err = fmt.Errorf("%w\n%s", err, status)
-		}
-		return err
-	})
-}
-
-type layout struct {
-	Nodes []struct {
-		ID   int
-		Addr string
-	}
-	// The directory is among them, with the ID 0.
-	Partitions []struct {
-		ID, Slot, SlotEnd uint32
-		Nodes             []int
-	}
-}
-
-func (c *Cluster) layout() (layout, error) {
-	var status struct{ Layout layout }
-	text, err := c.run(settleTime, "cluster", "status", "--json")
-	if err == nil {
-		err = json.Unmarshal(text, &status)
-	}
-	return status.Layout, err
-}
-
 // replicasOf lists the nodes that have a slot, by their places in Addrs.
 func (c *Cluster) replicasOf(slot uint32) (places []int, err error) {
-	l, err := c.layout()
-	for _, partition := range l.Partitions {
-		for _, n := range l.Nodes {
-			if partition.Slot <= slot && slot < partition.SlotEnd && slices.Contains(partition.Nodes, n.ID) {
-				places = append(places, slices.Index(c.Addrs, n.Addr))
-			}
-		}
+	status, err := c.status()
+	for _, id := range status.GetLayout().Owner(slot).GetNodes() {
+		places = append(places, slices.Index(c.Addrs, status.Layout.Addr(id)))
 	}
 	return places, err
 }

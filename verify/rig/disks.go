@@ -21,27 +21,27 @@ import (
 )
 
 // Keelson assumes that fewer than half of a partition's replicas have lost their data at any time.
-// So each fault here begins with a cluster that is well, and spoils one disk.
+// So each fault here begins once the cluster's replicas have caught up, spoils one disk, and ends when that is rebuilt.
 var errUnwell = errors.New("the cluster was not well enough to begin")
 
 func wipe(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	}
-	defer h.Settle()
+	defer h.rebuild(n)
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process)
 }
 
 func rewind(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	} else if err := n.copyDisk(); err != nil {
 		return err
 	}
 	h.linger(500*time.Millisecond, 4*time.Second)
-	defer h.Settle()
+	defer h.rebuild(n)
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
 }
 
@@ -49,7 +49,7 @@ func rewind(h *hand, op *record.Op) error {
 // damage that it has yet to notice would make the next fault's disk the second one lost.
 func corrupt(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	}
 	err := h.bounce(syscall.SIGKILL, func() (err error) {
@@ -57,8 +57,8 @@ func corrupt(h *hand, op *record.Op) error {
 		return err
 	}, &n.process)
 	h.linger(2*time.Second, 5*time.Second)
-	h.Settle()
-	defer h.Settle()
+	h.rebuild(n)
+	defer h.rebuild(n)
 	return errors.Join(err, h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process))
 }
 
@@ -130,7 +130,7 @@ const (
 func trap(h *hand, op *record.Op) error {
 	h.net.turn.Lock()
 	defer h.net.turn.Unlock()
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	}
 	places, err := h.replicasOf(api.NameSlot(baitNamespace, baitKey))
@@ -144,7 +144,7 @@ func trap(h *hand, op *record.Op) error {
 		return err
 	}
 	everywhere, err := h.raiseBait()
-	if err != nil || !h.Settle() {
+	if err != nil || !h.catchUp() {
 		return errors.Join(err, errUnwell)
 	}
 	h.net.sever(apart(places[2]))
@@ -153,7 +153,7 @@ func trap(h *hand, op *record.Op) error {
 		h.net.heal(false)
 		return err
 	}
-	defer h.Settle()
+	defer h.catchUp()
 	return h.bounce(syscall.SIGKILL, func() error {
 		err := h.bounce(syscall.SIGKILL, func() error { return h.spoil(forgetful, h.IntN(3) > 0) }, &forgetful.process)
 		h.net.heal(true)

@@ -91,7 +91,7 @@ func cutClients(h *hand, op *record.Op) error {
 
 // replace keeps a node down until the cluster has given it up.
 func replace(h *hand, op *record.Op) error {
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	}
 	err := h.bounce(syscall.SIGKILL, func() error {
@@ -105,7 +105,7 @@ func replace(h *hand, op *record.Op) error {
 // retire removes a node, and has its machine join as a new one.
 func retire(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
-	if !h.Settle() {
+	if !h.catchUp() {
 		return errUnwell
 	}
 	n.mayEnd.Store(true)
@@ -117,7 +117,7 @@ func retire(h *hand, op *record.Op) error {
 			return err
 		}
 	}
-	defer h.Settle()
+	defer h.catchUp()
 	return h.bounce(syscall.SIGKILL, func() error { return os.RemoveAll(n.disk) }, &n.process)
 }
 
@@ -134,9 +134,8 @@ func resize(h *hand, op *record.Op) error {
 const maxPartitions = 12
 
 func split(h *hand, _ *record.Op) error {
-	h.settling.Lock()
-	l, err := h.layout()
-	h.settling.Unlock()
+	status, err := h.status()
+	l := status.GetLayout()
 	if err != nil {
 		return err
 	} else if len(l.Partitions) > maxPartitions {
@@ -149,13 +148,10 @@ func split(h *hand, _ *record.Op) error {
 // move drains a node. The balancer fills it again.
 func move(h *hand, op *record.Op) error {
 	h.victim(op)
-	h.settling.Lock()
-	err := h.Configure("--balance-after", "2s")
-	h.settling.Unlock()
-	if err != nil {
+	if err := h.Configure("--balance-after", "2s"); err != nil {
 		return err
 	}
-	_, err = h.run(settleTime, "cluster", "drain", op.Node)
+	_, err := h.run(settleTime, "cluster", "drain", op.Node)
 	return errors.Join(err, h.insist("cluster", "undrain", op.Node))
 }
 
