@@ -340,7 +340,11 @@ type Partition struct {
 	// The move that is under way changes its number of replicas.
 	Resizing bool `protobuf:"varint,13,opt,name=resizing,proto3" json:"resizing,omitempty"`
 	// How often its group has been made anew from one survivor. A replica from before the last time takes no part.
-	Recoveries    uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// What an operator has told its replicas not to apply, oldest first.
+	Refused []*EntryItem `protobuf:"bytes,40,rep,name=refused,proto3" json:"refused,omitempty"`
+	// How often an operator has ended the quarantine of its replicas.
+	Reopenings    uint32 `protobuf:"varint,41,opt,name=reopenings,proto3" json:"reopenings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +473,20 @@ func (x *Partition) GetResizing() bool {
 func (x *Partition) GetRecoveries() uint32 {
 	if x != nil {
 		return x.Recoveries
+	}
+	return 0
+}
+
+func (x *Partition) GetRefused() []*EntryItem {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *Partition) GetReopenings() uint32 {
+	if x != nil {
+		return x.Reopenings
 	}
 	return 0
 }
@@ -625,7 +643,11 @@ type ReplicaStatus struct {
 	// Unless its disk is empty, or it is stopped.
 	Holding *Holding `protobuf:"bytes,30,opt,name=holding,proto3" json:"holding,omitempty"`
 	// That of its last applied entry.
-	Format        uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
+	// Set while it stays closed because an entry has killed its process.
+	Quarantine *Quarantine `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// Unless it is stopped for another reason.
+	EverApplied   *AppliedBounds `protobuf:"bytes,41,opt,name=ever_applied,json=everApplied,proto3" json:"ever_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +834,20 @@ func (x *ReplicaStatus) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetQuarantine() *Quarantine {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetEverApplied() *AppliedBounds {
+	if x != nil {
+		return x.EverApplied
+	}
+	return nil
 }
 
 // Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
@@ -1796,7 +1832,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x12api/recovery.proto\"\xed\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xed\x03\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1823,7 +1859,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x80\x03\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xd1\x03\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1842,7 +1878,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\bresizing\x18\r \x01(\bR\bresizing\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x1e \x01(\rR\n" +
-	"recoveries\"\x92\x03\n" +
+	"recoveries\x12/\n" +
+	"\arefused\x18( \x03(\v2\x15.keelson.v1.EntryItemR\arefused\x12\x1e\n" +
+	"\n" +
+	"reopenings\x18) \x01(\rR\n" +
+	"reopenings\"\x92\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
@@ -1853,7 +1893,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\x9e\x05\n" +
+	"splitBytes\"\x94\x06\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -1879,7 +1919,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x03led\x18\x13 \x01(\v2\x10.keelson.v1.WorkR\x03led\x12\x16\n" +
 	"\x06leader\x18\x14 \x01(\rR\x06leader\x12-\n" +
 	"\aholding\x18\x1e \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x16\n" +
-	"\x06format\x18\x1f \x01(\rR\x06format\"g\n" +
+	"\x06format\x18\x1f \x01(\rR\x06format\x126\n" +
+	"\n" +
+	"quarantine\x18( \x01(\v2\x16.keelson.v1.QuarantineR\n" +
+	"quarantine\x12<\n" +
+	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\"g\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
@@ -1966,7 +2010,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
-	"\vDUTY_REMOVE\x10\x022\xc2\x05\n" +
+	"\vDUTY_REMOVE\x10\x022\xaa\x06\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
@@ -1980,7 +2024,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Split\x12\x11.keelson.v1.Split\x1a\x12.keelson.v1.Layout\x12;\n" +
 	"\x0eListOperations\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.Operations\x122\n" +
 	"\aUpgrade\x12\x13.keelson.v1.Upgrade\x1a\x12.keelson.v1.Layout\x124\n" +
-	"\aRecover\x12\x13.keelson.v1.Recover\x1a\x14.keelson.v1.RecoveryB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\aRecover\x12\x13.keelson.v1.Recover\x1a\x14.keelson.v1.Recovery\x124\n" +
+	"\x06Refuse\x12\x12.keelson.v1.Refuse\x1a\x16.keelson.v1.Quarantine\x120\n" +
+	"\x06Reopen\x12\x12.keelson.v1.Reopen\x1a\x12.keelson.v1.LayoutB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_cluster_proto_rawDescOnce sync.Once
@@ -2020,9 +2066,14 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Vouch)(nil),         // 20: keelson.v1.Vouch
 	(*Empty)(nil),         // 21: keelson.v1.Empty
 	(*Token)(nil),         // 22: keelson.v1.Token
-	(*Holding)(nil),       // 23: keelson.v1.Holding
-	(*Recover)(nil),       // 24: keelson.v1.Recover
-	(*Recovery)(nil),      // 25: keelson.v1.Recovery
+	(*EntryItem)(nil),     // 23: keelson.v1.EntryItem
+	(*Holding)(nil),       // 24: keelson.v1.Holding
+	(*Quarantine)(nil),    // 25: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 26: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 27: keelson.v1.Recover
+	(*Refuse)(nil),        // 28: keelson.v1.Refuse
+	(*Reopen)(nil),        // 29: keelson.v1.Reopen
+	(*Recovery)(nil),      // 30: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
@@ -2030,48 +2081,55 @@ var file_api_cluster_proto_depIdxs = []int32{
 	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
 	22, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	6,  // 5: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	23, // 6: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	7,  // 7: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	2,  // 8: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	5,  // 9: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	9,  // 10: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	1,  // 11: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	8,  // 12: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	11, // 13: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	11, // 14: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 15: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	13, // 16: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	21, // 17: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	21, // 18: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	21, // 19: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	14, // 20: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	20, // 21: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	19, // 22: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	15, // 23: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	16, // 24: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	17, // 25: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	21, // 26: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	18, // 27: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	24, // 28: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	1,  // 29: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	10, // 30: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	8,  // 31: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 32: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 33: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	21, // 34: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	21, // 35: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 36: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 37: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 38: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	12, // 39: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 40: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	25, // 41: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	29, // [29:42] is the sub-list for method output_type
-	16, // [16:29] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 5: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	6,  // 6: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
+	24, // 7: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	25, // 8: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	26, // 9: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	7,  // 10: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	2,  // 11: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	5,  // 12: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	9,  // 13: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	1,  // 14: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	8,  // 15: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	11, // 16: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	11, // 17: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 18: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	13, // 19: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	21, // 20: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	21, // 21: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	21, // 22: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	14, // 23: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	20, // 24: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	19, // 25: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	15, // 26: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	16, // 27: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	17, // 28: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	21, // 29: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	18, // 30: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	27, // 31: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	28, // 32: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	29, // 33: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 34: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	10, // 35: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	8,  // 36: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 37: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	4,  // 38: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	21, // 39: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	21, // 40: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 41: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 42: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 43: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	12, // 44: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 45: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	30, // 46: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	25, // 47: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 48: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2080,6 +2138,7 @@ func file_api_cluster_proto_init() {
 		return
 	}
 	file_api_access_proto_init()
+	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
 	file_api_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

@@ -59,6 +59,10 @@ const (
 	ClusterUpgradeProcedure = "/keelson.v1.Cluster/Upgrade"
 	// ClusterRecoverProcedure is the fully-qualified name of the Cluster's Recover RPC.
 	ClusterRecoverProcedure = "/keelson.v1.Cluster/Recover"
+	// ClusterRefuseProcedure is the fully-qualified name of the Cluster's Refuse RPC.
+	ClusterRefuseProcedure = "/keelson.v1.Cluster/Refuse"
+	// ClusterReopenProcedure is the fully-qualified name of the Cluster's Reopen RPC.
+	ClusterReopenProcedure = "/keelson.v1.Cluster/Reopen"
 )
 
 // ClusterClient is a client for the keelson.v1.Cluster service.
@@ -84,6 +88,9 @@ type ClusterClient interface {
 	Upgrade(context.Context, *api.Upgrade) (*api.Layout, error)
 	// Recover returns once each group's heir has been told to go on. It needs no directory.
 	Recover(context.Context, *api.Recover) (*api.Recovery, error)
+	// Refuse returns the quarantine that it has ended.
+	Refuse(context.Context, *api.Refuse) (*api.Quarantine, error)
+	Reopen(context.Context, *api.Reopen) (*api.Layout, error)
 }
 
 // NewClusterClient constructs a client for the keelson.v1.Cluster service. By default, it uses the
@@ -175,6 +182,18 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(clusterMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		refuse: connect.NewClient[api.Refuse, api.Quarantine](
+			httpClient,
+			baseURL+ClusterRefuseProcedure,
+			connect.WithSchema(clusterMethods.ByName("Refuse")),
+			connect.WithClientOptions(opts...),
+		),
+		reopen: connect.NewClient[api.Reopen, api.Layout](
+			httpClient,
+			baseURL+ClusterReopenProcedure,
+			connect.WithSchema(clusterMethods.ByName("Reopen")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -193,6 +212,8 @@ type clusterClient struct {
 	listOperations *connect.Client[api.Empty, api.Operations]
 	upgrade        *connect.Client[api.Upgrade, api.Layout]
 	recover        *connect.Client[api.Recover, api.Recovery]
+	refuse         *connect.Client[api.Refuse, api.Quarantine]
+	reopen         *connect.Client[api.Reopen, api.Layout]
 }
 
 // Init calls keelson.v1.Cluster.Init.
@@ -312,6 +333,24 @@ func (c *clusterClient) Recover(ctx context.Context, req *api.Recover) (*api.Rec
 	return nil, err
 }
 
+// Refuse calls keelson.v1.Cluster.Refuse.
+func (c *clusterClient) Refuse(ctx context.Context, req *api.Refuse) (*api.Quarantine, error) {
+	response, err := c.refuse.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Reopen calls keelson.v1.Cluster.Reopen.
+func (c *clusterClient) Reopen(ctx context.Context, req *api.Reopen) (*api.Layout, error) {
+	response, err := c.reopen.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterHandler is an implementation of the keelson.v1.Cluster service.
 type ClusterHandler interface {
 	Init(context.Context, *api.Init) (*api.Layout, error)
@@ -335,6 +374,9 @@ type ClusterHandler interface {
 	Upgrade(context.Context, *api.Upgrade) (*api.Layout, error)
 	// Recover returns once each group's heir has been told to go on. It needs no directory.
 	Recover(context.Context, *api.Recover) (*api.Recovery, error)
+	// Refuse returns the quarantine that it has ended.
+	Refuse(context.Context, *api.Refuse) (*api.Quarantine, error)
+	Reopen(context.Context, *api.Reopen) (*api.Layout, error)
 }
 
 // NewClusterHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -422,6 +464,18 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(clusterMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterRefuseHandler := connect.NewUnaryHandlerSimple(
+		ClusterRefuseProcedure,
+		svc.Refuse,
+		connect.WithSchema(clusterMethods.ByName("Refuse")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterReopenHandler := connect.NewUnaryHandlerSimple(
+		ClusterReopenProcedure,
+		svc.Reopen,
+		connect.WithSchema(clusterMethods.ByName("Reopen")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.Cluster/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterInitProcedure:
@@ -450,6 +504,10 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterUpgradeHandler.ServeHTTP(w, r)
 		case ClusterRecoverProcedure:
 			clusterRecoverHandler.ServeHTTP(w, r)
+		case ClusterRefuseProcedure:
+			clusterRefuseHandler.ServeHTTP(w, r)
+		case ClusterReopenProcedure:
+			clusterReopenHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -509,4 +567,12 @@ func (UnimplementedClusterHandler) Upgrade(context.Context, *api.Upgrade) (*api.
 
 func (UnimplementedClusterHandler) Recover(context.Context, *api.Recover) (*api.Recovery, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Recover is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Refuse(context.Context, *api.Refuse) (*api.Quarantine, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Refuse is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Reopen(context.Context, *api.Reopen) (*api.Layout, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Reopen is not implemented"))
 }

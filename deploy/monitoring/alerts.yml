@@ -50,6 +50,13 @@ groups:
           summary: "Partition {{ $labels.partition }} keeps electing leaders"
           runbook: docs/monitoring.md#keelsonleaderflapping
 
+      - alert: KeelsonReplicaQuarantined
+        expr: keelson_replica_quarantined_entry > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'Entry {{ printf "%.0f" $value }} of partition {{ $labels.partition }} has killed {{ $labels.instance }} twice'
+          runbook: docs/monitoring.md#keelsonreplicaquarantined
+
       - alert: KeelsonReplicaTroubled
         expr: keelson_replica_troubled == 1
         for: 15m

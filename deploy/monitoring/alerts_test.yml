@@ -66,6 +66,23 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_replica_quarantined_entry{instance="bad",partition="3"}', values: 0x19 12345678x10}
+      - {series: 'keelson_replica_quarantined_entry{instance="good",partition="3"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonReplicaQuarantined",instance="bad"}', value: 1}]
+    alert_rule_test:
+      - alertname: KeelsonReplicaQuarantined
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: bad, partition: "3", severity: critical}
+            exp_annotations:
+              summary: Entry 12345678 of partition 3 has killed bad twice
+              runbook: docs/monitoring.md#keelsonreplicaquarantined
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_replica_troubled{instance="bad"}', values: 1x30}
       - {series: 'keelson_replica_troubled{instance="good"}', values: 1x10 0x19}
     promql_expr_test:

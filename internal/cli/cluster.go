@@ -14,7 +14,7 @@ import (
 func (g *globals) clusterCommand() *cobra.Command {
 	return noun("cluster", "Found, inspect, configure and reshape the cluster",
 		g.clusterInit(), g.clusterStatus(), g.clusterWait(), g.clusterConfigure(), g.clusterVouch(), g.clusterRecover(), g.clusterUpgrade(),
-		g.clusterDrain(), g.clusterUndrain(), g.clusterRemove(), g.clusterSplit(), g.clusterReplicas())
+		g.clusterDrain(), g.clusterUndrain(), g.clusterRemove(), g.clusterSplit(), g.clusterReplicas(), g.clusterRefuse(), g.clusterReopen())
 }
 
 func (g *globals) clusterInit() *cobra.Command {

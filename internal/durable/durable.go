@@ -38,3 +38,20 @@ func Rename(fs vfs.FS, from, to string) error {
 	}
 	return errors.Join(SyncDir(fs, fs.PathDir(to)), SyncDir(fs, fs.PathDir(from)))
 }
+
+// WriteFile replaces a file, or creates it. After a power cut it has either all of the new data or all of the old.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
+	draft := path + ".new"
+	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(draft, path); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(path))
+}

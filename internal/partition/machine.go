@@ -12,14 +12,17 @@ type machine Partition
 
 func (m *machine) Load(s *store.Store) {
 	m.store, m.views = s, view.New(s)
+	m.views.Supervisor = &m.supervisor
 	m.reads.wakeAll()
 }
 
 func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
+	m.supervisor.begin(at.Term, index)
 	applied, err := m.views.Apply(ViewTime(at, m.Format()), at.Term, data)
 	if err != nil {
 		panic(store.Failure{Err: err})
 	}
+	m.supervisor.progress.End()
 	m.commands += uint64(len(applied.Commands))
 	for _, topic := range applied.Woken {
 		m.reads.woken = m.reads.parked.take(m.reads.woken, topic, every)

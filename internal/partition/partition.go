@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/witness"
 )
 
 // Host is all that a partition knows of the world besides its disk.
@@ -27,6 +28,8 @@ type Partition struct {
 	layout *api.Layout
 	views  *view.Machine
 
+	supervisor supervisor
+
 	reads  reads
 	leader *leader // nil on a follower
 	out    answers
@@ -46,6 +49,7 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 		reads: reads{parked: newParkingLot(), browsing: newParkingLot()},
 		out:   answers{partition: cfg.Group},
 	}
+	p.supervisor = supervisor{progress: new(witness.Progress), refused: layout.Partition(p.id).GetRefused()}
 	cfg.Placement = placement(layout.Partition(p.id))
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
@@ -62,6 +66,7 @@ func (p *Partition) SetLayout(layout *api.Layout) {
 	p.expectSplit()
 	if place := layout.Partition(p.id); place != nil {
 		p.Place(placement(place))
+		p.supervisor.refused = place.Refused
 	}
 	if p.leader != nil && p.leader.courier.isOutdated() {
 		p.leader.courier = newCourier(p)
@@ -134,6 +139,7 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 	applied, leader := p.Applied(), p.leader
 	err = p.Replica.Advance()
 	p.out.flush()
+	p.noteBoot()
 	if _, end := p.Slots(); end != p.slotEnd {
 		p.slotEnd = end
 		p.expectSplit()

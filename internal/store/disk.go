@@ -112,7 +112,7 @@ func (d *disk) readStamp() (digest uint64, err error) {
 	}
 	marked, err := atomicfs.ReadMarker(d.fs, d.dir, flushMarker)
 	if n, _ := strconv.ParseUint(marked, 10, 64); n > d.flushes {
-		return 0, fmt.Errorf("%w: it holds only %d of its %d flushes", errDamaged, d.flushes, n)
+		return 0, fmt.Errorf("%w: it holds only %d of its %d flushes", ErrDamaged, d.flushes, n)
 	}
 	return digest, err
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-var errDamaged = errors.New("the store is damaged")
+// ErrDamaged is among the errors that IsDamage knows.
+var ErrDamaged = errors.New("the store is damaged")
 
 // Failure is what a read panics with if the disk fails or is damaged. Views have no error paths for
 // the disk: the replica recovers at the top of its loop.
@@ -27,13 +28,13 @@ func must(err error) {
 // IsDamage reports whether err means corrupt or missing files, so that the store must be replaced.
 // After any other error, such as a full disk, it can be opened again once the disk works.
 func IsDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
+	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || pebble.IsCorruptionError(err)
 }
 
 // markDamage marks the damage that pebble.Open does not call corruption.
 func markDamage(err error) error {
 	if errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "size mismatch") {
-		return fmt.Errorf("%w: %w", errDamaged, err)
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 // Open checks a blob file's footer, because Pebble panics if it finds one missing or damaged. The
-// error must not look like either to Pebble, so it wraps nothing but errDamaged.
+// error must not look like either to Pebble, so it wraps nothing but ErrDamaged.
 func (fs guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
 	if !strings.HasSuffix(name, blobSuffix) {
@@ -73,7 +73,7 @@ func (fs guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 	}
 	// After a failure, a broken file may be one that was never written, which is not damage.
 	if err = cmp.Or(fs.guard.err(), err); IsDamage(err) {
-		err = fmt.Errorf("%w: %s: %s", errDamaged, name, err.Error())
+		err = fmt.Errorf("%w: %s: %s", ErrDamaged, name, err.Error())
 	}
 	return nil, err
 }

@@ -24,18 +24,18 @@ func (m *Machine) receive(data []byte) []byte {
 	}
 	err := relay.Receive(tx, batch, func(message *viewpb.RelayMessage) {
 		tx.Enter(message.Namespace)
-		deliver(tx, message)
+		m.deliver(tx, message)
 	})
 	return api.Encode(&api.Reply{Error: err})
 }
 
 // deliver drops a message that meets a bug, or its channel would be stuck for good.
-func deliver(tx *state.Tx, message *viewpb.RelayMessage) {
-	_ = guarded(tx, func() *api.Error {
+func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
+	_ = m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
 		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
 			limit.Deliver(tx, message.Body, offer)
 		} else {
-			workflow.Deliver(tx, message.Body, executeGuarded)
+			workflow.Deliver(tx, message.Body, m.executeGuarded)
 		}
 		return nil
 	})
@@ -49,8 +49,8 @@ func offer(tx *state.Tx, grant *limit.Grant) bool {
 }
 
 // executeGuarded turns a bug in a remote step's effects into a refusal, which its home will hear of.
-func executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
-	err = guarded(tx, func() (err *api.Error) {
+func (m *Machine) executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
+	err = m.applyItem(Item{Kind: api.EntryItem_KIND_EFFECTS, effects: effects}, func() (err *api.Error) {
 		results, err = execute(tx, conditions, effects)
 		return err
 	})
@@ -72,15 +72,15 @@ func configure(tx *state.Tx, config *viewpb.Config) {
 }
 
 // handleDue leaves a row that meets a bug off the agenda, so that it holds up no other.
-func handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
-	_ = guarded(tx, func() *api.Error {
-		rows = due(tx, row, at)
+func (m *Machine) handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
+	_ = m.applyItem(Item{Kind: api.EntryItem_KIND_DUE_ROW, row: row}, func() *api.Error {
+		rows = m.due(tx, row, at)
 		return nil
 	})
 	return rows
 }
 
-func due(tx *state.Tx, row state.Key, at int64) int {
+func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 	switch row.Table() {
 	case state.Sessions:
 		return session.Expire(tx, row, at)
@@ -99,7 +99,7 @@ func due(tx *state.Tx, row state.Key, at int64) int {
 	case limit.Gates, limit.Reviews, limit.Reminders:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Rechecks:
-		return workflow.Due(tx, row, at, executeGuarded)
+		return workflow.Due(tx, row, at, m.executeGuarded)
 	}
 	return 1
 }

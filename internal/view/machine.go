@@ -34,11 +34,19 @@ const (
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
+	// Supervisor may be nil.
+	Supervisor Supervisor
+
 	tx       *state.Tx
 	sessions session.Cache
 	applied  Applied
 	// commands spares most entries the allocation of their list.
 	commands [256][]byte
+
+	// items counts the present entry's, item is the one at hand, and refusing says that it is refused.
+	items    uint32
+	item     Item
+	refusing bool
 }
 
 // Applied is what an entry gave. It is valid until the next Apply.
@@ -101,6 +109,10 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
+	if err := m.checkRefused(&entry); err != nil {
+		return nil, err
+	}
+	m.items = 0
 	tx, out := m.tx, &m.applied
 	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0]}
 
@@ -134,10 +146,10 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	m.sessions.Close(tx)
 	inserted := tx.Inserted()
 	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
-	tx.RunDue(state.LeaseEnds, ration, handleDue)
-	tx.RunDue(state.Deadlines, ration, handleDue)
+	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
+	tx.RunDue(state.Deadlines, ration, m.handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
-	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, handleDue)
+	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.BeginPhase()
 	for _, poll := range entry.Polls {
 		if tx.PhaseSpent() {
@@ -172,11 +184,12 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		return err.Encoded()
 	}
 	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
+	outer := m.beginItem(m.commandItem(cmd, poll))
 	repeated := true
 	reply := m.sessions.Once(tx, cmd, func() []byte {
 		repeated = false
 		var reply *api.Reply
-		err := guarded(tx, func() (err *api.Error) {
+		err := m.unlessRefused(func() (err *api.Error) {
 			reply, err = perform(tx, cmd)
 			return err
 		})
@@ -197,6 +210,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 	if repeated {
 		m.CompleteReply(cmd, reply)
 	}
+	m.endItem(outer)
 	return reply
 }
 

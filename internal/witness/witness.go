@@ -27,8 +27,9 @@ type Mark struct {
 // page is the mapped file. A process may be killed between any two stores, so a
 // Mark is written to the spare slot, and one store then makes that the current one.
 type page struct {
-	current atomic.Uint64
-	slots   [2]Mark
+	current  atomic.Uint64
+	slots    [2]Mark
+	progress Progress
 }
 
 // File is a witness. Storing to it takes no system call.
@@ -83,6 +84,9 @@ func (f *File) Store(m Mark) {
 	f.page.slots[spare] = m
 	f.page.current.Store(spare)
 }
+
+// Progress is valid until Close.
+func (f *File) Progress() *Progress { return &f.page.progress }
 
 // Close unmaps the file and leaves it for the next process.
 func (f *File) Close() error { return unix.Munmap(f.mapped) }

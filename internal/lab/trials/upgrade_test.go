@@ -30,12 +30,13 @@ var nextRelease = []overlay.Edit{
 	{File: "internal/view/machine.go", Old: "tx.Begin(at, term)", New: fmt.Sprintf("if tx.Begin(at, term); tx.Format == %d { tx.Next() }", nextFormat)},
 }
 
-func (t *trial) buildNextRelease() (program string) {
+// build makes the keelson program from edited source.
+func (t *trial) build(edits []overlay.Edit) (program string) {
 	t.Helper()
 	root, err := filepath.Abs("../../..")
 	t.check(err)
 	dir := t.TempDir()
-	edited, err := overlay.Write(dir, root, nextRelease)
+	edited, err := overlay.Write(dir, root, edits)
 	t.check(err)
 	program = filepath.Join(dir, "keelson")
 	if output, err := exec.Command("go", "build", "-C", root, "-overlay", edited, "-o", program, "./"+process.Keelson).CombinedOutput(); err != nil {
@@ -63,7 +64,7 @@ func (t *trial) awaitFormat(want uint32) {
 
 func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2})
-	next := t.buildNextRelease()
+	next := t.build(nextRelease)
 	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
 	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.connect(t.Nodes[0]).With(t.ctx), "k", "v") }
 

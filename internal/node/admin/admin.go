@@ -52,7 +52,7 @@ func Register(mux *access.Mux, n *Node) {
 	mux.Service(access.Methods{
 		"Status": monitor, "LocalStatus": monitor, "GetLayout": monitor, "ListOperations": monitor,
 		"Init": admin, "Configure": admin, "Vouch": admin, "HandOver": admin, "SetDuty": admin,
-		"SetReplicas": admin, "Split": admin, "Upgrade": admin, "Recover": admin,
+		"SetReplicas": admin, "Split": admin, "Upgrade": admin, "Recover": admin, "Refuse": admin, "Reopen": admin,
 	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin,

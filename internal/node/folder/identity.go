@@ -7,9 +7,8 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 
@@ -47,16 +46,7 @@ func (f Folder) LoadIdentity() (*nodepb.Identity, error) {
 func (f Folder) SaveIdentity(identity *nodepb.Identity) error {
 	body := api.Encode(identity)
 	sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
-	path := f.path(identityFile)
-	file, err := f.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append(sum, body...))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.FS.Rename(path+".new", path); err != nil {
+	if err := durable.WriteFile(f.FS, f.path(identityFile), append(sum, body...)); err != nil {
 		return err
 	}
 	return syncUpward(f.FS, f.Dir)

@@ -6,8 +6,10 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/witness"
 )
 
 // reopenDelay is how long a replica that has stopped, for a full disk say, stays closed.
@@ -32,6 +35,8 @@ const handOverTime = 2 * time.Second
 type Config struct {
 	Replica replica.Config
 	Now     func() time.Time
+	// Progress lets it find out that an entry has killed the process. It may be nil.
+	Progress *witness.Progress
 	// Gateway carries its messages to other partitions.
 	Gateway *gateway.Gateway
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
@@ -55,13 +60,14 @@ type Hosted struct {
 	// loop is nil while the replica is closed, and problem then says why.
 	loop    *loop
 	problem error
-	// changed is closed and replaced when loop changes, or what it can serve.
+	// changed is closed and replaced when loop changes, or what it can serve, or the layout of a closed replica.
 	changed chan struct{}
 }
 
 // Start opens the replica in the background.
 func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
+	cfg.Progress = cmp.Or(cfg.Progress, new(witness.Progress))
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
 		cfg: cfg, logger: cfg.Replica.Logger.With("partition", cfg.Replica.Group),
@@ -76,7 +82,11 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 func (h *Hosted) run(ctx context.Context) {
 	defer close(h.stopped)
 	for {
-		err := newLoop(ctx, h).run()
+		err := h.sitOutQuarantine(ctx)
+		if err == nil {
+			err = newLoop(ctx, h).run()
+			h.cfg.Progress.Abandon()
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -129,6 +139,9 @@ func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
 	case <-l.ctx.Done():
 		return errors.New("the replica has stopped")
 	case <-ctx.Done():
+		if at := h.cfg.Progress.Current(); at.Index != 0 {
+			return fmt.Errorf("the replica does not answer, and is applying entry %d: its disk may have stalled, or the entry has met a bug", at.Index)
+		}
 		return errors.New("the replica does not answer: its disk may have stalled")
 	}
 }
@@ -138,6 +151,8 @@ func (h *Hosted) SetLayout(layout *api.Layout) {
 	h.layout.Store(layout)
 	if l, _ := h.current(); l != nil {
 		l.nudge()
+	} else {
+		h.change(func() {})
 	}
 }
 

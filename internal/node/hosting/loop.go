@@ -70,6 +70,7 @@ func (l *loop) run() (err error) {
 	l.turning.Lock() // work that Open starts may end before it does
 	l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse)
 	if err == nil {
+		l.partition.Track(l.cfg.Progress)
 		l.turning.Unlock()
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)

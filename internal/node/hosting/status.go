@@ -16,10 +16,12 @@ const behindEntries = 256
 // maxCensus bounds the workflows and queues of one partition that Vitals reads.
 const maxCensus = 4096
 
-// Vitals are all that is measured of a replica. One that is closed or stuck has only Partition, Failures and its role.
+// Vitals are all that is measured of a replica. One that is closed or stuck has only Partition, Failures, Quarantine and its role.
 type Vitals struct {
 	Partition uint32
 	Failures  uint64
+	// Quarantine is set while an entry keeps the replica closed.
+	Quarantine *api.Quarantine
 	replica.Status
 	partition.Work
 	StateBytes uint64
@@ -33,7 +35,11 @@ type Vitals struct {
 func (h *Hosted) Status(ctx context.Context) *api.ReplicaStatus {
 	answer := make(chan *api.ReplicaStatus, 1)
 	if err := h.call(ctx, func(l *loop) { answer <- l.status() }); err != nil {
-		return &api.ReplicaStatus{Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error()}
+		quarantine := h.quarantine()
+		return &api.ReplicaStatus{
+			Partition: h.cfg.Replica.Group, Role: string(replica.RoleStopped), Problem: err.Error(),
+			Quarantine: quarantine, EverApplied: quarantine.GetApplied(),
+		}
 	}
 	return <-answer
 }
@@ -44,7 +50,7 @@ func (l *loop) status() *api.ReplicaStatus {
 		Partition: l.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
 		FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
 		Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
-		Leader: s.Leader, Led: publicWork(l.partition.Work()),
+		Leader: s.Leader, Led: publicWork(l.partition.Work()), EverApplied: appliedBounds(l.cfg.Progress),
 	}
 	status.Slot, status.SlotEnd = l.partition.Slots()
 	status.Sweeping = l.partition.Sweeping()
@@ -75,7 +81,10 @@ func holding(h *replica.Holding) *api.Holding {
 
 // Vitals takes a few short turns on the loop, between which that goes on with its work.
 func (h *Hosted) Vitals(ctx context.Context) Vitals {
-	unread := Vitals{Partition: h.cfg.Replica.Group, Failures: h.failures.Load(), Status: replica.Status{Role: replica.RoleStopped}}
+	unread := Vitals{
+		Partition: h.cfg.Replica.Group, Failures: h.failures.Load(), Quarantine: h.quarantine(),
+		Status: replica.Status{Role: replica.RoleStopped},
+	}
 	v := unread
 	err := h.call(ctx, func(l *loop) {
 		p := l.partition

@@ -75,24 +75,38 @@ func (m *Member) AwaitCaughtUp(ctx context.Context) error {
 
 // lookAtOwnPart is the status of a cluster that has only this node's replicas, and their leaders. A
 // follower cannot tell by itself how far behind it is, since a heartbeat tells it only of entries that it has.
+//
+// It leaves out a partition that a quarantine holds up. That waits for an operator, and meanwhile a load
+// balancer must still send clients to the nodes, for the sake of their other partitions.
 func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) {
 	layout, own := m.Layout(), m.Status(ctx)
-	var leaders []uint32
+	var others []uint32
 	for _, r := range own.Replicas {
-		if r.Leader != m.ID {
-			leaders = append(leaders, r.Leader)
+		if r.Leader == 0 {
+			others = append(others, layout.Partition(r.Partition).GetNodes()...)
+		} else {
+			others = append(others, r.Leader)
 		}
 	}
+	others = slices.DeleteFunc(others, func(id uint32) bool { return id == m.ID })
 	status := &api.ClusterStatus{Layout: new(api.Layout), Nodes: []*api.NodeStatus{own}}
-	for _, leader := range m.AskSome(ctx, layout, leaders) {
-		status.Nodes = append(status.Nodes, leader)
+	for _, other := range m.AskSome(ctx, layout, others) {
+		status.Nodes = append(status.Nodes, other)
 	}
 	for _, p := range layout.Partitions {
-		if slices.Contains(p.Nodes, m.ID) {
+		if slices.Contains(p.Nodes, m.ID) && !heldUpByQuarantine(status, own, p.Id) {
 			status.Layout.Partitions = append(status.Layout.Partitions, &api.Partition{Id: p.Id, Nodes: []uint32{m.ID}})
 		}
 	}
 	return status, nil
+}
+
+// heldUpByQuarantine tells whether this node's replica of a partition knows no leader, and it or another is quarantined.
+func heldUpByQuarantine(status *api.ClusterStatus, own *api.NodeStatus, partition uint32) bool {
+	led := func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.Leader != 0 }
+	quarantined := func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.Quarantine != nil }
+	return !slices.ContainsFunc(own.Replicas, led) &&
+		slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return slices.ContainsFunc(n.Replicas, quarantined) })
 }
 
 // controlFrom runs the controller whenever a replica of the directory leads, until that is closed.

@@ -41,6 +41,7 @@ func (s series) replica(v *hosting.Vitals) {
 	s.flag("replica_leads", v.Backlog != nil, "Whether it leads, and takes commands.")
 	s.flag("replica_troubled", v.Role == replica.RoleStopped || v.Waiting != "", "Whether anything keeps it from full service.")
 	s.counter("replica_failures_total", v.Failures, "Times that it has stopped, and was opened again.")
+	s.gauge("replica_quarantined_entry", float64(v.Quarantine.GetItem().GetIndex()), "The index of the entry that has killed its process twice, and keeps it closed, or 0.")
 	if v.Role == replica.RoleStopped {
 		return
 	}

@@ -168,6 +168,9 @@ func (s *Set) start(partition uint32) {
 			return s.cfg.DialPeer(ctx, node, partition)
 		},
 	}
+	if file := s.witnesses[partition]; file != nil {
+		cfg.Progress = file.Progress()
+	}
 	// Under the lock, it gets any newer layout either here or from SetLayout.
 	s.mu.Lock()
 	defer s.mu.Unlock()

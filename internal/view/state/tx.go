@@ -121,6 +121,12 @@ func (tx *Tx) Backlogged() bool { return tx.head.Backlogged }
 // NoteBacklog says that the partition has left a message to itself for a later entry.
 func (tx *Tx) NoteBacklog() { tx.head.Backlogged = true }
 
+// Refused counts the calls of NoteRefused.
+func (tx *Tx) Refused() uint32 { return tx.head.Refused }
+
+// NoteRefused says that an item of the entry is not applied, on an operator's order.
+func (tx *Tx) NoteRefused() { tx.head.Refused++ }
+
 // Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
 func (tx *Tx) Next() uint64 {
 	tx.head.Counter++

@@ -88,7 +88,9 @@ type Entry struct {
 	// An entry with this has nothing else, and both halves begin with the state after it.
 	Split *Split `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	// The leases that have a claim waiting at the leader, in order, if one of the commands counts a crew.
-	Claiming      []uint64 `protobuf:"varint,9,rep,packed,name=claiming,proto3" json:"claiming,omitempty"`
+	Claiming []uint64 `protobuf:"varint,9,rep,packed,name=claiming,proto3" json:"claiming,omitempty"`
+	// The leader's Head.refused. A replica with fewer has applied something that its group did not.
+	Refused       uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Entry) GetClaiming() []uint64 {
 		return x.Claiming
 	}
 	return nil
+}
+
+func (x *Entry) GetRefused() uint32 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
 }
 
 // Split gives a partition's upper slots to a new one.
@@ -373,7 +382,9 @@ type Head struct {
 	LeaptFrom []uint64 `protobuf:"varint,20,rep,packed,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	LeaptTo   []uint64 `protobuf:"varint,21,rep,packed,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
 	// That of the last entry.
-	Format        uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
+	// How many items of entries have been refused on an operator's order.
+	Refused       uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +527,13 @@ func (x *Head) GetLeaptTo() []uint64 {
 func (x *Head) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Head) GetRefused() uint32 {
+	if x != nil {
+		return x.Refused
 	}
 	return 0
 }
@@ -889,7 +907,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x8b\x02\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xa5\x02\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -898,7 +916,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05polls\x18\x06 \x03(\fR\x05polls\x12#\n" +
 	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\x12)\n" +
 	"\x05split\x18\b \x01(\v2\x13.keelson.view.SplitR\x05split\x12\x1a\n" +
-	"\bclaiming\x18\t \x03(\x04R\bclaiming\"T\n" +
+	"\bclaiming\x18\t \x03(\x04R\bclaiming\x12\x18\n" +
+	"\arefused\x18( \x01(\rR\arefused\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -913,7 +932,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xf0\x03\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\x8a\x04\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -936,7 +955,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
 	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +
-	"\x06format\x18\t \x01(\rR\x06format\";\n" +
+	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
+	"\arefused\x18( \x01(\rR\arefused\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +

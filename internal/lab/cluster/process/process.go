@@ -196,6 +196,14 @@ func (p *Process) Crash() error {
 	return p.crash
 }
 
+// Excuse is Crash for a test that has planned for one. It also forgets it.
+func (p *Process) Excuse() (crash error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	crash, p.crash = p.crash, nil
+	return crash
+}
+
 // Usage adds up all lives so far.
 func (p *Process) Usage() Usage {
 	p.mu.Lock()

@@ -1,0 +1,171 @@
+package trials
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/chaos/clients"
+	"keelson.dev/keelson/internal/lab/chaos/history"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/kit/overlay"
+)
+
+// plantedBug overflows the stack, which no recover survives, whenever a key whose name ends in "poison" is put.
+var plantedBug = []overlay.Edit{
+	{File: "internal/view/commands.go", Old: "case *api.Effect_Put:", New: "case *api.Effect_Put: overflowOn(kind.Put.Key);"},
+	{File: "internal/view/guard.go", Old: "func recoverBug(", New: `
+		func init() { debug.SetMaxStack(32 << 20) }
+		func overflowOn(key string) { if len(key) > 6 && key[len(key)-6:] == "poison" { overflowOn(key); overflowOn(key) } }
+		func recoverBug(`},
+}
+
+// keyIn is a key of one partition, whose name has this ending.
+func (t *trial) keyIn(partition uint32, ending string) string {
+	p := t.NewestLayout(t.ctx).Partition(partition)
+	for i := 0; ; i++ {
+		if slot := api.RouteSlot(api.DefaultNamespace, fmt.Sprint("r", i)); p.Slot <= slot && slot < p.SlotEnd {
+			return fmt.Sprintf("{r%d}/%s", i, ending)
+		}
+	}
+}
+
+// restartCrashed plays the service manager until something has happened.
+func (t *trial) restartCrashed(what string, happened func() bool) {
+	t.Helper()
+	t.await(what, func() bool {
+		for _, n := range t.Nodes {
+			if crash := n.Excuse(); crash != nil {
+				_ = n.Start(t.ctx) // It fails if this node or another dies meanwhile, as they are expected to.
+			}
+		}
+		return t.Crash() == nil && happened()
+	})
+}
+
+// awaitQuarantine returns the entry for which most of partition 1's replicas stay closed, once the others have no leader.
+func (t *trial) awaitQuarantine() (index uint64) {
+	t.Helper()
+	t.restartCrashed("most replicas are quarantined", func() bool {
+		closed, idle := 0, 0
+		for _, r := range t.Replicas(t.ctx, 1) {
+			if r.Quarantine != nil {
+				closed, index = closed+1, r.Quarantine.Item.Index
+			} else if r.Holding != nil && r.Leader == 0 && r.CommitIndex == r.AppliedIndex {
+				idle++
+			}
+		}
+		return closed >= 2 && closed+idle == len(t.Nodes)
+	})
+	return index
+}
+
+// page is what a node serves at a path.
+func (t *trial) page(n *cluster.Node, path string) string {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.ctx, http.MethodGet, "http://"+n.Addr+path, nil)
+	t.check(err)
+	response, err := http.DefaultClient.Do(request)
+	t.check(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	t.check(err)
+	return string(text)
+}
+
+func (t *trial) quarantinedNode() *cluster.Node {
+	return t.Nodes[slices.IndexFunc(t.Nodes, func(n *cluster.Node) bool { return t.replica(n).GetQuarantine() != nil })]
+}
+
+func TestACommandThatKillsItsReplicasIsRefusedAndNothingElseIsLost(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Partitions: 2})
+	t.restartAs(t.build(plantedBug), t.Nodes...)
+	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
+	client, poison := t.connect(t.Nodes[0]), t.keyIn(1, "poison")
+	answer := make(chan error, 1)
+	go func() { answer <- texts.Put(client.With(t.ctx), poison, "x") }()
+
+	index := t.awaitQuarantine()
+	t.check(texts.Put(client.With(t.ctx), t.keyIn(2, "other"), "the other partition serves"))
+	t.requireSays(t.command("status"), fmt.Sprintf("entry %d has killed this node twice, in command", index))
+	for _, n := range t.Nodes {
+		t.await("every node is ready for a load balancer", func() bool { return !strings.Contains(t.page(n, "/readyz"), "not ready") })
+	}
+	closed := t.quarantinedNode()
+	if series := fmt.Sprintf(`keelson_replica_quarantined_entry{partition="1"} %d`, index); !strings.Contains(t.page(closed, "/metrics"), series) {
+		t.Errorf("the metrics lack %s", series)
+	}
+
+	// A reboot neither ends the quarantine nor loses the proof that the entry was never applied.
+	t.check(closed.Kill(), closed.Reboot())
+	t.requireSays(t.command("refuse", 1, index), fmt.Sprintf("node %d does not say whether it has applied", closed.ID()))
+	t.check(closed.Start(t.ctx))
+	t.await("the node is quarantined again", func() bool { return t.replica(closed).GetQuarantine() != nil })
+
+	t.requireSays(t.command("refuse", 1, index+1), "no replica of partition 1 is quarantined for entry")
+	t.operate("refuse", 1, index)
+	if err := <-answer; err == nil || !strings.Contains(err.Error(), "an operator has had this refused") {
+		t.Errorf("the command's sender got %v", err)
+	}
+	if got := t.ask(t.Nodes[0], poison, false); got != "absent" && got != "" {
+		t.Errorf("the refused command has written %q", got)
+	}
+	t.progress(load)
+
+	// A replica that replays the entry refuses it again, also in a build in which it would now succeed.
+	t.check(t.AwaitCaughtUp(t.ctx))
+	member := t.replica(closed).MemberId
+	closed.Program = ""
+	t.check(closed.Kill(), closed.Start(t.ctx), t.AwaitCaughtUp(t.ctx))
+	if t.replica(closed).MemberId != member {
+		t.Error("the replica was rebuilt")
+	}
+	t.judge(load, history.Durable, history.Linearizable)
+}
+
+func TestAStepThatKillsAnotherPartitionFailsInItsRun(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Partitions: 2})
+	t.restartAs(t.build(plantedBug), t.Nodes...)
+	client, poison := t.connect(t.Nodes[0]), t.keyIn(1, "poison")
+	flow := keelson.NewWorkflow[string, string]("poisoner")
+	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+	flow.Handle(worker, func(run *keelson.Run, key string) (string, error) {
+		_, err := keelson.Commit(run, "put", func(tx *keelson.Tx) (bool, error) { return true, texts.Put(tx, key, "x") })
+		return fmt.Sprint(err), nil
+	})
+	ctx, stop := context.WithCancel(t.ctx)
+	stopped := make(chan error)
+	go func() { stopped <- worker.Run(ctx) }()
+	defer func() { stop(); <-stopped }()
+	id := t.keyIn(2, "run")
+	flow.Start(client.With(t.ctx), id, poison)
+
+	index := t.awaitQuarantine()
+	t.requireSays(t.command("refuse", 1, index), "refuses another partition's request")
+	told, err := flow.Await(t.ctx, client, id)
+	if err != nil || !strings.Contains(told, "an operator has had this refused") {
+		t.Errorf("the step gave %q, and the run %v", told, err)
+	}
+}
+
+func TestAnEntryThatAReplicaHasAppliedCannotBeRefused(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{})
+	weak, poison := t.Nodes[2], t.keyIn(1, "poison")
+	weak.Program = t.build(plantedBug)
+	t.check(weak.Terminate(), texts.Put(t.connect(t.Nodes[0]).With(t.ctx), poison, "acknowledged"))
+	_ = weak.Start(t.ctx) // It may die before it answers.
+	t.restartCrashed("the node with the bug is quarantined", func() bool { return t.replica(weak).GetQuarantine() != nil })
+
+	t.requireSays(t.command("refuse", 1, t.replica(weak).Quarantine.Item.Index, "--force"), "so clients may have heard of it")
+	weak.Program = ""
+	t.check(weak.Terminate(), weak.Start(t.ctx))
+	t.operate("reopen", 1)
+	t.check(t.AwaitCaughtUp(t.ctx))
+	t.await("the replica has the write", func() bool { return t.ask(weak, poison, true) == "acknowledged" })
+}

@@ -1,0 +1,123 @@
+package hosting
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/witness"
+)
+
+// A committed entry is applied again at every start. If a bug makes it end the process, it would take the node's other
+// partitions down for good. So a replica whose process has died twice in a row on one entry is quarantined: it
+// stays closed until an operator raises the partition's count of reopenings. journal/quarantine.md has the reasons.
+
+const (
+	// deathsBeforeQuarantine is more than one, since a busy replica is often within an entry when its process is killed.
+	deathsBeforeQuarantine = 2
+	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
+	quarantineFile = "quarantine.json"
+)
+
+// quarantined is the reason why a quarantined replica is closed.
+type quarantined struct {
+	*api.Quarantine
+	partition uint32
+}
+
+func (q quarantined) Error() string {
+	return fmt.Sprintf("quarantined: entry %d has killed this node twice, in %s; see `keelson cluster refuse %d %d`",
+		q.Item.Index, q.Description, q.partition, q.Item.Index)
+}
+
+// quarantine is nil unless the replica is quarantined.
+func (h *Hosted) quarantine() *api.Quarantine {
+	_, problem := h.current()
+	q, _ := errors.AsType[quarantined](problem)
+	return q.Quarantine
+}
+
+// sitOutQuarantine returns nil once the replica may be opened, which as a rule is at once.
+func (h *Hosted) sitOutQuarantine(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			h.change(func() { h.problem = err })
+		}
+	}()
+	q, err := h.findQuarantine()
+	if q == nil {
+		return err
+	}
+	reason := quarantined{q, h.cfg.Replica.Group}
+	h.logger.Error("the replica stays closed", "error", reason)
+	h.change(func() { h.problem = reason })
+	if !h.await(ctx, func(*loop) bool { return h.reopenings() > q.Reopenings }) {
+		return ctx.Err()
+	}
+	h.logger.Warn("an operator has ended the replica's quarantine")
+	h.change(func() { h.problem = errors.New("starting") })
+	// The file says how far the replica has ever applied, so it must be gone for good before the replica applies more.
+	disk := h.cfg.Replica.FS
+	if err := disk.Remove(h.quarantinePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(disk, h.cfg.Replica.Dir)
+}
+
+// findQuarantine begins a quarantine if the last process's death calls for one, or else looks for an earlier one.
+func (h *Hosted) findQuarantine() (*api.Quarantine, error) {
+	progress := h.cfg.Progress
+	at, description, deaths := progress.CountDeath()
+	if deaths < deathsBeforeQuarantine {
+		return h.loadQuarantine()
+	}
+	q := &api.Quarantine{
+		Item:        &api.EntryItem{Term: at.Term, Index: at.Index, Kind: api.EntryItem_Kind(at.Kind), Number: at.Number},
+		Description: strings.ToValidUTF8(description, ""), Reopenings: h.reopenings(), Applied: appliedBounds(progress),
+	}
+	progress.Acquit()
+	text, _ := protojson.Marshal(q) // only a string that is not UTF-8 could fail
+	if err := durable.WriteFile(h.cfg.Replica.FS, h.quarantinePath(), text); err != nil {
+		h.logger.Warn("cannot save the quarantine, which will end when the node restarts", "error", err)
+	}
+	return q, nil
+}
+
+func (h *Hosted) loadQuarantine() (*api.Quarantine, error) {
+	file, err := h.cfg.Replica.FS.Open(h.quarantinePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	q := new(api.Quarantine)
+	if protojson.Unmarshal(text, q) != nil || q.Item == nil {
+		return nil, h.cfg.Replica.FS.Remove(h.quarantinePath()) // If the entry still kills, the quarantine begins again.
+	}
+	return q, nil
+}
+
+func (h *Hosted) quarantinePath() string {
+	return h.cfg.Replica.FS.PathJoin(h.cfg.Replica.Dir, quarantineFile)
+}
+
+func (h *Hosted) reopenings() uint32 {
+	return h.layout.Load().Partition(h.cfg.Replica.Group).GetReopenings()
+}
+
+func appliedBounds(progress *witness.Progress) *api.AppliedBounds {
+	atLeast, atMost := progress.EverApplied()
+	return &api.AppliedBounds{AtLeast: atLeast, AtMost: atMost}
+}
