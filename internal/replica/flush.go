@@ -49,6 +49,9 @@ func (r *Replica) startFlush() {
 	state := r.state()
 	putState(r.store, state)
 	flush := r.store.Freeze()
+	if r.forks.eager || wanted.child != nil { // The child waits for its own flush, and for the one before.
+		flush.Hurry()
+	}
 	f.running = true
 	r.background(func() error {
 		if err := flush.Write(); err != nil {

@@ -60,7 +60,16 @@ func (f folder) stateDir(h home, index uint64) string { return f.path(h.name(), 
 
 // makeHome builds a member's folder around a finished store, and moves it into place.
 func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Options) error {
-	draft := f.path(scratchName, h.name())
+	// Nothing counts on the draft before it is moved, so all of its syncs can wait until then.
+	draft, syncs := f.path(scratchName, h.name()), new(durable.Batch)
+	err := folder{syncs.FS(f.fs), f.dir}.draftHome(draft, stateDir, at, opts)
+	if err := errors.Join(err, syncs.Sync()); err != nil {
+		return err
+	}
+	return durable.Rename(f.fs, draft, f.path(h.name()))
+}
+
+func (f folder) draftHome(draft, stateDir string, at position, opts raftlog.Options) error {
 	if err := f.fs.MkdirAll(draft, 0o700); err != nil {
 		return err
 	}
@@ -73,10 +82,7 @@ func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Opti
 	if err := errors.Join(log.Take().Run(), log.Close()); err != nil {
 		return err
 	}
-	if err := durable.Rename(f.fs, stateDir, f.fs.PathJoin(draft, stateName(at.index))); err != nil {
-		return err
-	}
-	return durable.Rename(f.fs, draft, f.path(h.name()))
+	return durable.Rename(f.fs, stateDir, f.fs.PathJoin(draft, stateName(at.index)))
 }
 
 // prepare empties the scratch folder, and lists the members' folders, oldest first.

@@ -41,6 +41,7 @@ type disk struct {
 	idleSince time.Time   // the end of the last flush
 	leisure   atomic.Bool // flushes and compactions have time to spare
 	wasteful  atomic.Bool // much of the blob files is dead
+	late      lateSyncs
 
 	repeatable bool
 	flushEnded chan struct{} // holds a token once one of Pebble's flushes has ended
@@ -50,7 +51,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded = make(chan struct{}, 1)
-	d.fs = newGuardedFS(fs, g, &d.leisure)
+	d.fs = newGuardedFS(fs, g, &d.leisure, &d.late)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
 	}
@@ -75,7 +76,9 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 
 func (d *disk) close() error {
 	d.leisure.Store(false) // Pebble waits for its compaction
-	return errors.Join(d.db.Close(), d.lock.Close())
+	err := d.db.Close()
+	_ = d.late.Sync() // This only closes files, which a failure has kept out of the manifest.
+	return errors.Join(err, d.lock.Close())
 }
 
 // removeOptions removes Pebble's record of its last options. It has no checksum, so damage to it
@@ -135,6 +138,8 @@ func (d *disk) write(f *Flush) error {
 	if err := d.guard.err(); err != nil {
 		return err
 	}
+	d.late.tables.Store(f.hurried)
+	defer d.late.tables.Store(false)
 	d.flushes++
 	b := d.db.NewBatchWithSize(f.size)
 	defer b.Close()
@@ -260,6 +265,16 @@ func (d *disk) anchor(b *pebble.Batch, p *part) error {
 }
 
 func (d *disk) checkpoint(dir string) error {
+	d.late.checkpoint.Store(&dir)
+	defer d.late.checkpoint.Store(nil)
+	err := d.draftCheckpoint(dir)
+	if err := d.late.Sync(); err != nil {
+		d.guard.fail(err) // The files of a compaction may have been among these.
+	}
+	return cmp.Or(err, d.guard.err())
+}
+
+func (d *disk) draftCheckpoint(dir string) error {
 	if err := d.db.Checkpoint(dir); err != nil {
 		return err
 	}

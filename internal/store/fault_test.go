@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -89,7 +91,22 @@ func expectOneOf(t *testing.T, fs vfs.FS, dir string, states []state) {
 
 func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite }
 
-func TestPowerLossAtEveryWrite(t *testing.T) {
+func hurriedFlush(s *Store) error {
+	f := s.Freeze()
+	f.Hurry()
+	err := f.Write()
+	if err == nil {
+		s.Finish(f)
+	}
+	return err
+}
+
+func TestPowerLossAtEveryWrite(t *testing.T) { losePowerAtEveryWrite(t, flush) }
+
+func TestPowerLossAtEveryWriteOfAHurriedFlush(t *testing.T) { losePowerAtEveryWrite(t, hurriedFlush) }
+
+func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error) {
+	t.Parallel()
 	type crash struct {
 		fs      vfs.FS
 		flushed int32
@@ -148,6 +165,72 @@ func TestCheckpointIsFrozenAndSynced(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectOneOf(t, mem.CrashClone(vfs.CrashCloneCfg{}), "new/parent/copy", history(t, 1)[1:])
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+// hurriedCheckpoint does the store's part of a split.
+func hurriedCheckpoint(s *Store, dir string) error {
+	f := s.Freeze()
+	f.Hurry()
+	if err := f.Write(); err != nil {
+		return err
+	}
+	return f.Checkpoint(dir)
+}
+
+func TestASyncThatWasPutOffAndFailsIsReported(t *testing.T) {
+	states := history(t, 1)
+	for failAt := int32(1); ; failAt++ {
+		var syncsLeft atomic.Int32
+		mem := vfs.NewCrashableMem()
+		s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isSync(op) && syncsLeft.Add(-1) == 0 {
+				return syscall.EIO
+			}
+			return nil
+		})), dir)
+		writeRound(s, 0)
+		syncsLeft.Store(failAt)
+		err := hurriedCheckpoint(s, "copy")
+		struck := syncsLeft.Swap(0) <= 0
+		s.Close()
+		if struck != (err != nil) {
+			t.Fatalf("when sync %d fails: %v", failAt, err)
+		}
+		expectOneOf(t, mem.CrashClone(vfs.CrashCloneCfg{}), dir, states)
+		if !struck {
+			return
+		}
+	}
+}
+
+// The clock is a fake one, on which only syncs take time. So this counts how many come one after the other.
+func TestASplitWaitsForFewSyncsHoweverManyTablesThereAre(t *testing.T) {
+	root := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		s := open(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isSync(op) && slow.Load() {
+				time.Sleep(time.Hour)
+			}
+			return nil
+		})), root+"/parent")
+		defer s.Close()
+		for table := range byte(20) {
+			s.Put([]byte{1 + table, 0}, make([]byte, separateValues))
+		}
+		slow.Store(true)
+		began := time.Now()
+		if err := hurriedCheckpoint(s, root+"/child"); err != nil {
+			t.Fatal(err)
+		}
+		if syncs := int(time.Since(began) / time.Hour); syncs > 8 {
+			t.Errorf("it waited for %d syncs in a row", syncs)
+		}
+	})
 }
 
 // A disk that stays full shows hangs. One that fails once shows Pebble carrying on when it must not.

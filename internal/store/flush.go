@@ -14,6 +14,7 @@ type Flush struct {
 	parts   []*part // in table order
 	size    int     // bytes, rounded up
 	digest  uint64
+	hurried bool
 	written bool
 }
 
@@ -47,6 +48,10 @@ func (s *Store) Freeze() *Flush {
 	}
 	return s.flush
 }
+
+// Hurry has Write sync its files side by side, for a flush that clients wait for. Otherwise they are synced
+// one by one, which leaves more of the disk to the log.
+func (f *Flush) Hurry() { f.hurried = true }
 
 // Write is atomic, and durable when it returns. Any goroutine may call it. If it fails, the disk
 // holds all of the flush or none of it.

@@ -24,23 +24,45 @@ type guardedFS struct {
 	vfs.FS
 	guard   *guard
 	leisure *atomic.Bool // of its bulk files
+	late    *lateSyncs
 }
 
-func newGuardedFS(fs vfs.FS, g *guard, leisure *atomic.Bool) guardedFS {
+// lateSyncs are those that are put off, and then made side by side. Pebble syncs each file before it begins the
+// next, and a flush or a checkpoint has a dozen. Half of a partition's keys wait for all of that when it is split.
+type lateSyncs struct {
+	durable.Batch
+	// tables is set while tables and blob files take part. They are synced before the manifest is next written,
+	// which is the only thing that can refer to them.
+	tables atomic.Bool
+	// checkpoint is the folder of one that is being made, or nil. All of it is synced when it is finished.
+	checkpoint atomic.Pointer[string]
+}
+
+func (l *lateSyncs) inCheckpoint(dir string) bool {
+	checkpoint := l.checkpoint.Load()
+	return checkpoint != nil && *checkpoint == dir
+}
+
+func newGuardedFS(fs vfs.FS, g *guard, leisure *atomic.Bool, late *lateSyncs) guardedFS {
 	fence := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return g.err()
 		}
 		return nil
 	})
-	return guardedFS{errorfs.Wrap(fs, fence), g, leisure}
+	return guardedFS{errorfs.Wrap(fs, fence), g, leisure, late}
 }
 
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
 // a blob file, and is left inconsistent if it cannot write or switch its manifest.
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err == nil && (strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)) {
+	bulk := strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
+	inCheckpoint := fs.late.inCheckpoint(fs.PathDir(name))
+	if err == nil && (inCheckpoint || bulk && fs.late.tables.Load()) {
+		f = fs.late.File(f)
+	}
+	if err == nil && bulk {
 		f = newBulkFile(f, fs.leisure)
 	}
 	manifest := strings.Contains(fs.PathBase(name), "MANIFEST-") // or the marker that names one
@@ -52,8 +74,8 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return vfs.NewMem().Create("lost", category)
 	}
 	quiet := quietFile{f, fs.guard}
-	if manifest { // Pebble would point to it before its name is durable
-		return quiet, quiet.hide(durable.SyncDir(fs.FS, fs.PathDir(name)))
+	if manifest && !inCheckpoint { // Pebble would point to it before its name is durable
+		return manifestFile{quiet, fs.late}, quiet.hide(durable.SyncDir(fs.FS, fs.PathDir(name)))
 	}
 	return quiet, nil
 }
@@ -91,8 +113,22 @@ func (fs guardedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if fs.late.inCheckpoint(name) {
+		dir = fs.late.File(dir)
+	}
 	// Pebble panics if it cannot sync a directory.
 	return quietFile{dir, fs.guard}, nil
+}
+
+// manifestFile names no file that is not durable.
+type manifestFile struct {
+	quietFile
+	late *lateSyncs
+}
+
+func (f manifestFile) Write(p []byte) (int, error) {
+	_ = f.hide(f.late.Sync()) // After a failure, the guard keeps this write from the disk.
+	return f.quietFile.Write(p)
 }
 
 // quietFile tells its errors to the guard alone. Pebble goes on as if all were well, but nothing more
