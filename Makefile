@@ -1,4 +1,4 @@
-.PHONY: build chaos verify demo sim sim-replay mutants save-format test lint vuln generate typescript help
+.PHONY: build chaos verify demo sim sim-replay mutants save-format test stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -10,9 +10,18 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
 	bin/tidewell demo
 
-test: typescript ## Run every test, after installing the programs that they drive
-	tools/need chromium:chromium prometheus:prometheus
+test: test-programs ## Run every test, after installing the programs that they drive
 	go test -timeout 30m ./...
+
+STRESS_RUNS ?= 20
+STRESS_SUITES ?= 4
+STRESS_CORES ?= 4
+STRESS_TESTS ?= ./...
+stress: test-programs ## Repeat the tests on a crowded machine (STRESS_RUNS, STRESS_SUITES side by side, STRESS_CORES each, STRESS_TESTS)
+	tools/stress $(STRESS_RUNS) $(STRESS_SUITES) $(STRESS_CORES) $(STRESS_TESTS)
+
+test-programs: typescript
+	tools/need chromium:chromium prometheus:prometheus
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0
