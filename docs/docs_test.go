@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path"
@@ -17,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 var repository = os.DirFS("..")
@@ -154,7 +154,12 @@ func TestCommandsPrintWhatThePagesSay(t *testing.T) {
 
 // follow types a page's commands into one shell. It changes only the ports, and `make test`, which is running already.
 func follow(t *testing.T, dir, page string) {
-	port := freePorts(3)
+	reserved, err := process.ReservePorts(3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reserved.Release()
+	port := reserved.Number
 	page = strings.NewReplacer("7420", fmt.Sprint(port), "7421", fmt.Sprint(port+1), "7422", fmt.Sprint(port+2),
 		"keelson dev", fmt.Sprint("keelson dev --port ", port), "make test", "make -n test").Replace(page)
 	const separator = "-- next --"
@@ -204,19 +209,4 @@ func runShell(t *testing.T, dir, script string) string {
 		t.Fatalf("%v\n%s\n%s", err, &stdout, &stderr)
 	}
 	return stdout.String()
-}
-
-// freePorts finds so many in a row, below those that the kernel hands out to other tests.
-func freePorts(count int) int {
-	for {
-		first, free := 20000+rand.IntN(10000), 0
-		for i := range count {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+i)); err == nil && listener.Close() == nil {
-				free++
-			}
-		}
-		if free == count {
-			return first
-		}
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"regexp"
@@ -77,24 +76,12 @@ func startDev(t *testing.T, dev *exec.Cmd) map[int]bool {
 	return pids
 }
 
-// freePorts returns the first of n free ports in a row, and claims them as process.ReservePort does.
+// freePorts returns the first of n ports in a row, which are reserved until the test ends.
 func freePorts(t *testing.T, n int) string {
-	for {
-		first, err := process.ReservePort()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(first.Release)
-		_, port, _ := net.SplitHostPort(first.Addr)
-		number, _ := strconv.Atoi(port)
-		for i := 1; i < n && err == nil; i++ {
-			var claim net.PacketConn
-			if claim, err = net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", number+i)); err == nil {
-				t.Cleanup(func() { _ = claim.Close() })
-			}
-		}
-		if err == nil {
-			return port
-		}
+	first, err := process.ReservePorts(n)
+	if err != nil {
+		t.Fatal(err)
 	}
+	t.Cleanup(first.Release)
+	return strconv.Itoa(first.Number)
 }

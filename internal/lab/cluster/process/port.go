@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,27 +14,53 @@ const firstPort, lastPort = 10000, 16383
 
 // Port is a loopback TCP port that stays free for one program, through all of its restarts.
 type Port struct {
-	Addr string
-	// claim is the UDP port of the same number. It keeps other labs on this machine away.
-	claim net.PacketConn
+	Addr   string
+	Number int
+	// claims are the UDP ports of the same numbers. They keep other labs on this machine away.
+	claims []net.PacketConn
 }
 
 // ReservePort finds a free port.
-func ReservePort() (*Port, error) {
+func ReservePort() (*Port, error) { return ReservePorts(1) }
+
+// ReservePorts finds so many free ports in a row, and returns the first.
+func ReservePorts(count int) (*Port, error) {
 	var err error
 	for range 1000 {
-		port := &Port{Addr: "127.0.0.1:" + strconv.Itoa(firstPort+rand.N(lastPort-firstPort))}
-		if port.claim, err = net.ListenPacket("udp", port.Addr); err != nil {
-			continue
+		first := firstPort + rand.N(lastPort-firstPort-count)
+		port := &Port{Addr: loopback(first), Number: first}
+		for i := range count {
+			if err = port.claim(loopback(first + i)); err != nil {
+				break
+			}
 		}
-		var probe net.Listener
-		if probe, err = net.Listen("tcp", port.Addr); err == nil {
-			return port, probe.Close()
+		if err == nil {
+			return port, nil
 		}
 		port.Release()
 	}
-	return nil, fmt.Errorf("no free port between %d and %d: %w", firstPort, lastPort, err)
+	return nil, fmt.Errorf("no %d free ports in a row between %d and %d: %w", count, firstPort, lastPort, err)
 }
 
-// Release lets others have the port.
-func (p *Port) Release() { _ = p.claim.Close() }
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// claim does not listen to see whether the port is free. A child that this process forks at that moment
+// would share the socket until it has begun its own program, and so keep the port from its owner.
+func (p *Port) claim(addr string) error {
+	claim, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return err
+	}
+	p.claims = append(p.claims, claim)
+	if conn, err := net.Dial("tcp", addr); err == nil {
+		return errors.Join(fmt.Errorf("%s is in use", addr), conn.Close())
+	}
+	return nil
+}
+
+// Release lets others have the port, and those that were reserved with it.
+func (p *Port) Release() {
+	for _, claim := range p.claims {
+		_ = claim.Close()
+	}
+}
