@@ -91,9 +91,18 @@ async function profile(ms: number): Promise<void> {
   report(Buffer.from(JSON.stringify((await inspector.post("Profiler.stop")).profile)).toString("base64"));
 }
 
+/**
+ * The wall clock, which the nodes and the audit go by. `Date.now()` is rounded down to a millisecond, so the finer clock is used while the
+ * two agree. They may not: it stands still while the machine is suspended, and does not follow when the wall clock is set.
+ */
+function wallMs(): number {
+  const [fine, whole] = [performance.timeOrigin + performance.now(), Date.now()];
+  return Math.floor(fine) === whole ? fine : whole + 1;
+}
+
 function observe({ phase, name, runId, failure, leaseCheckedMs }: StepEvent): void {
   if (phase === "replayed") return;
-  const micros = Math.ceil(1000 * (phase === "starting" ? leaseCheckedMs : performance.timeOrigin + performance.now()));
+  const micros = Math.ceil(1000 * (phase === "starting" ? leaseCheckedMs : wallMs()));
   observations.push(
     `{"Kind":${KINDS.indexOf(phase)},"Step":${STEPS.indexOf(name)},"Failed":${!!failure},"Number":${bookingOf(runId)},"Micros":${micros}}`,
   );
