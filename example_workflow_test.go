@@ -189,18 +189,18 @@ func ExampleRun_Compensate() {
 	// 50 <nil>
 }
 
-func ExampleRun_Version() {
+func ExampleRun_VersionAtLeast() {
 	ship := keelson.NewWorkflow[string, string]("ship")
 	insure := func(context.Context, string) (string, error) { return "policy-1", nil }
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		ship.Handle(w, func(run *keelson.Run, _ string) (policy string, err error) {
-			if run.Version("insurance", 1) >= 1 {
+			if run.VersionAtLeast(1) {
 				if policy, err = keelson.Call(run, "insure", insure); err != nil {
 					return "", err
 				}
 			}
 			return policy, keelson.Sleep(run, "drive", time.Millisecond)
-		})
+		}, keelson.HandleOptions{Version: 1})
 	})
 	defer stop()
 

@@ -23,11 +23,12 @@ var (
 	ErrRefused = errors.New("the step was refused")
 )
 
-// [RunInfo.Err] matches one of these while a run's code keeps it from going on.
+// [RunInfo.Err] matches one of these while a run is blocked: its code keeps it from going on. It is offered to every
+// other worker, and tried again after a growing back-off, so it goes on by itself when mended code is deployed.
 var (
-	// ErrPanic means that the run is backing off, and will be tried again.
+	// ErrPanic means that the code has panicked, or has misused the SDK.
 	ErrPanic = errors.New("the workflow's code panicked")
-	// ErrMismatch means that the run is paused, until matching code is deployed and it is resumed.
+	// ErrMismatch means that the code does not fit the run's input or history, or has too low a version.
 	ErrMismatch = errors.New("the code does not match the run's history")
 )
 

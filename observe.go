@@ -22,8 +22,6 @@ const (
 	StepWait StepKind = "wait"
 	// StepValue is a [Run.Now] or a [Run.Rand].
 	StepValue StepKind = "value"
-	// StepVersion is the marker of a [Run.Version].
-	StepVersion StepKind = "version"
 	// StepChild is a [Workflow.StartChild].
 	StepChild StepKind = "child"
 	// StepJoin is the end of a [Parallel].

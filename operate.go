@@ -19,7 +19,7 @@ const (
 	RunReady RunStatus = "ready"
 	// RunRunning means that a worker holds it.
 	RunRunning RunStatus = "running"
-	// RunWaiting is for a signal, a timer, a retry, a child, a step in another partition, or a limit.
+	// RunWaiting is for a signal, a timer, a retry, a child, a step in another partition, a limit, or other code.
 	RunWaiting RunStatus = "waiting"
 	// RunPaused lasts until [Client.ResumeRun].
 	RunPaused RunStatus = "paused"
@@ -41,13 +41,13 @@ type RunInfo struct {
 	Status       RunStatus
 	// EndedAt is zero until it has ended.
 	CreatedAt, EndedAt time.Time
-	// Err is why the run ended, is paused, or is backing off after a panic.
+	// Err is why the run ended, is paused, or is blocked: see [ErrPanic] and [ErrMismatch].
 	Err error
 	// OpenSteps are what it waits for.
 	OpenSteps []OpenStep
 	// UnreadSignals names the first few that it has been sent and has not waited for. [Client.Runs] leaves them out.
 	UnreadSignals []string
-	// WakeAt is when a delayed start, or the back-off after a panic, is over.
+	// WakeAt is when a delayed start, or the back-off of a blocked run, is over.
 	WakeAt time.Time
 	// Steps counts those recorded since it last continued as new, which it has done Generation times.
 	Steps, Generation int
@@ -61,6 +61,8 @@ type RunInfo struct {
 	FairnessKey string
 	// HeldBy is the limit that keeps it from beginning, or nil.
 	HeldBy *LimitInfo
+	// Version is that of the code under which it last ran, and NeedsVersion the lowest that can continue it.
+	Version, NeedsVersion uint32
 }
 
 // OpenStep is a step that has begun and has no outcome yet.
@@ -85,6 +87,7 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
+		Version: r.Version, NeedsVersion: r.NeedsVersion,
 	}
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))
@@ -114,7 +117,7 @@ type RunFilter struct {
 	Workflow                    string
 	Status                      RunStatus
 	CreatedAfter, CreatedBefore time.Time
-	// Failing keeps only runs that are retrying a step, or backing off after a panic.
+	// Failing keeps only runs that are retrying a step, or are blocked.
 	Failing bool
 }
 
@@ -150,7 +153,7 @@ func (c *Client) PauseRun(ctx context.Context, id, reason string) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason})
 }
 
-// ResumeRun undoes a pause, also one for a mismatch, and cuts short the back-off after a panic. The
+// ResumeRun undoes a pause, and cuts short the back-off of a blocked run. The
 // run goes on once the worker that it was taken from has noticed, or has lost its lease.
 func (c *Client) ResumeRun(ctx context.Context, id string) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME})

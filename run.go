@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"strconv"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -51,22 +50,19 @@ func (r *Run) Rand() *rand.Rand {
 	return rand.New(rand.NewChaCha8(seed))
 }
 
-// Version lets code change under live runs. The first time that a run comes here, it records latest
-// and keeps to it. A run that had passed this point before the call was added gets 0.
+// VersionAtLeast lets code change under live runs. Raise [HandleOptions.Version], and put the change behind the new number:
 //
-//	if run.Version("insurance", 1) >= 1 {
+//	if run.VersionAtLeast(2) {
 //		// the new steps
 //	}
 //
-// The call can be removed again once no live run needs an older version.
-func (r *Run) Version(name string, latest int) int {
-	event := r.must(r.branch.Version(name, strconv.AppendInt(nil, int64(latest), 10)))
-	version, _ := strconv.Atoi(string(event.Result))
-	if version > latest {
-		r.branch.Mismatch(fmt.Sprintf("version %q: history has %d, code knows only %d", name, version, latest))
-	}
-	return version
-}
+// It is false for a run that has passed this point under an earlier version, or that may have: one whose older worker
+// was lost just here, perhaps in the middle of a call. That run then gets false for this version wherever it asks.
+// Every other run gets true, and from then on goes only to workers with that version or a later one. Within a
+// [Parallel], the answer is the one for the point at which that began.
+//
+// The call can be removed again once no live run is on the old path, and no older worker will come back.
+func (r *Run) VersionAtLeast(version uint32) bool { return r.branch.VersionAtLeast(version) }
 
 // must is for steps that can fail only through misuse.
 func (r *Run) must(event *api.Event) *api.Event {
@@ -83,10 +79,9 @@ func (r *Run) must(event *api.Event) *api.Event {
 // A Call that is canceled or gives up may still have had its effect, so register its compensation
 // before it.
 func (r *Run) Compensate(undo func(run *Run) error) {
-	if failure := r.branch.Misuse("Compensate"); failure != nil {
-		panic(decodeFailure(failure))
+	if r.branch.Misuse("Compensate") == nil {
+		r.undo = append(r.undo, undo)
 	}
-	r.undo = append(r.undo, undo)
 }
 
 func (r *Run) compensate(cause error) error {

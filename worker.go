@@ -26,7 +26,7 @@ type WorkerOptions struct {
 	// Observe, if set, hears of every step, for metrics. It is called from many
 	// goroutines, and the step's run waits for it.
 	Observe func(StepEvent)
-	// Logger hears of panics, paused runs, lost leases and steps that keep failing, and is behind
+	// Logger hears of blocked runs, lost leases and steps that keep failing, and is behind
 	// [Run.Logger]. The default is [slog.Default].
 	Logger *slog.Logger
 }
@@ -55,7 +55,7 @@ func NewWorker(client *Client, options ...WorkerOptions) *Worker {
 	}}
 }
 
-func (w *Worker) handle(workflow, queue string, handler worker.Handler) {
+func (w *Worker) handle(workflow, queue string, version uint32, handler worker.Handler) {
 	if w.started.Load() {
 		panic(fmt.Sprintf("keelson: the workflow %q was given to a worker that has already run: call Handle first", workflow))
 	}
@@ -63,7 +63,7 @@ func (w *Worker) handle(workflow, queue string, handler worker.Handler) {
 		panic(fmt.Sprintf("keelson: the worker already handles a workflow named %q", workflow))
 	}
 	w.config.Handlers[workflow] = handler
-	w.config.Sources = append(w.config.Sources, &api.Claim_Source{Workflow: workflow, Queue: queue})
+	w.config.Sources = append(w.config.Sources, &api.Claim_Source{Workflow: workflow, Queue: queue, Version: version})
 	if w.client != nil && w.client.harness != nil {
 		w.client.harness.Handling(workflow, queue)
 	}
@@ -96,5 +96,5 @@ func (w *Worker) Replay(history *History) error {
 	if history.record == nil {
 		return errors.New("the history is empty: get one from Client.RunHistory, or decode one from JSON")
 	}
-	return worker.Replay(w.config.Handlers, history.record)
+	return worker.Replay(w.config, history.record)
 }

@@ -18,22 +18,29 @@ type Workflow[In, Out any] struct{ name string }
 // NewWorkflow declares a workflow. There is nothing to register with the cluster.
 func NewWorkflow[In, Out any](name string) Workflow[In, Out] { return Workflow[In, Out]{name} }
 
+// HandleOptions describe the code that a worker is given for a workflow.
+type HandleOptions struct {
+	// Version numbers the code. Raise it with each change to the workflow's steps, and put the change behind
+	// [Run.VersionAtLeast]. Old and new workers can then run side by side, and a deploy can be rolled back.
+	Version uint32
+}
+
 // Handle has a worker execute the workflow's runs with fn. It must come before [Worker.Run].
 //
-// If fn returns an error, the run's compensations are done, and it fails for good. If fn panics, the
-// run backs off and is tried again, so that a fix can be deployed.
-func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, error)) {
-	wf.HandleQueue(w, Queue[In]{}, fn)
+// If fn returns an error, the run's compensations are done, and it fails for good. If fn panics, misuses its
+// Run, or does not fit the run's input or history, the run is blocked: it goes on by itself when mended code is deployed.
+func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
+	wf.HandleQueue(w, Queue[In]{}, fn, options...)
 }
 
 // HandleQueue is Handle, and also turns each job of a queue into a run with the job's payload as
 // its input. The pop, the ack and the start are one log entry. [PushOptions.RunID] names the run.
-func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error)) {
-	w.handle(wf.name, jobs.name, func(main *worker.Branch, input []byte) *api.Finish {
+func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
+	w.handle(wf.name, jobs.name, lastOf(options).Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, client: w.client}
 		in, err := decode[In](input)
 		if err != nil {
-			return run.finish(nil, fmt.Errorf("the input of workflow %q: %w", wf.name, err))
+			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
 		return run.finish(encodeResult(fn(run, in)))
 	})

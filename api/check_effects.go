@@ -87,8 +87,7 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Yield:
 		k.name("run id", kind.Yield.Hold.GetRunId())
 		k.require(kind.Yield.Reason != nil, "the yield gives no reason")
-		k.failure(kind.Yield.GetPanic())
-		k.failure(kind.Yield.GetPause())
+		k.failure(kind.Yield.GetBlocked())
 	case *Effect_Finish:
 		k.name("run id", kind.Finish.Hold.GetRunId())
 		k.finish(kind.Finish)
@@ -173,7 +172,7 @@ func (k *checker) step(c *Command) {
 	k.value("step's result", s.Result)
 	k.failure(s.Failure)
 	k.require(c.IdempotencyKey == "", "a step needs no idempotency key: its place in the run is one")
-	k.require(s.Kind >= StepKind_STEP_KIND_COMMIT && s.Kind <= StepKind_STEP_KIND_JOIN, "the step's kind is unknown")
+	k.require(s.Kind != StepKind_STEP_KIND_UNSPECIFIED && StepKind_name[int32(s.Kind)] != "", "the step's kind is unknown")
 	k.require((s.Wait != nil) == (s.Kind == StepKind_STEP_KIND_WAIT), "a wait step, and no other, says what it waits for")
 	if s.Wait != nil {
 		k.optionalName("signal's name", s.Wait.Signal)

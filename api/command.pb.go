@@ -1131,7 +1131,9 @@ type Step struct {
 	// outcome then says "yielded". Its hold is not read.
 	Finish *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
 	// With open_at: how much of the history to keep free for the attempt's result and its effects' records.
-	ReserveBytes  uint32 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	ReserveBytes uint32 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// The code has taken a path that only this version and later ones have, so no older worker may get the run.
+	NeedsVersion  uint32 `protobuf:"varint,70,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *Step) GetFinish() *Finish {
 func (x *Step) GetReserveBytes() uint32 {
 	if x != nil {
 		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *Step) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
 	}
 	return 0
 }
@@ -2417,7 +2426,7 @@ const file_api_command_proto_rawDesc = "" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimitB\x06\n" +
-	"\x04kind\"\x8e\x04\n" +
+	"\x04kind\"\xb3\x04\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2434,7 +2443,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\"\xd7\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\x12#\n" +
+	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\xd7\n" +
 	"\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +

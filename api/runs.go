@@ -5,9 +5,6 @@ func (s RunStatus) Ended() bool {
 	return s >= RunStatus_RUN_STATUS_COMPLETED
 }
 
-// MarkerSuffix ends the branch that holds the version markers before a step. See Place.
-const MarkerSuffix = ".v/"
-
 // RecordBytes is at least the size of the effects' records in a history, without the jobs in them.
 func RecordBytes(effects []*Effect) (size int) {
 	const framing = 32

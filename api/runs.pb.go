@@ -29,7 +29,7 @@ const (
 	RunStatus_RUN_STATUS_READY RunStatus = 1
 	// A worker holds it.
 	RunStatus_RUN_STATUS_RUNNING RunStatus = 2
-	// For a signal, a timer, a retry, a child, a step in another partition, or a limit.
+	// For a signal, a timer, a retry, a child, a step in another partition, a limit, or other code.
 	RunStatus_RUN_STATUS_WAITING    RunStatus = 3
 	RunStatus_RUN_STATUS_PAUSED     RunStatus = 4
 	RunStatus_RUN_STATUS_COMPLETED  RunStatus = 5
@@ -102,8 +102,7 @@ const (
 	// A signal, a timer or a child's end, whichever comes first.
 	StepKind_STEP_KIND_WAIT StepKind = 3
 	// A recorded value, such as the time or a random seed.
-	StepKind_STEP_KIND_VALUE   StepKind = 4
-	StepKind_STEP_KIND_VERSION StepKind = 5
+	StepKind_STEP_KIND_VALUE StepKind = 4
 	// The start of a child, which is the step's one sent effect.
 	StepKind_STEP_KIND_CHILD StepKind = 6
 	// Recorded when the branches that began at this place have all ended.
@@ -118,7 +117,6 @@ var (
 		2: "STEP_KIND_CALL",
 		3: "STEP_KIND_WAIT",
 		4: "STEP_KIND_VALUE",
-		5: "STEP_KIND_VERSION",
 		6: "STEP_KIND_CHILD",
 		7: "STEP_KIND_JOIN",
 	}
@@ -128,7 +126,6 @@ var (
 		"STEP_KIND_CALL":        2,
 		"STEP_KIND_WAIT":        3,
 		"STEP_KIND_VALUE":       4,
-		"STEP_KIND_VERSION":     5,
 		"STEP_KIND_CHILD":       6,
 		"STEP_KIND_JOIN":        7,
 	}
@@ -172,7 +169,7 @@ const (
 	// Keelson refused the step's effects for a reason that another attempt would not mend.
 	Failure_KIND_REFUSED Failure_Kind = 4
 	Failure_KIND_PANIC   Failure_Kind = 5
-	// The code no longer matches the history.
+	// The code does not match the history, or is too old for it.
 	Failure_KIND_MISMATCH Failure_Kind = 6
 )
 
@@ -286,7 +283,6 @@ func (Control_Action) EnumDescriptor() ([]byte, []int) {
 type Place struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the main line. Branch 1 of the parallel step at number 4 is "4.1/", and so on inward.
-	// The version markers before step 4 are in "4.v/", so that they take no number from the steps.
 	Branch string `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Counts from 0 in each branch.
 	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
@@ -1010,7 +1006,9 @@ type OpenStep struct {
 	Attempts  uint32 `protobuf:"varint,7,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	LastError string `protobuf:"bytes,8,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// Its effects are on their way to another partition.
-	Remote        bool `protobuf:"varint,9,opt,name=remote,proto3" json:"remote,omitempty"`
+	Remote bool `protobuf:"varint,9,opt,name=remote,proto3" json:"remote,omitempty"`
+	// As in an Event.
+	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1106,13 @@ func (x *OpenStep) GetRemote() bool {
 	return false
 }
 
+func (x *OpenStep) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type RunInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RunId       string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1116,10 +1121,10 @@ type RunInfo struct {
 	CreatedAtMs int64                  `protobuf:"varint,4,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	EndedAtMs   int64                  `protobuf:"varint,5,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
 	Result      []byte                 `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
-	// Why it ended, was paused, or is backing off.
+	// Why it ended, was paused, or is blocked: it waits for code that can continue it.
 	Failure   *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	OpenSteps []*OpenStep `protobuf:"bytes,8,rep,name=open_steps,json=openSteps,proto3" json:"open_steps,omitempty"`
-	// When a delayed start, or a back-off after a panic, is over.
+	// When a delayed start, or the back-off of a blocked run, is over.
 	WakeAtMs        int64  `protobuf:"varint,9,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
 	Steps           uint32 `protobuf:"varint,10,opt,name=steps,proto3" json:"steps,omitempty"`
 	CancelRequested bool   `protobuf:"varint,11,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
@@ -1136,6 +1141,9 @@ type RunInfo struct {
 	HeldBy *Limit `protobuf:"bytes,17,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
 	// The names of the first few signals that it has been sent and has not waited for. Lists leave them out.
 	UnreadSignals []string `protobuf:"bytes,18,rep,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
+	// The version of its workflow's code that it last ran under, and the lowest that can continue it.
+	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	NeedsVersion  uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1311,20 @@ func (x *RunInfo) GetUnreadSignals() []string {
 	return nil
 }
 
+func (x *RunInfo) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RunInfo) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
+	}
+	return 0
+}
+
 // DescribeRun can wait until the run has ended, also for a run that has not started yet.
 type DescribeRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1357,7 +1379,7 @@ type ListRuns struct {
 	CreatedBeforeMs int64                  `protobuf:"varint,4,opt,name=created_before_ms,json=createdBeforeMs,proto3" json:"created_before_ms,omitempty"`
 	Page            []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Only runs that are backing off after a panic, or repeating a step that has failed.
+	// Only runs that are blocked, or repeating a step that has failed.
 	Failing bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Only those of the failing runs that have failed five times in a row.
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
@@ -1696,7 +1718,7 @@ type CountRunsResult_Entry struct {
 	Running  uint64                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
 	Waiting  uint64                 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Paused   uint64                 `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Those of the others that are backing off after a panic, or repeating a step that has failed.
+	// Those of the others that are blocked, or repeating a step that has failed.
 	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Whether any live worker serves it. One that dies while it is idle counts for up to 33 s more.
 	Served bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`
@@ -1873,7 +1895,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\x9c\x02\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xb6\x02\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1886,7 +1908,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\battempts\x18\a \x01(\rR\battempts\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
-	"\x06remote\x18\t \x01(\bR\x06remote\"\x9d\x05\n" +
+	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
+	"\aversion\x18F \x01(\rR\aversion\"\xdc\x05\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1911,7 +1934,9 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05trace\x18\x14 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12!\n" +
 	"\ffairness_key\x18\x10 \x01(\tR\vfairnessKey\x12*\n" +
 	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\x12%\n" +
-	"\x0eunread_signals\x18\x12 \x03(\tR\runreadSignals\"$\n" +
+	"\x0eunread_signals\x18\x12 \x03(\tR\runreadSignals\x12\x18\n" +
+	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xa6\x02\n" +
 	"\bListRuns\x12\x1a\n" +
@@ -1956,14 +1981,13 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x14RUN_STATUS_COMPLETED\x10\x05\x12\x15\n" +
 	"\x11RUN_STATUS_FAILED\x10\x06\x12\x17\n" +
 	"\x13RUN_STATUS_CANCELED\x10\a\x12\x19\n" +
-	"\x15RUN_STATUS_TERMINATED\x10\b*\xb8\x01\n" +
+	"\x15RUN_STATUS_TERMINATED\x10\b*\xa1\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_KIND_COMMIT\x10\x01\x12\x12\n" +
 	"\x0eSTEP_KIND_CALL\x10\x02\x12\x12\n" +
 	"\x0eSTEP_KIND_WAIT\x10\x03\x12\x13\n" +
-	"\x0fSTEP_KIND_VALUE\x10\x04\x12\x15\n" +
-	"\x11STEP_KIND_VERSION\x10\x05\x12\x13\n" +
+	"\x0fSTEP_KIND_VALUE\x10\x04\x12\x13\n" +
 	"\x0fSTEP_KIND_CHILD\x10\x06\x12\x12\n" +
 	"\x0eSTEP_KIND_JOIN\x10\aB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 

@@ -39,7 +39,10 @@ type Renew struct {
 	Spare bool `protobuf:"varint,7,opt,name=spare,proto3" json:"spare,omitempty"`
 	// If the lease holds no run, it dozes: it is kept for this much longer than lease_ms, which the worker must
 	// not count on. A claim that takes a run ends the doze, and leaves at least a third of lease_ms for a renewal.
-	DozeMs        int64 `protobuf:"varint,8,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	DozeMs int64 `protobuf:"varint,8,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	// A random number that the worker keeps for as long as its code stays the same, over all of its leases. A run
+	// that it has yielded as blocked is not offered to it again before the run's back-off is over. Read only when opening.
+	CodeId        uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +129,13 @@ func (x *Renew) GetSpare() bool {
 func (x *Renew) GetDozeMs() int64 {
 	if x != nil {
 		return x.DozeMs
+	}
+	return 0
+}
+
+func (x *Renew) GetCodeId() uint64 {
+	if x != nil {
+		return x.CodeId
 	}
 	return 0
 }
@@ -373,9 +383,7 @@ type Activation struct {
 	OpenSteps       []*OpenStep `protobuf:"bytes,6,rep,name=open_steps,json=openSteps,proto3" json:"open_steps,omitempty"`
 	CancelRequested bool        `protobuf:"varint,7,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
 	// Rises whenever something happens to the run that its holder did not do. See Yield.
-	News uint64 `protobuf:"varint,8,opt,name=news,proto3" json:"news,omitempty"`
-	// Panics in a row, for the back-off.
-	Panics      uint32 `protobuf:"varint,9,opt,name=panics,proto3" json:"panics,omitempty"`
+	News        uint64 `protobuf:"varint,8,opt,name=news,proto3" json:"news,omitempty"`
 	CreatedAtMs int64  `protobuf:"varint,10,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	// No worker has held the run before.
 	First bool `protobuf:"varint,11,opt,name=first,proto3" json:"first,omitempty"`
@@ -384,7 +392,12 @@ type Activation struct {
 	// With a trace: how many events of the history its earlier holders were there to see. The rest are this one's to report.
 	Seen uint32 `protobuf:"varint,13,opt,name=seen,proto3" json:"seen,omitempty"`
 	// When its code was first due to run, if that was not at its creation: after a delayed start or a continue-as-new.
-	DueSinceMs    int64 `protobuf:"varint,14,opt,name=due_since_ms,json=dueSinceMs,proto3" json:"due_since_ms,omitempty"`
+	DueSinceMs int64 `protobuf:"varint,14,opt,name=due_since_ms,json=dueSinceMs,proto3" json:"due_since_ms,omitempty"`
+	// The version that new steps are taken under. It is the claim's, unless an earlier holder with a lower version may
+	// have begun a call that is not recorded: the run must then stay on that holder's path.
+	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest Step.needs_version so far.
+	NeedsVersion  uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,13 +488,6 @@ func (x *Activation) GetNews() uint64 {
 	return 0
 }
 
-func (x *Activation) GetPanics() uint32 {
-	if x != nil {
-		return x.Panics
-	}
-	return 0
-}
-
 func (x *Activation) GetCreatedAtMs() int64 {
 	if x != nil {
 		return x.CreatedAtMs
@@ -517,6 +523,20 @@ func (x *Activation) GetDueSinceMs() int64 {
 	return 0
 }
 
+func (x *Activation) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Activation) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
+	}
+	return 0
+}
+
 // Event is one recorded step.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -531,8 +551,10 @@ type Event struct {
 	// The step is a compensation, which a fork never copies.
 	Compensating bool `protobuf:"varint,8,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// Only for a wait: the trace of the signal that ended it, and, in a run with a trace, when it began.
-	Trace         *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
-	BeganMs       int64  `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	Trace   *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
+	BeganMs int64  `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	// The Activation.version under which the step began.
+	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +655,13 @@ func (x *Event) GetTrace() *Trace {
 func (x *Event) GetBeganMs() int64 {
 	if x != nil {
 		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *Event) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -803,7 +832,8 @@ type Retry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Error   string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	AfterMs int64                  `protobuf:"varint,2,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
-	// The worker only puts the step off, which does not count as an attempt.
+	// The worker only puts the step off, which does not count as an attempt. With an after_ms of 0 this records
+	// that the step has begun, and is answered with retry_now.
 	Postponed     bool `protobuf:"varint,3,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1039,9 +1069,10 @@ type Yield struct {
 	//
 	//	*Yield_Waiting
 	//	*Yield_HandBack
-	//	*Yield_Panic
-	//	*Yield_Pause
-	Reason        isYield_Reason `protobuf_oneof:"reason"`
+	//	*Yield_Blocked
+	Reason isYield_Reason `protobuf_oneof:"reason"`
+	// The worker has begun no call that it has not recorded, so the next holder may use a newer version.
+	Settled       bool `protobuf:"varint,70,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,22 +1139,20 @@ func (x *Yield) GetHandBack() bool {
 	return false
 }
 
-func (x *Yield) GetPanic() *Failure {
+func (x *Yield) GetBlocked() *Failure {
 	if x != nil {
-		if x, ok := x.Reason.(*Yield_Panic); ok {
-			return x.Panic
+		if x, ok := x.Reason.(*Yield_Blocked); ok {
+			return x.Blocked
 		}
 	}
 	return nil
 }
 
-func (x *Yield) GetPause() *Failure {
+func (x *Yield) GetSettled() bool {
 	if x != nil {
-		if x, ok := x.Reason.(*Yield_Pause); ok {
-			return x.Pause
-		}
+		return x.Settled
 	}
-	return nil
+	return false
 }
 
 type isYield_Reason interface {
@@ -1141,23 +1170,17 @@ type Yield_HandBack struct {
 	HandBack bool `protobuf:"varint,3,opt,name=hand_back,json=handBack,proto3,oneof"`
 }
 
-type Yield_Panic struct {
-	// It backs off, by the number of panics in a row.
-	Panic *Failure `protobuf:"bytes,4,opt,name=panic,proto3,oneof"`
-}
-
-type Yield_Pause struct {
-	// It stays paused until it is resumed.
-	Pause *Failure `protobuf:"bytes,5,opt,name=pause,proto3,oneof"`
+type Yield_Blocked struct {
+	// The worker's code cannot continue the run: it has panicked, or does not match the history. The run backs off,
+	// and meanwhile is offered once to every other worker, so that it goes on as soon as code arrives that can.
+	Blocked *Failure `protobuf:"bytes,4,opt,name=blocked,proto3,oneof"`
 }
 
 func (*Yield_Waiting) isYield_Reason() {}
 
 func (*Yield_HandBack) isYield_Reason() {}
 
-func (*Yield_Panic) isYield_Reason() {}
-
-func (*Yield_Pause) isYield_Reason() {}
+func (*Yield_Blocked) isYield_Reason() {}
 
 // Finish ends a run, or begins it again with an empty history.
 type Finish struct {
@@ -1384,7 +1407,9 @@ type Claim_Source struct {
 	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	// If set, each job of this queue starts the workflow with its payload as input: pop, ack and
 	// start are one entry.
-	Queue         string `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
+	Queue string `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
+	// The version of the worker's code for this workflow. The claim takes no run that needs a higher one.
+	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,12 +1458,19 @@ func (x *Claim_Source) GetQueue() string {
 	return ""
 }
 
+func (x *Claim_Source) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_api_workers_proto protoreflect.FileDescriptor
 
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xca\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xe3\x01\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
@@ -1447,24 +1479,26 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tworkflows\x18\x05 \x03(\tR\tworkflows\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x14\n" +
 	"\x05spare\x18\a \x01(\bR\x05spare\x12\x17\n" +
-	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\"u\n" +
+	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\x12\x17\n" +
+	"\acode_id\x18F \x01(\x06R\x06codeId\"u\n" +
 	"\vRenewResult\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
-	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xa3\x01\n" +
+	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xbd\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x1a:\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x1aT\n" +
 	"\x06Source\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05queue\x18\x02 \x01(\tR\x05queue\"9\n" +
+	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"9\n" +
 	"\vClaimResult\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd8\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xff\x03\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1475,15 +1509,16 @@ const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"open_steps\x18\x06 \x03(\v2\x14.keelson.v1.OpenStepR\topenSteps\x12)\n" +
 	"\x10cancel_requested\x18\a \x01(\bR\x0fcancelRequested\x12\x12\n" +
-	"\x04news\x18\b \x01(\x04R\x04news\x12\x16\n" +
-	"\x06panics\x18\t \x01(\rR\x06panics\x12\"\n" +
+	"\x04news\x18\b \x01(\x04R\x04news\x12\"\n" +
 	"\rcreated_at_ms\x18\n" +
 	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
 	"\x05first\x18\v \x01(\bR\x05first\x12'\n" +
 	"\x05trace\x18\f \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x12\n" +
 	"\x04seen\x18\r \x01(\rR\x04seen\x12 \n" +
 	"\fdue_since_ms\x18\x0e \x01(\x03R\n" +
-	"dueSinceMs\"\xea\x02\n" +
+	"dueSinceMs\x12\x18\n" +
+	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"\x84\x03\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1495,7 +1530,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\fcompensating\x18\b \x01(\bR\fcompensating\x12'\n" +
 	"\x05trace\x18\t \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x19\n" +
 	"\bbegan_ms\x18\n" +
-	" \x01(\x03R\abeganMs\"\xa3\x01\n" +
+	" \x01(\x03R\abeganMs\x12\x18\n" +
+	"\aversion\x18F \x01(\rR\aversion\"\xa3\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1528,13 +1564,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +
-	"\tpast_site\x18\x03 \x01(\bR\bpastSite\"\xcc\x01\n" +
+	"\tpast_site\x18\x03 \x01(\bR\bpastSite\"\xbd\x01\n" +
 	"\x05Yield\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
 	"\awaiting\x18\x02 \x01(\x04H\x00R\awaiting\x12\x1d\n" +
-	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12+\n" +
-	"\x05panic\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\x05panic\x12+\n" +
-	"\x05pause\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x05pauseB\b\n" +
+	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
+	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
+	"\asettled\x18F \x01(\bR\asettledB\b\n" +
 	"\x06reason\"\xae\x01\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
@@ -1608,17 +1644,16 @@ var file_api_workers_proto_depIdxs = []int32{
 	4,  // 14: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
 	19, // 15: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
 	4,  // 16: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	21, // 17: keelson.v1.Yield.panic:type_name -> keelson.v1.Failure
-	21, // 18: keelson.v1.Yield.pause:type_name -> keelson.v1.Failure
-	4,  // 19: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	21, // 20: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	24, // 21: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	6,  // 22: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 17: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	4,  // 18: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	21, // 19: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	24, // 20: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	6,  // 21: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }
@@ -1633,8 +1668,7 @@ func file_api_workers_proto_init() {
 	file_api_workers_proto_msgTypes[12].OneofWrappers = []any{
 		(*Yield_Waiting)(nil),
 		(*Yield_HandBack)(nil),
-		(*Yield_Panic)(nil),
-		(*Yield_Pause)(nil),
+		(*Yield_Blocked)(nil),
 	}
 	file_api_workers_proto_msgTypes[13].OneofWrappers = []any{
 		(*Finish_Result)(nil),

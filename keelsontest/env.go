@@ -49,12 +49,14 @@ type Env struct {
 	// Worker starts at the first Sleep, Execute or Await, so give it its workflows before that.
 	Worker *keelson.Worker
 
-	t     testing.TB
-	clock clock
-	start sync.Once
-	work  sync.WaitGroup
+	t             testing.TB
+	clock         clock
+	work          sync.WaitGroup
+	workerOptions keelson.WorkerOptions
 
 	mu sync.Mutex
+	// stopWorker is nil until Worker has started.
+	stopWorker context.CancelFunc
 	// queues has each workflow that any worker handles, with the queue that starts it, or "".
 	queues map[string]string
 }
@@ -84,6 +86,7 @@ func New(t testing.TB, options ...Options) *Env {
 	if opts.Worker.Logger == nil {
 		opts.Worker.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	}
+	env.workerOptions = opts.Worker
 	env.Worker = keelson.NewWorker(env.Client, opts.Worker)
 	return env
 }
@@ -116,16 +119,43 @@ func (e *Env) handling(workflow, queue string) {
 func (e *Env) startWorker() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if len(e.queues) == 0 {
+	if len(e.queues) == 0 || e.stopWorker != nil {
 		return
 	}
-	e.start.Do(func() {
-		e.work.Go(func() {
-			if err := e.Worker.Run(e.t.Context()); err != nil {
-				e.t.Errorf("keelsontest: the worker stopped: %v", err)
-			}
-		})
+	ctx, stop := context.WithCancel(e.t.Context())
+	e.stopWorker = stop
+	worker := e.Worker
+	e.work.Go(func() {
+		if err := worker.Run(ctx); err != nil {
+			e.t.Errorf("keelsontest: the worker stopped: %v", err)
+		}
 	})
+}
+
+// Deploy stops Worker, and replaces it with one that has no workflows yet, which it returns. Give that the new code, to
+// test a change under live runs.
+func (e *Env) Deploy() *keelson.Worker {
+	e.t.Helper()
+	e.mu.Lock()
+	if e.stopWorker != nil {
+		e.stopWorker()
+	}
+	e.stopWorker = nil
+	clear(e.queues)
+	e.Worker = keelson.NewWorker(e.Client, e.workerOptions)
+	e.mu.Unlock()
+	e.work.Wait()
+
+	// The new worker would take the blocked runs by itself, but a wait might see their old errors first, and fail.
+	for run, err := range e.Client.Runs(e.t.Context(), keelson.RunFilter{Failing: true}) {
+		if err == nil && isBlocked(run) {
+			err = e.Client.ResumeRun(e.t.Context(), run.ID)
+		}
+		if err != nil {
+			e.t.Fatalf("keelsontest: deploy: %v", err)
+		}
+	}
+	return e.Worker
 }
 
 // Now is the node's time.

@@ -44,7 +44,7 @@ func deploy(t *testing.T, env *keelsontest.Env, first code) func(code) {
 	return func(next code) { current.Store(&next) }
 }
 
-func TestMismatchPausesTheRunAndAppliesNothing(t *testing.T) {
+func TestMismatchBlocksTheRunAndAppliesNothing(t *testing.T) {
 	t.Parallel()
 	asCall := func(run *keelson.Run) error {
 		_, err := keelson.Call(run, "a+1", func(context.Context, string) (int, error) { panic("ran") })
@@ -60,7 +60,7 @@ func TestMismatchPausesTheRunAndAppliesNothing(t *testing.T) {
 		old, new code
 		says     string
 	}{
-		"name":       {straight, steps(write("new"), nap), `run flow/r, step 0: history has commit "a+1", code asked for commit "new+1"; the run is paused`},
+		"name":       {straight, steps(write("new"), nap), `run flow/r, step 0: history has commit "a+1", code asked for commit "new+1"; the run goes on`},
 		"kind":       {straight, steps(asCall, nap), `history has commit "a+1", code asked for call "a+1"`},
 		"type":       {straight, steps(asBool, nap), `is not a bool`},
 		"early end":  {straight, write("a"), `step 1: history has wait "nap", but the code has ended`},
@@ -76,7 +76,7 @@ func TestMismatchPausesTheRunAndAppliesNothing(t *testing.T) {
 			switchTo(change.new)
 			_, err := flow.Await(t.Context(), env.Client, "r")
 			wantError(t, err, keelson.ErrMismatch, change.says)
-			want(t, "status", describe(t, env, "r").Status, keelson.RunPaused)
+			want(t, "status", describe(t, env, "r").Status, keelson.RunWaiting)
 
 			switchTo(change.old)
 			check(t, env.Client.ResumeRun(t.Context(), "r"))
@@ -89,27 +89,51 @@ func TestMismatchPausesTheRunAndAppliesNothing(t *testing.T) {
 
 func TestVersionKeepsEachRunOnItsOwnPath(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
-		insure := func(run *keelson.Run) error {
-			if run.Version("insurance", 1) == 0 {
-				return nil
+		begin := func(id string) {
+			check(t, flow.Start(env.Client.With(t.Context()), id, "", keelson.StartOptions{}).Err())
+		}
+		insure := func(version uint32) code {
+			return func(run *keelson.Run) error {
+				if !run.VersionAtLeast(version) {
+					return nil
+				}
+				return add(run, "insured "+run.ID(), 1)
 			}
-			return add(run, "insured "+run.ID(), 1)
 		}
 		finish := func(id string) {
 			_, err := flow.Await(t.Context(), env.Client, id)
 			check(t, err)
 		}
-		switchTo := deploy(t, env, steps(both(write("a")), nap))
-		switchTo(steps(insure, both(steps(write("a"), insure)), nap, insure))
+		deployVersion := func(version uint32, c code) {
+			worker := env.Deploy()
+			flow.Handle(worker, func(run *keelson.Run, _ string) (string, error) { return "", c(run) }, keelson.HandleOptions{Version: version})
+		}
+		deployVersion(0, steps(both(write("a")), nap))
+		begin("r")
+		env.Sleep(0)
+		deployVersion(2, steps(insure(1), both(steps(write("a"), insure(1))), nap, insure(1), insure(2)))
 		finish("r")
-		check(t, flow.Start(env.Client.With(t.Context()), "new", "", keelson.StartOptions{}).Err())
+		begin("new")
 		env.Sleep(0)
 
 		always := write("insured new")
-		switchTo(steps(always, both(steps(write("a"), always)), nap, always))
+		deployVersion(3, steps(always, both(steps(write("a"), always)), nap, always, always))
 		finish("new")
-		want(t, "insured steps", []int{count(t, env, "insured r"), count(t, env, "insured new")}, []int{1, 3})
+		want(t, "insured steps", []int{count(t, env, "insured r"), count(t, env, "insured new")}, []int{1, 4})
 	})
+}
+
+func TestAnInputThatDoesNotDecodeWaitsForCodeThatCanReadIt(t *testing.T) {
+	t.Parallel()
+	env := keelsontest.New(t, keelsontest.Options{})
+	keelson.NewWorkflow[int, string]("flow").Handle(env.Worker, func(*keelson.Run, int) (string, error) { return "a number", nil })
+	_, err := flow.Execute(t.Context(), env.Client, "r", "text")
+	wantError(t, err, keelson.ErrMismatch, "its input does not fit")
+
+	flow.Handle(env.Deploy(), func(_ *keelson.Run, in string) (string, error) { return in, nil })
+	out, err := flow.Await(t.Context(), env.Client, "r")
+	check(t, err)
+	want(t, "result", out, "text")
 }
 
 func TestPanicBacksOffAndCannotBeSwallowed(t *testing.T) {
@@ -142,7 +166,7 @@ func TestPanicBacksOffAndCannotBeSwallowed(t *testing.T) {
 	}
 }
 
-func TestMisusedRunGetsAClearError(t *testing.T) {
+func TestMisusedRunWaitsForADeploy(t *testing.T) {
 	t.Parallel()
 	for says, misuse := range map[string]code{
 		`the step "a+1" was started inside the step "outer"`: func(run *keelson.Run) error {
@@ -157,12 +181,30 @@ func TestMisusedRunGetsAClearError(t *testing.T) {
 			return errors.Join(both(func(arm *keelson.Run) error { leaked = arm; return nil })(run), add(leaked, "a", 1))
 		},
 		`the step's name is empty`: func(run *keelson.Run) error { return keelson.Sleep(run, "", 0) },
+		`without control characters`: func(run *keelson.Run) error {
+			return run.Call("charge\n", func(context.Context, string) error {
+				t.Error("a call that can never be recorded was made")
+				return nil
+			})
+		},
+		`asks for version 1, but the worker was given it as version 0`: func(run *keelson.Run) error {
+			run.VersionAtLeast(1)
+			return nil
+		},
 	} {
 		t.Run(says, func(t *testing.T) {
 			bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 				_, err := execute(t, env, func(run *keelson.Run) (string, error) { return "", misuse(run) })
-				wantError(t, err, keelson.ErrInvalid, says)
+				wantError(t, err, keelson.ErrPanic, says)
 				want(t, "writes", count(t, env, "a"), 0)
+
+				mended := steps()
+				if strings.Contains(says, "has ended") { // That run has recorded a step.
+					mended = both()
+				}
+				flow.Handle(env.Deploy(), func(run *keelson.Run, _ string) (string, error) { return "", mended(run) })
+				_, err = flow.Await(t.Context(), env.Client, "r")
+				check(t, err)
 			})
 		})
 	}
@@ -282,13 +324,6 @@ func TestRunThatCannotRecordAStepIsStillCompensated(t *testing.T) {
 					size /= 2
 				}
 			}
-			return err
-		},
-		"without control characters": func(run *keelson.Run) error {
-			_, err := keelson.Call(run, "charge\n", func(context.Context, string) (int, error) {
-				t.Error("a call that can never be recorded was made")
-				return 0, nil
-			})
 			return err
 		},
 	} {

@@ -112,10 +112,14 @@ func (r reading) whyNotEnded(runID string) string {
 	}
 }
 
+func isBlocked(run keelson.RunInfo) bool {
+	return errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch)
+}
+
 // stuck tells of a run that only other code could move on.
 func (r reading) stuck() error {
 	for _, run := range r.runs {
-		if errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch) {
+		if isBlocked(run) {
 			return fmt.Errorf("keelsontest: run %q is stuck: %w", run.ID, run.Err)
 		}
 		for _, step := range run.OpenSteps {

@@ -152,7 +152,6 @@ func (s *script) workflows() {
 	h.step(`kind: STEP_KIND_WAIT wait {signal: "go"}`, "")
 	h.step(`kind: STEP_KIND_WAIT wait {for_ms: 2}`, "")
 	h.step(fmt.Sprintf(`kind: STEP_KIND_VALUE result: %q`, bytes.Repeat([]byte("long"), 600)), "")
-	h.stepAt(`branch: "6.v/"`, `kind: STEP_KIND_VERSION result: "1"`, "")
 	h.stepAt(`branch: "6.0/"`, `kind: STEP_KIND_VALUE`, "")
 	h.step(`kind: STEP_KIND_JOIN`, "")
 	h.step(`kind: STEP_KIND_CHILD sent {start {run_id: "{there}/child" workflow: "other" fairness_key: "shipper"}}`, "")

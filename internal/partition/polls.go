@@ -108,7 +108,11 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 		namespace  string
 		sourceHash uint64
 	}
-	left := map[supply]int{} // the work that the polls taken so far would not use up
+	type remainder struct {
+		work    int  // what the polls taken so far would not use up
+		blocked bool // there may be blocked runs, which each worker must see for itself
+	}
+	left := map[supply]remainder{}
 	size := 0
 	for _, topic := range slices.Compact(topics) {
 		clear(left)
@@ -119,17 +123,21 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 			}
 			if !l.served[r.bodyHash] {
 				from := supply{r.command.Namespace, r.sourceHash}
-				work, known := left[from]
+				rest, known := left[from]
 				if !known {
-					work = l.views.EstimateWork(r.command) + coming[topic]
+					rest = remainder{work: l.views.EstimateWork(r.command) + coming[topic], blocked: true}
 				}
-				left[from] = work
-				if work <= 0 {
-					return false
+				wanted := rest.work > 0
+				if !wanted && rest.blocked {
+					wanted, rest.blocked = l.views.HasUnseenBlocked(r.command)
 				}
 				// A pop that was abandoned while it was parked will take nothing, and must not hold up those behind it.
-				if r.command.Effects[0].GetPop() == nil || !l.views.HasAnswer(r.command) {
-					left[from] -= r.limit
+				if wanted && (r.command.Effects[0].GetPop() == nil || !l.views.HasAnswer(r.command)) {
+					rest.work -= r.limit
+				}
+				left[from] = rest
+				if !wanted {
+					return false
 				}
 			}
 			b.entry.Polls = append(b.entry.Polls, r.body)

@@ -74,6 +74,17 @@ func abandon(tx *state.Tx, stored []byte) []byte {
 	return stored
 }
 
+// HasUnseenBlocked tells whether a poll is a claim that has blocked runs to look at. Unlike other work, that depends on
+// the claim's lease. If some is false, it is false for every claim with the same sources.
+func (m *Machine) HasUnseenBlocked(poll *api.Command) (unseen, some bool) {
+	claim := poll.Effects[0].GetClaim()
+	if claim == nil {
+		return false, false
+	}
+	m.tx.Enter(poll.Namespace)
+	return workflow.HasUnseenBlocked(m.tx, claim)
+}
+
 func foundNoWork(reply *api.Reply) bool {
 	result := reply.Results[0]
 	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,9 +18,8 @@ import (
 func TestIdempotencyKeyNeverChanges(t *testing.T) {
 	var vectors struct {
 		Keys []struct {
-			Namespace, Run, Branch, Key string
-			Number                      uint32
-			Incarnation                 []byte
+			Namespace, Run, Path, Key string
+			Incarnation               []byte
 		}
 	}
 	text, err := os.ReadFile("../../sdk/conformance/testdata/vectors.json")
@@ -31,7 +31,18 @@ func TestIdempotencyKeyNeverChanges(t *testing.T) {
 			Activation: &api.Activation{Hold: &api.Hold{RunId: v.Run}, Incarnation: v.Incarnation},
 			worker:     &worker{Config: Config{Namespace: v.Namespace}},
 		}
-		s := &step{Branch: &Branch{run: r}, place: api.Place{Branch: v.Branch, Number: v.Number}}
+		number := func(text string) int {
+			n, _ := strconv.Atoi(text) // A bad one gives a wrong key.
+			return n
+		}
+		s := &step{Branch: &Branch{run: r}}
+		for fields := strings.Split(v.Path, "\t"); ; fields = fields[3:] {
+			s.name, s.occurrence = fields[0], uint32(number(fields[1]))
+			if len(fields) == 2 {
+				break
+			}
+			s.keyScope = s.keyScopeOf(number(fields[2]))
+		}
 		if got := s.idempotencyKey(); got != v.Key {
 			t.Errorf("the key is %s, and was %s", got, v.Key)
 		}

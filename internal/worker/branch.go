@@ -2,7 +2,6 @@ package worker
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,15 +14,15 @@ import (
 // follow one another, so their numbers are the same at every replay.
 //
 // A step returns the event that records it. If the run stops first, the step never returns: it
-// ends its goroutine. A step with a bad name, or that is asked of a busy branch, is not recorded,
-// and its event has only a failure.
+// ends its goroutine. A step that is asked of a busy branch blocks the run, and its event has only a failure.
 type Branch struct {
 	run   *run
 	path  string
 	track *track
 	next  uint32
-	// markers are the version markers before the next step, once one has been asked for.
-	markers *track
+	// keyScope and occurrences are for idempotency keys: see key.go.
+	keyScope    string
+	occurrences occurrences
 	// joined says that the history has the end of a parallel step that this branch lies in.
 	joined       bool
 	compensating bool
@@ -46,18 +45,28 @@ func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 // BeginCompensating makes all further steps compensations, which a cancel does not stop.
 func (b *Branch) BeginCompensating() { b.compensating = true }
 
-// Mismatch pauses the run, because its code does not fit its history. It does not return.
+// Mismatch blocks the run, because its code does not fit its history. It does not return.
 func (b *Branch) Mismatch(what string) {
 	b.recordPending()
 	b.run.leave(b.run.mismatch(what))
 }
 
-// Misuse says why the branch cannot be used now, or is nil.
+// Bug blocks the run, because of a mistake in its code that a deploy can mend. It does not return.
+func (b *Branch) Bug(what string) {
+	b.recordPending()
+	b.run.leave(b.run.panicked(what))
+}
+
+// Misuse is nil if the branch is free. Otherwise it blocks the run, and says why. It returns even then, since the
+// caller may be a goroutine that the workflow's code has started and is waiting for.
 func (b *Branch) Misuse(what string) *api.Failure {
-	if busy := b.busy.Load(); busy != nil {
-		return misuse(what, busy)
+	busy := b.busy.Load()
+	if busy == nil {
+		return nil
 	}
-	return nil
+	failure := misuse(what, busy)
+	b.run.stop(b.run.panicked(failure.Message))
+	return failure
 }
 
 func misuse(what string, busy *step) *api.Failure {
@@ -84,9 +93,6 @@ func (b *Branch) doStep(s *step, live func() *api.Event) *api.Event {
 // occupy makes s the one step in progress in the branch while do runs, or refuses it.
 func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 	b.run.leaveIfStopped()
-	if refusal := api.CheckStepName(s.name); refusal != nil {
-		return &api.Event{Name: s.name, Kind: s.kind, Failure: refused(refusal)}
-	}
 	for !b.busy.CompareAndSwap(nil, s) {
 		if failure := b.Misuse("the step " + strconv.Quote(s.name)); failure != nil {
 			return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}
@@ -94,6 +100,9 @@ func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 	}
 	s.Branch = b
 	b.recordPending()
+	if refusal := api.CheckStepName(s.name); refusal != nil {
+		b.Bug(refusal.Message)
+	}
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.busy.Store(nil)
@@ -103,7 +112,10 @@ func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 // assign gives the step the next place, which the history must not have given to another.
 func (b *Branch) assign(s *step) {
 	s.place.Branch, s.place.Number = b.path, b.next
-	b.next, b.markers = b.next+1, nil
+	b.next++
+	if s.kind == api.StepKind_STEP_KIND_CALL || s.kind == api.StepKind_STEP_KIND_JOIN {
+		s.occurrence = b.occurrences.next(s.identity)
+	}
 	next := b.track.next()
 	if next != nil && (s.identity != identity{next.GetKind(), next.GetName()} || s.place.Number != next.GetPlace().GetNumber()) {
 		b.Mismatch(fmt.Sprintf("%s, code asked for %s", b.track.describeNext(), s.identity))
@@ -167,6 +179,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		path := PlaceName(&s.place) + "." + strconv.Itoa(i) + "/"
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs,
+			keyScope: s.keyScopeOf(i),
 		}
 		arms.Go(func() {
 			defer func() {
@@ -190,39 +203,14 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 	r.leaveIfStopped()
 }
 
-// Version gives the marker of this name before the next step. If the run has not passed this point
-// yet, it records one with the result latest. Otherwise the event is empty. Markers take no number
-// from the steps, so adding or dropping one changes no idempotency key.
-func (b *Branch) Version(name string, latest []byte) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_VERSION, name}}
-	return b.occupy(s, func() *api.Event {
-		s.place.Branch = b.path + decimal(b.next) + api.MarkerSuffix
-		if b.markers == nil {
-			b.markers = b.run.history.track(s.place.Branch)
-		}
-		markers := b.markers
-		if i := slices.IndexFunc(markers.events, func(e *api.Event) bool { return e.Name == name }); i >= 0 {
-			return markers.events[i]
-		}
-		if b.passedBefore() || b.run.lease == nil {
-			return new(api.Event)
-		}
-		s.place.Number = uint32(len(markers.events))
-		s.goLive()
-		cmd := s.command()
-		cmd.Step.Result = latest
-		markers.events = append(markers.events, s.record(cmd))
-		return markers.events[s.place.Number]
-	})
-}
-
 // passedBefore tells whether the history shows that an earlier activation went on from here.
 func (b *Branch) passedBefore() bool {
 	if b.joined || b.track.next() != nil {
 		return true
 	}
+	inner := b.path + decimal(b.next) + "."
 	for branch := range b.run.history.branches {
-		if here := b.path + decimal(b.next); strings.HasPrefix(branch, here+".") && branch != here+api.MarkerSuffix {
+		if strings.HasPrefix(branch, inner) {
 			return true
 		}
 	}

@@ -2,9 +2,6 @@ package worker
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,10 +16,17 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
+			if cmd := s.announceVersion(); cmd != nil {
+				return cmd
+			}
 			if !b.run.beginCall(name) {
 				return s.postponed("the worker has too many calls in progress")
 			}
 			defer b.run.endCall(name)
+			if !s.called {
+				s.called = true
+				b.run.unrecordedCalls.Add(1)
+			}
 			stopWatching := s.watchHold()
 			defer stopWatching()
 			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
@@ -31,15 +35,18 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	})
 }
 
-// idempotencyKey must never change, or a call that is retried across an upgrade would apply twice.
-func (s *step) idempotencyKey() string {
-	text := make([]byte, 0, 256)
-	for _, part := range [...]string{s.run.worker.Namespace, s.RunID(), s.place.Branch} {
-		text = append(append(text, part...), 0)
+// announceVersion gives a command that only opens the call, if the code has taken a new version's path that the
+// partition has not heard of. Otherwise an older worker could take the run over, and never learn of the call.
+func (s *step) announceVersion() *api.Command {
+	v := &s.run.versions
+	v.noteRecorded(s.announced) // The step is only tried again once that command has been accepted.
+	if _, unrecorded := v.need(); !unrecorded {
+		return nil
 	}
-	text = binary.BigEndian.AppendUint32(text, s.place.Number)
-	sum := sha256.Sum256(append(text, s.run.Incarnation...))
-	return hex.EncodeToString(sum[:16])
+	cmd := s.command()
+	cmd.Step.Retry = &api.Retry{Postponed: true}
+	s.announced = cmd.Step.NeedsVersion
+	return cmd
 }
 
 // watchHold stops the run if a terminate or a pause takes it away during a long call, which

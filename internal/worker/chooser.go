@@ -37,6 +37,7 @@ type chooser struct {
 	*worker
 	stop        context.CancelFunc
 	crew        uint64
+	codeID      uint64
 	shortHanded chan struct{}
 
 	// These are used only by the goroutine of chooser.run.
@@ -52,6 +53,7 @@ type chooser struct {
 
 func newChooser(w *worker, stop context.CancelFunc) *chooser {
 	c := &chooser{worker: w, stop: stop, shortHanded: make(chan struct{}, 1), known: map[uint32]bool{}, served: map[uint32]bool{}}
+	c.codeID = rand.Uint64()
 	for _, source := range w.Sources {
 		c.crew ^= xxhash.Sum64(api.Encode(source))
 	}
@@ -177,7 +179,7 @@ func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error
 // holdLease opens a lease, and returns why it claims no more.
 func (c *chooser) holdLease(ctx context.Context, slot uint32, spare bool) error {
 	l, shortHanded, err := c.openLease(ctx, slot, &api.Renew{
-		Worker: c.Name, Workflows: slices.Sorted(maps.Keys(c.Handlers)), Crew: c.crew, Spare: spare,
+		Worker: c.Name, Workflows: slices.Sorted(maps.Keys(c.Handlers)), Crew: c.crew, CodeId: c.codeID, Spare: spare,
 	})
 	if err != nil {
 		return err

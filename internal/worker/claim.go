@@ -64,13 +64,14 @@ func (l *lease) release(r *run) {
 		return
 	}
 	if failure := r.failure(); failure != nil {
-		l.Logger.Error("keelson: a run cannot go on", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
+		l.Logger.Error("keelson: a run is blocked until other code can continue it", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
 		r.traceOutcome("halt", failure)
 	}
 	var err error
 	if finish := r.exit.GetFinish(); finish != nil {
 		err = l.finish(r, finish)
 	} else {
+		r.exit.GetYield().Settled = r.unrecordedCalls.Load() == 0
 		err = l.tell(r.exit)
 	}
 	if err != nil && !isGone(driver.Refusal(err)) {

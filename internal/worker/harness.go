@@ -43,7 +43,8 @@ func (r *run) crashes() bool { return r.worker.Harness != nil && r.worker.Harnes
 
 func (r *run) crashPoint(s *step, when moment) {
 	if r.crashes() {
-		if _, again := r.worker.Harness.crashed.LoadOrStore([2]any{s.idempotencyKey(), when}, nil); !again {
+		point := [...]any{r.Hold.RunId, string(r.Incarnation), PlaceName(&s.place), when}
+		if _, again := r.worker.Harness.crashed.LoadOrStore(point, nil); !again {
 			r.leave(r.handBack())
 		}
 	}

@@ -13,8 +13,7 @@ import (
 type history struct {
 	main     track
 	branches map[string]*track
-	// unmatched counts the steps that the code has not yet asked for. It leaves out version
-	// markers, so that code can drop a marker that live runs have recorded.
+	// unmatched counts the steps that the code has not yet asked for.
 	unmatched int
 }
 
@@ -30,9 +29,7 @@ func (h *history) load(activation *api.Activation) {
 	for _, event := range activation.History {
 		t := h.add(event.Place.GetBranch())
 		t.events = append(t.events, event)
-		if event.Kind != api.StepKind_STEP_KIND_VERSION {
-			h.unmatched++
-		}
+		h.unmatched++
 	}
 	for _, open := range activation.OpenSteps {
 		h.add(open.Place.GetBranch()).open = open
@@ -68,7 +65,7 @@ func (h *history) track(branch string) *track {
 // firstUnmatched describes a step that the code has passed by. No branch may be running.
 func (h *history) firstUnmatched() string {
 	for _, branch := range slices.Sorted(maps.Keys(h.branches)) {
-		if next := h.branches[branch].describeNext(); next != "" && !strings.HasSuffix(branch, api.MarkerSuffix) {
+		if next := h.branches[branch].describeNext(); next != "" {
 			return next
 		}
 	}
@@ -122,8 +119,10 @@ func KindName(kind api.StepKind) string {
 
 var kindNames = func() map[api.StepKind]string {
 	names := map[api.StepKind]string{api.StepKind_STEP_KIND_UNSPECIFIED: "take"}
-	for kind := api.StepKind_STEP_KIND_COMMIT; kind <= api.StepKind_STEP_KIND_JOIN; kind++ {
-		names[kind] = strings.ToLower(strings.TrimPrefix(kind.String(), "STEP_KIND_"))
+	for number, name := range api.StepKind_name {
+		if kind := api.StepKind(number); kind != api.StepKind_STEP_KIND_UNSPECIFIED {
+			names[kind] = strings.ToLower(strings.TrimPrefix(name, "STEP_KIND_"))
+		}
 	}
 	return names
 }()

@@ -34,6 +34,9 @@ type run struct {
 	canceled atomic.Bool
 	// calling counts the outside calls in progress.
 	calling atomic.Int32
+	// unrecordedCalls counts the calls whose code has been run, and whose outcome is not known to be recorded.
+	unrecordedCalls atomic.Int32
+	versions        versions
 
 	mu      sync.Mutex
 	stopped bool
@@ -54,6 +57,7 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.history.load(activation)
 	r.main = Branch{run: r, track: &r.history.main}
+	r.versions.recorded = activation.NeedsVersion
 	r.canceled.Store(activation.CancelRequested)
 	if w.Tracer != nil {
 		r.joinTrace()
@@ -118,11 +122,15 @@ func (r *run) handBack() *api.Effect {
 	return r.yield(&api.Yield{Reason: &api.Yield_HandBack{HandBack: true}})
 }
 
-const pausedAdvice = "; the run is paused: deploy code that matches its history, and resume it"
+// blocked is the exit of a run that this worker's code cannot continue.
+func (r *run) blocked(kind api.Failure_Kind, message string) *api.Effect {
+	return r.yield(&api.Yield{Reason: &api.Yield_Blocked{Blocked: NewFailure(kind, message)}})
+}
+
+const mismatchAdvice = "; the run goes on as soon as a worker has code that matches its history"
 
 func (r *run) mismatch(what string) *api.Effect {
-	message := fmt.Sprintf("run %s/%s, %s%s", r.Workflow, r.Hold.RunId, what, pausedAdvice)
-	return r.yield(&api.Yield{Reason: &api.Yield_Pause{Pause: NewFailure(api.Failure_KIND_MISMATCH, message)}})
+	return r.blocked(api.Failure_KIND_MISMATCH, fmt.Sprintf("run %s/%s, %s%s", r.Workflow, r.Hold.RunId, what, mismatchAdvice))
 }
 
 // stopAfterUnwinding stops the run if a branch is unwinding for a reason of its own.
@@ -138,17 +146,11 @@ func (r *run) stopAfterUnwinding(cause any) {
 }
 
 func (r *run) panicked(cause any) *api.Effect {
-	failure := NewFailure(api.Failure_KIND_PANIC, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
-	return r.yield(&api.Yield{Reason: &api.Yield_Panic{Panic: failure}})
+	return r.blocked(api.Failure_KIND_PANIC, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
 }
 
 // failure is the panic or mismatch that stopped the run, if one did.
-func (r *run) failure() *api.Failure {
-	if pause := r.exit.GetYield().GetPause(); pause != nil {
-		return pause
-	}
-	return r.exit.GetYield().GetPanic()
-}
+func (r *run) failure() *api.Failure { return r.exit.GetYield().GetBlocked() }
 
 // matched notes that the code has asked for one more step of the history.
 func (r *run) matched() {

@@ -18,6 +18,12 @@ type step struct {
 	*Branch
 	identity
 	place api.Place
+	// occurrence counts the earlier steps of this kind and name in the branch. Only calls and parallel steps have it.
+	occurrence uint32
+	// called is set once a call's code has been run in this activation.
+	called bool
+	// announced is the version that a call has been opened with, if any.
+	announced uint32
 	// open is set if an earlier activation left the step open.
 	open  *api.OpenStep
 	ready time.Time
@@ -96,6 +102,7 @@ func (s *step) command() *api.Command {
 	step.Name = s.name
 	step.Kind = s.kind
 	step.Compensating = s.compensating
+	step.NeedsVersion, _ = s.run.versions.need()
 	return cmd
 }
 
@@ -111,6 +118,9 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 		if outcome.Refusal != nil {
 			s.abandon(outcome.Refusal)
 		}
+	}
+	if s.called {
+		s.run.unrecordedCalls.Add(-1)
 	}
 	s.observe(Acknowledged, outcome.Event)
 	s.run.crashPoint(s, afterRecord)

@@ -9,6 +9,7 @@
 //   - run.go is one activation of a run, and branch.go matches its code with the steps in history.go.
 //   - step.go sends a new step, and waits for its outcome. attempt.go repeats one that has code, which
 //     is a commit (commit.go) or a call (call.go).
+//   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - ahead.go and visit.go are two short cuts, for a run's last call and for a step on a busy key.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.

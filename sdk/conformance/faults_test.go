@@ -17,7 +17,7 @@ import (
 
 // everyKind has a step of every kind, at home and elsewhere. Each of its writes adds to something, so that a second would show.
 const everyKind = `start {"run": "{r}/1", "steps": [
-	{"op": "version", "name": "marker"},
+	{"op": "now"},
 	{"op": "commit", "name": "home", "steps": [{"op": "swap", "key": "{r}/n"}], "branches": [[{"op": "add", "key": "sent", "by": 1}]]},
 	{"op": "parallel", "name": "both", "branches": [
 		[{"op": "add", "name": "away", "key": "away", "by": 1}], [{"op": "call", "name": "charge"}]]},

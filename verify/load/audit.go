@@ -77,7 +77,7 @@ func (l *Load) runsGoOn(ctx context.Context) (live error) {
 		} else if run.EndedAt.IsZero() {
 			live = fmt.Errorf("%+v", run)
 		}
-		if run.Status == keelson.RunPaused && !errors.Is(run.Err, keelson.ErrMismatch) {
+		if run.Status == keelson.RunPaused {
 			l.auditor.control(run.ID, "resume")
 		}
 	}

@@ -42,7 +42,7 @@ func (s series) workflow(shares []view.WorkflowCensus) {
 	for status, runs := range map[string]int64{"ready": sum.Ready, "running": sum.Running, "waiting": sum.Waiting, "paused": sum.Paused} {
 		s.with("status", status).gauge("runs", float64(runs), "Runs that have not ended.")
 	}
-	s.gauge("runs_failing", float64(sum.Failing), "Those that are backing off after a panic, or repeating a step that has failed.")
+	s.gauge("runs_failing", float64(sum.Failing), "Those that are blocked by a panic or a mismatch, or repeating a step that has failed.")
 	s.gauge("runs_stuck", float64(sum.Stuck), "Those of them that have failed five times in a row.")
 }
 

@@ -18,7 +18,7 @@ const (
 const stuckAfter = 5
 
 func (r *run) stuck() bool {
-	return r.Panics >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter })
+	return r.Blocks >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter })
 }
 
 func (r *run) columns() state.Columns {
@@ -38,7 +38,7 @@ func (r *run) columns() state.Columns {
 // Population is one workflow's runs that have not ended.
 type Population struct {
 	Ready, Running, Waiting, Paused int64
-	// Failing are those of them that are backing off, or repeating a step that has failed. Stuck ones have failed again and again.
+	// Failing are those of them that are blocked, or repeating a step that has failed. Stuck ones have failed again and again.
 	Failing, Stuck int64
 }
 

@@ -14,28 +14,43 @@ import (
 )
 
 // Each workflow has two lines of ready runs, so that a backlog of woken runs is never in front of a new one.
+// blocked.go is about the third line.
 const (
-	freshLane = "fresh"
-	wokenLane = "woken"
+	freshLane   = "fresh"
+	wokenLane   = "woken"
+	blockedLane = "blocked"
 )
 
 func line(workflow, lane string) ready.Line {
 	return ready.Line{Base: readyRuns, Name: workflow, Lane: lane}
 }
 
-// requeue has the run in a line exactly while it can be claimed.
-func (r *run) requeue() {
-	l := line(r.Workflow, freshLane)
-	if r.Begun {
-		l.Lane = wokenLane
+// lane is the line that the run belongs in, or empty if it cannot be claimed.
+func (r *run) lane() string {
+	switch {
+	case r.wantsOtherCode():
+		return blockedLane
+	case !r.claimable():
+		return ""
+	case r.Begun:
+		return wokenLane
 	}
-	switch claimable, inLine := r.claimable(), len(r.Ticket) > 0; {
-	case claimable && !inLine:
-		r.Ticket = l.Add(r.tx, 0, r.FairnessKey, ready.Item{Subject: []byte(r.id), Slot: r.slot})
-		r.tx.Wake(state.WorkTopic(r.tx.Namespace))
-	case inLine && !claimable:
-		l.Remove(r.tx, r.Ticket)
+	return freshLane
+}
+
+// requeue has the run in a line exactly while it can be claimed.
+func (r *run) requeue(lane string) {
+	if len(r.Ticket) > 0 && lane != r.was.lane {
+		line(r.Workflow, r.was.lane).Remove(r.tx, r.Ticket)
 		r.Ticket = nil
+	}
+	if len(r.Ticket) == 0 && lane != "" {
+		fairnessKey := r.FairnessKey
+		if lane == blockedLane {
+			fairnessKey = ""
+		}
+		r.Ticket = line(r.Workflow, lane).Add(r.tx, 0, fairnessKey, ready.Item{Subject: []byte(r.id), Slot: r.slot})
+		r.tx.Wake(state.WorkTopic(r.tx.Namespace))
 	}
 }
 
@@ -51,7 +66,7 @@ func Uncount(tx *state.Tx, row state.Key) {
 	}
 }
 
-// supply is one of the places that a claim takes from: a source's queue, or one of its two lines.
+// supply is one of the places that a claim takes from: a source's queue, or one of its lines.
 type supply struct {
 	source *api.Claim_Source
 	// Empty for the queue.
@@ -59,7 +74,7 @@ type supply struct {
 	size int
 }
 
-// supplies lists those that have work.
+// supplies lists those that have work for any lease.
 func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
 	for _, source := range c.Sources {
 		for _, lane := range [...]string{freshLane, wokenLane} {
@@ -77,7 +92,7 @@ func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
 	return all
 }
 
-// CountClaimable tells how many runs a claim could take. It is 1 for a claim that would be refused.
+// CountClaimable tells how many runs a claim could take, without blocked ones. It is 1 for a claim that would be refused.
 func CountClaimable(tx *state.Tx, c *api.Claim) (n int) {
 	if !leaseLives(tx, c.Lease) {
 		return 1
@@ -113,6 +128,11 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	c := &claim{tx: tx, lease: req.Lease, began: tx.Work()}
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	all := supplies(tx, req)
+	for _, source := range req.Sources {
+		if size, _ := countBlocked(tx, req.Lease, source.Workflow); size > 0 {
+			all = append(all, supply{source, blockedLane, size})
+		}
+	}
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
@@ -139,9 +159,12 @@ func (c *claim) take(s supply, n int) int {
 	if s.lane == "" {
 		jobs := queue.Take(c.tx, s.source.Queue, n)
 		for _, job := range jobs {
-			c.startJob(job, s.source.Workflow)
+			c.startJob(job, s.source)
 		}
 		return len(jobs)
+	}
+	if s.lane == blockedLane {
+		return c.takeBlocked(s.source, n)
 	}
 	var taken []*run
 	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
@@ -154,15 +177,15 @@ func (c *claim) take(s supply, n int) int {
 	})
 	for _, r := range taken {
 		r.Ticket = nil
-		c.give(r)
+		c.give(r, s.source)
 	}
 	return len(taken)
 }
 
 // startJob turns a job into a held run. A job whose run exists has done its work already.
-func (c *claim) startJob(job queue.Taken, workflow string) {
+func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	c.tx.Trace = job.Trace
-	start := &api.Start{RunId: job.RunID, Workflow: workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
+	start := &api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}
@@ -179,11 +202,17 @@ func (c *claim) startJob(job queue.Taken, workflow string) {
 	}
 	r.start(start, job.Origin)
 	r.Permits = job.Permits
-	c.give(r)
+	c.give(r, source)
 }
 
-// give adds a run to the claim, unless that has yet to begin and lacks a permit.
-func (c *claim) give(r *run) {
+// give adds a run to the claim, unless the worker is too old for it, or it has yet to begin and lacks a permit.
+func (c *claim) give(r *run, source *api.Claim_Source) {
+	if source.Version < r.NeedsVersion {
+		r.block(r.tooOld(source.Version))
+		r.save()
+		c.skipped++
+		return
+	}
 	r.settlePermits()
 	if limit.Asking(r.Permits) {
 		r.save()
@@ -198,6 +227,7 @@ func (c *claim) give(r *run) {
 	}
 	r.Lease, r.Epoch = c.lease, c.tx.Next()
 	r.Wanted, r.Begun = false, true
+	r.adoptVersion(source.Version)
 	r.forgetAnswers()
 	r.save()
 	hold.RunId, hold.Epoch = r.id, r.Epoch
@@ -242,7 +272,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.OpenSteps = r.openSteps()
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
-		a.Panics = r.Panics
+		a.Version, a.NeedsVersion = r.Version, r.NeedsVersion
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
 		a.DueSinceMs = r.DueSinceMs

@@ -47,12 +47,10 @@ func (r *run) pause(why *api.Failure) {
 	}
 }
 
-// resume also cuts short the back-off after a panic, but not a delayed start.
+// resume also cuts short a blocked run's back-off, but not a delayed start.
 func (r *run) resume() {
-	if r.Panics > 0 {
-		r.WakeAtMs = 0
-	}
-	r.Paused, r.Panics, r.Trouble = false, 0, nil
+	r.Paused = false
+	r.unblock()
 }
 
 func (r *run) cancel(why *api.Failure) {

@@ -45,6 +45,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
+		Version: r.Version, NeedsVersion: r.NeedsVersion,
 	}
 	if r.ended() {
 		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure
@@ -53,7 +54,10 @@ func (r *run) info(w workers) *api.RunInfo {
 }
 
 // isShown leaves out a place that is open only to keep an answer for the holder, such as a refusal.
-func isShown(o *pb.Open) bool { return pending(o) || o.Step.Attempts > 0 }
+// An open call is always shown, since it may have had its effect.
+func isShown(o *pb.Open) bool {
+	return pending(o) || o.Step.Attempts > 0 || o.Step.Kind == api.StepKind_STEP_KIND_CALL
+}
 
 func (r *run) openSteps() (steps []*api.OpenStep) {
 	for _, o := range r.Open {

@@ -30,6 +30,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	for _, event := range events {
 		r.extendHistory(event)
 	}
+	r.inheritVersion(source, events)
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
 	r.save()
 	if slices.ContainsFunc(events, couldBeUndone) {

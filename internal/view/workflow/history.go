@@ -21,8 +21,12 @@ const historyField = 5
 // record appends an event, which closes its place and every branch that began there.
 func (r *run) record(event *api.Event) {
 	event.TimeMs = cmp.Or(event.TimeMs, r.tx.Now)
-	r.extendHistory(event)
 	place := event.Place
+	event.Version = r.versionAt(place)
+	r.extendHistory(event)
+	if place.Branch == "" && r.Lease != 0 {
+		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.
+	}
 	r.Steps++
 	r.tx.Tally.Steps++
 	if r.Trace != nil && r.Lease == 0 {
@@ -92,7 +96,7 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 func historyLimits(step *api.Step) (steps, bytes int) {
 	switch kind := step.Kind; {
 	case step.Failure != nil, step.Compensating,
-		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_VERSION, kind == api.StepKind_STEP_KIND_JOIN:
+		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN:
 		return api.MaxHistorySteps + api.ReserveHistorySteps, api.MaxHistoryBytes + api.ReserveHistoryBytes
 	}
 	return api.MaxHistorySteps, api.MaxHistoryBytes

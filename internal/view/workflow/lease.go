@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -77,6 +78,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 		lease.Worker = req.Worker
 		lease.Workflows = req.Workflows
 		lease.Crew = req.Crew
+		lease.CodeId = cmp.Or(req.CodeId, number)
 	case !lives:
 		return nil, errLeaseEnded(number)
 	}
@@ -172,6 +174,7 @@ func releaseHeld(tx *state.Tx, number uint64) (rows int) {
 	held := tx.Key(heldRuns).Uint(number)
 	rows, next := tx.Batch(held, held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
+		r.Unsettled = true
 		r.release(true)
 		r.save()
 	})

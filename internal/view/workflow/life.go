@@ -8,12 +8,6 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// The back-off after a panic doubles from the first of these to the second.
-const (
-	firstPanicBackOffMs = 1000
-	maxPanicBackOffMs   = 5 * 60_000
-)
-
 // Start begins a run, unless one with its id exists.
 func Start(tx *state.Tx, s *api.Start) *api.StartResult {
 	r := load(tx, s.RunId)
@@ -48,21 +42,19 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	if r.Revoked {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
-	r.release(true)
+	r.Unsettled = r.Unsettled || !y.Settled
+	wanted := true
 	switch reason := y.Reason.(type) {
 	case *api.Yield_Waiting:
 		// With nothing pending, no news would ever come.
-		r.Wanted = reason.Waiting < r.News || !slices.ContainsFunc(r.Open, pending)
-		r.Panics, r.Trouble = 0, nil
-	case *api.Yield_Panic:
-		const enoughDoublings = 20
-		backOffMs := min(int64(firstPanicBackOffMs)<<min(r.Panics, enoughDoublings), maxPanicBackOffMs)
-		r.WakeAtMs, r.WakeDoubt = tx.Delay(backOffMs)
-		r.Panics++
-		r.Trouble = reason.Panic
-	case *api.Yield_Pause:
-		r.pause(reason.Pause)
+		wanted = reason.Waiting < r.News || !slices.ContainsFunc(r.Open, pending)
+		r.Unsettled = false // Every branch has written the place that it stands at.
+		r.unblock()
+	case *api.Yield_Blocked:
+		r.noteTried()
+		r.block(reason.Blocked)
 	}
+	r.release(wanted)
 	r.save()
 	return nil
 }
@@ -97,7 +89,7 @@ func (r *run) end(ending *pb.Ending) {
 	r.release(false)
 	r.Ending = ending
 	r.Paused, r.WakeAtMs = false, 0
-	r.Panics, r.Trouble = 0, nil
+	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
 }
 
@@ -131,6 +123,7 @@ func (r *run) continueAsNew() {
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next = 0, 0
+	r.NeedsVersion, r.Unsettled = 0, false
 	r.Ending, r.Wanted = nil, true
 }
 

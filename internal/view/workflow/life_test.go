@@ -127,32 +127,6 @@ func TestAReadyRunLeavesTheLineWhenItIsStopped(t *testing.T) {
 	}
 }
 
-func TestAMismatchPausesUntilResumed(t *testing.T) {
-	c, w, h := story(t)
-	why := &api.Failure{Kind: api.Failure_KIND_MISMATCH, Message: "history has reserve"}
-	c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Pause{Pause: why}})
-	want(t, "reason", c.describe(h.id()).Failure.Message, why.Message)
-	w.findsNothing()
-	c.control(h.id(), resume)
-	w.take()
-	want(t, "reason", c.describe(h.id()).Failure, nil)
-}
-
-func TestPanicsBackOff(t *testing.T) {
-	c, w, h := story(t)
-	for i := range 3 {
-		c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Panic{Panic: &api.Failure{Kind: api.Failure_KIND_PANIC}}})
-		c.pass(second << i)
-		w.findsNothing()
-		c.pass(1)
-		h = w.take()
-		want(t, "panics", h.Panics, uint32(i+1))
-	}
-	h.step("0", yielding(sleep(0)))
-	c.pass(1)
-	want(t, "panics after a step", w.take().Panics, 0)
-}
-
 func TestFork(t *testing.T) {
 	c, w, h := story(t)
 	fork := func(name string, from uint32) *api.Reply {

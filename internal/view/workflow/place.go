@@ -71,8 +71,7 @@ func (r *run) checkJoin(step *api.Step) *api.Error {
 	}
 	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
 		inner := innerPrefix(step.Place)
-		markers := placeName(step.Place) + api.MarkerSuffix
-		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) && b.Name != markers }) {
+		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) }) {
 			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
 				step.Name, r.id, placeName(step.Place))
 		}

@@ -283,7 +283,7 @@ func (s *simulation) leave(h *hold, done bool) bool {
 	case done || s.oneIn(3):
 		s.accepted(h, s.tryEffect(h.finishing("")))
 	case s.oneIn(2):
-		s.accepted(h, s.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Panic{Panic: new(api.Failure)}}))
+		s.accepted(h, s.tryEffect(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Blocked{Blocked: new(api.Failure)}}))
 	default:
 		s.accepted(h, h.handBack())
 	}

@@ -40,6 +40,7 @@ type indexState struct {
 	byListing                 bool // its row in the list stands on the agenda in place of its own
 	lease, news               uint64
 	columns                   state.Columns
+	lane                      string
 }
 
 // live is true from a run's start to its end.
@@ -85,13 +86,16 @@ func (r *run) hasRemoteStep() bool {
 
 func (r *run) claimable() bool { return r.needsWorker() && !limit.Asking(r.Permits) }
 
-func (r *run) needsWorker() bool {
-	return r.Wanted && r.Lease == 0 && !r.Paused && r.WakeAtMs == 0 && r.Ending == nil && !r.hasRemoteStep()
+func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
+
+// wantsWorker is needsWorker but for a delay or a back-off.
+func (r *run) wantsWorker() bool {
+	return r.Wanted && r.Lease == 0 && !r.Paused && r.Ending == nil && !r.hasRemoteStep()
 }
 
-// failing tells whether the run is backing off, or repeating a step that has failed.
+// failing tells whether the run is blocked, or repeating a step that has failed.
 func (r *run) failing() bool {
-	return r.Panics > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
+	return r.Blocks > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
 }
 
 func (r *run) status() api.RunStatus {
@@ -129,6 +133,7 @@ func (r *run) release(wanted bool) {
 
 func (r *run) indexState() indexState {
 	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+	s.lane = r.lane()
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	// A run with a step out must be in heldRuns or here, so that a recheck finds it.
@@ -152,7 +157,7 @@ func (r *run) save() {
 	now := r.indexState()
 	r.reindex(now)
 	r.reschedule(now, r.nextDue())
-	r.requeue()
+	r.requeue(now.lane)
 	if r.was.stored {
 		r.tx.Save(r.key, &r.Run)
 	} else {

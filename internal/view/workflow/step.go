@@ -25,7 +25,8 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return r.answerOutOfPlace(step)
 	}
 	step.Place = barePlace(tx, step.Place)
-	r.Panics, r.Trouble = 0, nil
+	r.unblock()
+	r.NeedsVersion = max(r.NeedsVersion, min(step.NeedsVersion, r.Version))
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
@@ -64,6 +65,12 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		event.Result, event.Failure = nil, r.Cancel
 		r.passCancel(step.Wait.GetChildRunId())
 		r.record(event)
+	case step.Retry.GetPostponed() && step.Retry.AfterMs == 0:
+		r.open(step)
+		r.save()
+		outcome := r.outcome(nil)
+		outcome.RetryNow = true
+		return outcome, nil
 	case step.Retry != nil:
 		o := r.open(step)
 		o.Step.LastError = step.Retry.Error
@@ -118,9 +125,9 @@ func (r *run) openAt(place *api.Place) *pb.Open {
 	return nil
 }
 
-// open opens a step's place afresh. Only the failed attempts carry over.
+// open opens a step's place afresh. Only the failed attempts and the version carry over.
 func (r *run) open(step *api.Step) *pb.Open {
-	o := r.openAt(step.Place)
+	o, version := r.openAt(step.Place), r.versionAt(step.Place)
 	if o == nil {
 		o = state.Borrow[pb.Open](r.tx)
 		r.Open = append(r.Open, o)
@@ -129,6 +136,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	opened := state.Borrow[api.OpenStep](r.tx)
 	*opened = api.OpenStep{
 		Place: step.Place, Name: step.Name, Kind: step.Kind, Attempts: o.Step.GetAttempts(), LastError: o.Step.GetLastError(),
+		Version: version,
 	}
 	o.Step = opened
 	o.Compensating = step.Compensating
@@ -150,6 +158,7 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 	if step.Yield && (step.Wait != nil || step.Retry != nil) {
 		// The main line waits alone. But news since the claim may be for another branch, which has not seen it.
 		r.release(r.Wanted && step.Place.Branch != "")
+		r.Unsettled = false
 		outcome.Yielded = true
 	}
 	r.save()

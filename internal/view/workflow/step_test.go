@@ -165,16 +165,6 @@ func TestAStepCanSignalItsOwnRun(t *testing.T) {
 	c.wantHistory(h.id(), "0.0/0:go=1 0.1/0:tell 0.1/1:send 0.0/1:go=2")
 }
 
-func TestVersionMarkersNeedNoJoin(t *testing.T) {
-	c, _, h := story(t)
-	marker := func() *api.Command {
-		return &api.Command{Step: &api.Step{Name: "v", Kind: api.StepKind_STEP_KIND_VERSION}}
-	}
-	h.step("0"+api.MarkerSuffix+"0", marker())
-	h.step("0", call("c", ""))
-	c.refused(h.try("0"+api.MarkerSuffix+"1", marker()), api.Code_CODE_INVALID)
-}
-
 func TestARequestAndItsCopyInOneEntryApplyOnce(t *testing.T) {
 	c, key := newCluster(t), in(home, "n")
 	_, data := c.prepare(&api.Command{Effects: effects(add(key))})

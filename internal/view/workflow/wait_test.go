@@ -37,7 +37,7 @@ func TestATimerSetWhileTheTimeIsInDoubt(t *testing.T) {
 				case "start":
 					c.do(&api.Start{RunId: in(home, "later"), Workflow: flow, DelayMs: second})
 				case "panic":
-					c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Panic{Panic: &api.Failure{Message: "oops"}}})
+					c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Blocked{Blocked: &api.Failure{Message: "oops"}}})
 				}
 				c.at.Now += test.jump
 				c.pass(0)

@@ -38,6 +38,8 @@ type worker struct {
 	partition int
 	lease     uint64
 	length    int64
+	version   uint32
+	codeID    uint64
 }
 
 func (c *cluster) worker(p int, leaseMs int64) *worker {
@@ -52,13 +54,13 @@ func (w *worker) command(kind proto.Message) *api.Command {
 }
 
 func (w *worker) renew() *api.Reply {
-	return w.c.try(w.command(&api.Renew{Lease: w.lease, LeaseMs: w.length, Worker: "w", Workflows: []string{flow}}))
+	return w.c.try(w.command(&api.Renew{Lease: w.lease, LeaseMs: w.length, Worker: "w", Workflows: []string{flow}, CodeId: w.codeID}))
 }
 
 func (w *worker) giveUp() { w.c.ok(w.c.try(w.command(&api.Renew{Lease: w.lease, GiveUp: true}))) }
 
 func (w *worker) claimCommand(limit uint32) *api.Command {
-	return w.command(&api.Claim{Lease: w.lease, Limit: limit, Sources: []*api.Claim_Source{{Workflow: flow, Queue: jobs}}})
+	return w.command(&api.Claim{Lease: w.lease, Limit: limit, Sources: []*api.Claim_Source{{Workflow: flow, Queue: jobs, Version: w.version}}})
 }
 
 func (w *worker) claim(limit uint32) (runs []*held) {

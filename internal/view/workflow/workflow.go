@@ -13,7 +13,8 @@
 //
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
 //     schedule.go starts them by the clock.
-//   - lease.go and claim.go hand runs to workers, once permits.go lets them.
+//   - lease.go and claim.go hand runs to workers, once permits.go lets them. version.go keeps a run on one path
+//     while its code changes, and blocked.go finds it a worker whose code can continue it.
 //   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
 //     and tape.go stores that.
 //   - wait.go, signal.go and child.go end waits.

@@ -29,7 +29,7 @@ type request struct {
 	Count, Target, Edition, Fails, MaxAttempts, Priority      int
 	Ms, TimeoutMs                                             millis
 	Stale, Early, Catch, Permanent, Hang                      bool
-	Steps                                                     []request
+	Steps, Old                                                []request
 	Branches                                                  [][]request
 
 	source json.RawMessage

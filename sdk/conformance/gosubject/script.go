@@ -20,7 +20,8 @@ var (
 	orders = keelson.NewQueue[[]request]("orders")
 )
 
-// worker plays scripts. Its request says which edition of the code it stands for, and where it is to come to harm.
+// worker plays scripts. Its request says which edition of the code it stands for, which is also the version,
+// where it is to come to harm, and in Value which call is to hang.
 type worker struct {
 	request
 	mu       sync.Mutex
@@ -37,7 +38,7 @@ func work(ctx context.Context, c *keelson.Client, r request) error {
 			w.pass(phase+" "+e.Name, "")
 		}
 	}})
-	script.HandleQueue(engine, orders, w.play)
+	script.HandleQueue(engine, orders, w.play, keelson.HandleOptions{Version: uint32(w.Edition)})
 	return engine.Run(ctx)
 }
 
@@ -100,8 +101,8 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return payload, err
 	case "now":
 		return fmt.Sprint(run.Now().Year() > 2000), nil
-	case "version":
-		return fmt.Sprint("v", run.Version(step.Name, w.Edition)), nil
+	case "change":
+		return w.change(run, step)
 	case "parallel":
 		return w.parallel(run, step)
 	case "child":
@@ -122,6 +123,16 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return "mended", nil
 	}
 	return "", fmt.Errorf("it went %w", errBoom)
+}
+
+// change has the steps Old before the edition Count, and Steps from then on. The edition Target no longer asks which to take.
+func (w *worker) change(run *keelson.Run, step request) (string, error) {
+	if w.Edition >= step.Count && (step.Target > 0 && w.Edition >= step.Target || run.VersionAtLeast(uint32(step.Count))) {
+		answer, err := w.play(run, step.Steps)
+		return "new(" + answer + ")", err
+	}
+	answer, err := w.play(run, step.Old)
+	return "old(" + answer + ")", err
 }
 
 // commit answers with what its swaps have left. Its Branches go through the outbox.
@@ -149,9 +160,10 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 	w.attempts[key]++
 	attempt := w.attempts[key]
 	w.mu.Unlock()
-	w.pass("called "+step.Name, key)
+	label := cmp.Or(step.Value, step.Name)
+	w.pass("called "+label, key)
 	switch {
-	case step.Hang:
+	case step.Hang || label == w.Value:
 		<-ctx.Done()
 		w.pass("aborted "+step.Name, key)
 		return "", ctx.Err()

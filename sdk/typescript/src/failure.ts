@@ -13,8 +13,8 @@ import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api
  * - `"canceled"`: the run was canceled. Let this pass, and the run's compensations are done.
  * - `"terminated"`: the run was ended from outside, without running any more code.
  * - `"refused"`: Keelson would not accept the step, and none of its writes applied. `Failure.code` says why.
- * - `"panic"`: the workflow's code has a bug. The run is backing off, and will be tried again.
- * - `"mismatch"`: the run is paused, until code that matches its history is deployed and it is resumed.
+ * - `"panic"`: the workflow's code has a bug. The run is blocked, and goes on by itself when mended code is deployed.
+ * - `"mismatch"`: the code does not fit the run's input or history, or has too low a version. The run is blocked likewise.
  */
 export type FailureKind = Lowercase<keyof typeof Failure_Kind>;
 

@@ -45,4 +45,12 @@ export {
 } from "./streams.js";
 export type { Outbox, Tx } from "./tx.js";
 export { checkHistory, runWorker, type StepEvent, type WorkerOptions } from "./worker.js";
-export { workflow, type Implementation, type StartOptions, type Workflow, type WorkflowCode, type WorkflowOptions } from "./workflow.js";
+export {
+  workflow,
+  type CodeOptions,
+  type Implementation,
+  type StartOptions,
+  type Workflow,
+  type WorkflowCode,
+  type WorkflowOptions,
+} from "./workflow.js";

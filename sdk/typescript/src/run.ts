@@ -235,12 +235,17 @@ export class Run<In = never> {
   }
 
   /**
-   * Lets code change under live runs. The first time that a run comes here, it records `latest` and keeps to it. A run that had
-   * passed this point before the call was added gets 0. The call can be removed again once no live run needs an older version.
+   * Lets code change under live runs. Raise the workflow's `version`, and put the change behind the new number.
+   *
+   * It is false for a run that has passed this point under an earlier version, or that may have: one whose older worker was lost just
+   * here, perhaps in the middle of a call. That run then gets false for this version wherever it asks. Every other run gets true, and
+   * from then on goes only to workers with that version or a later one. Within `parallel`, the answer is the one for the point at
+   * which that began.
+   *
+   * The call can be removed again once no live run is on the old path, and no older worker will come back.
    */
-  async version(name: string, latest: number): Promise<number> {
-    const version = Number(await this.#outcome(await this.#branch.version(name, text.encode(String(whole("the version", latest)))), text));
-    return version <= latest ? version : this.#branch.run.mismatch(`version "${name}": history has ${version}, code knows only ${latest}`);
+  versionAtLeast(version: number): boolean {
+    return this.#branch.versionAtLeast(version);
   }
 
   /**

@@ -27,18 +27,22 @@ export interface RunInfo {
   createdAt: Date;
   /** When it ended, if it has. */
   endedAt?: Date;
-  /** Why it ended, is paused, or is backing off after a panic. */
+  /** Why it ended, is paused, or is blocked until other code can continue it. */
   failure?: Failure;
   /** What it waits for. */
   openSteps: OpenStep[];
   /** The names of the first few signals that it has been sent, and has not waited for. Lists leave them out. */
   unreadSignals: string[];
-  /** When a delayed start, or the back-off after a panic, is over. */
+  /** When a delayed start, or the back-off of a blocked run, is over. */
   wakeAt?: Date;
   /** Counts those recorded since it last continued as new. */
   steps: number;
   /** How often it has continued as new. */
   generation: number;
+  /** The version of the code under which it last ran. */
+  version: number;
+  /** The lowest version that can continue it. */
+  needsVersion: number;
   /** Whether it has been told to cancel. */
   cancelRequested: boolean;
   /** The name of the worker that holds it. */
@@ -115,7 +119,7 @@ export interface RunFilter extends RequestOptions {
   createdAfter?: Date;
   /** Only those started before this. */
   createdBefore?: Date;
-  /** Only those that are retrying a step, or backing off after a panic. */
+  /** Only those that are retrying a step, or are blocked. */
   failing?: boolean;
 }
 
@@ -191,7 +195,7 @@ export class Runs {
     return this.#control(runId, Control_Action.PAUSE, options);
   }
 
-  /** Undoes a pause, also one for a mismatch, and cuts short the back-off after a panic. */
+  /** Undoes a pause, and cuts short the back-off of a blocked run. */
   resume(runId: string, options?: RequestOptions): Promise<void> {
     return this.#control(runId, Control_Action.RESUME, options);
   }
@@ -246,6 +250,8 @@ function runInfoOf(run: RunMessage): RunInfo {
     wakeAt: dateOf(run.wakeAtMs),
     steps: run.steps,
     generation: run.generation,
+    version: run.version,
+    needsVersion: run.needsVersion,
     cancelRequested: run.cancelRequested,
     worker: run.worker || undefined,
     served: run.served,

@@ -1,9 +1,10 @@
+import { randomBytes } from "node:crypto";
 import { hostname } from "node:os";
 import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
-import { Execution, PAUSED_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
+import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { kindName, placeName } from "./engine/history.js";
 import { servePartitions } from "./engine/serve.js";
 import { invalid } from "./errors.js";
@@ -28,7 +29,7 @@ export interface WorkerOptions extends RequestOptions {
   maxCalls?: number;
   /** Hears of every step, for metrics. If it throws, the run panics. */
   observe?: (event: StepEvent) => void;
-  /** Hears of panics, paused runs, lost leases and steps that keep failing. The default is `console`. */
+  /** Hears of blocked runs, lost leases and steps that keep failing. The default is `console`. */
   logger?: Logger;
 }
 
@@ -75,12 +76,13 @@ export async function runWorker(
   if (![maxRuns, maxCalls].every((bound) => Number.isSafeInteger(bound) && bound > 0)) {
     throw invalid(`maxRuns is ${maxRuns} and maxCalls is ${maxCalls}, and each must be 1 or more`);
   }
-  const sources = workflows.map((each) => ({ workflow: each.name, queue: each.queue?.name }));
+  const sources = workflows.map((each) => ({ workflow: each.name, queue: each.queue?.name, version: each.version }));
   const config = {
     driver: client.driver,
     name,
     handlers,
     sources,
+    codeId: randomBytes(8).readBigUInt64BE(),
     maxRuns,
     calls: new CallSlots(maxCalls),
     logger,
@@ -119,14 +121,23 @@ export async function checkHistory(workflow: Implementation<any, any>, history: 
   const { run, incarnation, input, events } = fromJson(HistoryResultSchema, history, { ignoreUnknownFields: true });
   if (run?.workflow !== workflow.name) throw invalid(`the JSON is not the history of a run of the workflow "${workflow.name}"`);
   const { runId, openSteps, cancelRequested, createdAtMs, status } = run;
-  const known = { incarnation, input, history: events, openSteps, cancelRequested, createdAtMs };
+  if (workflow.version < run.needsVersion) {
+    throw new Error(`run ${workflow.name}/${runId} needs version ${run.needsVersion} of the code, and this is version ${workflow.version}`);
+  }
+  const version = status >= RunStatus.COMPLETED ? run.version : workflow.version;
+  const known = { incarnation, input, history: events, openSteps, cancelRequested, createdAtMs, version };
   let execution!: Execution;
   const exit = await new Promise<Exit>((ended) => {
-    execution = new Execution(create(ActivationSchema, { ...known, hold: { runId }, workflow: workflow.name }), undefined, ended);
+    execution = new Execution(
+      create(ActivationSchema, { ...known, hold: { runId }, workflow: workflow.name }),
+      workflow.version,
+      undefined,
+      ended,
+    );
     void execution.play((main) => workflow.play(undefined, main, input));
   });
   const trouble = troubleOf(exit);
-  if (trouble) throw new Error(trouble.message.replace(PAUSED_ADVICE, ""));
+  if (trouble) throw new Error(trouble.message.replace(MISMATCH_ADVICE, ""));
   if (!(exit && "finish" in exit) && status >= RunStatus.COMPLETED && status !== RunStatus.TERMINATED) {
     throw new Error(`run ${workflow.name}/${runId}: history has ended, code asked for ${execution.asked}`);
   }

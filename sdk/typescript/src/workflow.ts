@@ -3,7 +3,7 @@ import { decode, encode, json, millis, type Codec, type Stored } from "./codec.j
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
-import { codeOf, invalid, KeelsonError } from "./errors.js";
+import { codeOf, invalid, KeelsonError, messageOf } from "./errors.js";
 import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { RunStatus, type RunInfo } from "./gen/api/runs_pb.js";
@@ -16,7 +16,8 @@ import { write, type Answer, type RequestOptions, type Scope } from "./scope.js"
  * A workflow's code. `Run` says what it may do.
  *
  * If it throws, the run's compensations are done, and it fails for good. But a `TypeError`, `ReferenceError`, `RangeError` or
- * `SyntaxError` is taken for a bug: the run panics, backs off and is tried again, so that a fix can be deployed.
+ * `SyntaxError` is taken for a bug. That blocks the run, and so does code that misuses its `Run`, or does not fit the run's input
+ * or history. A blocked run goes on by itself when mended code is deployed.
  */
 export type WorkflowCode<In, Out> = (run: Run<In>, input: In) => Promise<Out>;
 
@@ -33,6 +34,15 @@ export interface WorkflowOptions<In, Out> {
   queue?: Queue<In>;
 }
 
+/** Describes a workflow's code. */
+export interface CodeOptions {
+  /**
+   * Numbers the code. Raise it with each change to the workflow's steps, and put the change behind `Run.versionAtLeast`. Old and new
+   * workers can then run side by side, and a deploy can be rolled back. The default is 0.
+   */
+  version?: number;
+}
+
 /** When a run may begin. The default is at once. */
 export interface StartOptions {
   /** Only after so long. */
@@ -42,12 +52,16 @@ export interface StartOptions {
 }
 
 /** Defines a workflow, for those who start it and for `runWorker`. There is nothing to register with the cluster. */
-export function workflow<In = void, Out = void>(name: string, code: WorkflowCode<In, Out>): Implementation<Stored<In>, Stored<Out>>;
+export function workflow<In = void, Out = void>(
+  name: string,
+  code: WorkflowCode<In, Out>,
+  options?: CodeOptions & { input?: never; output?: never; queue?: never },
+): Implementation<Stored<In>, Stored<Out>>;
 /** Defines a workflow with codecs or a queue. */
 export function workflow<In = void, Out = void>(
   name: string,
   code: WorkflowCode<In, Out>,
-  options: WorkflowOptions<In, Out>,
+  options: WorkflowOptions<In, Out> & CodeOptions,
 ): Implementation<In, Out>;
 /** Declares a workflow whose code is elsewhere, perhaps in another language. */
 export function workflow<In = void, Out = void>(name: string): Workflow<Stored<In>, Stored<Out>>;
@@ -56,9 +70,9 @@ export function workflow<In = void, Out = void>(name: string, options: WorkflowO
 export function workflow<In, Out>(
   name: string,
   second?: WorkflowCode<In, Out> | WorkflowOptions<In, Out>,
-  third?: WorkflowOptions<In, Out>,
+  third?: WorkflowOptions<In, Out> & CodeOptions,
 ) {
-  return typeof second === "function" ? new Implementation(name, third, second) : new Workflow(name, second);
+  return typeof second === "function" ? new Implementation(name, third, second, third) : new Workflow(name, second);
 }
 
 /** A handle on a durable function. Each execution is a run, with an id whose route decides where its history lives. */
@@ -81,8 +95,8 @@ export class Workflow<In, Out> {
   }
 
   /** Gives a declared workflow its code, for `runWorker`. */
-  implement(code: WorkflowCode<In, Out>): Implementation<In, Out> {
-    return new Implementation(this.name, this, code);
+  implement(code: WorkflowCode<In, Out>, options?: CodeOptions): Implementation<In, Out> {
+    return new Implementation(this.name, this, code, options);
   }
 
   /** Begins a run, unless one with this id exists, so it is safe to repeat. It answers whether it did. */
@@ -129,19 +143,28 @@ export class Workflow<In, Out> {
 
 /** A workflow with its code. */
 export class Implementation<In, Out> extends Workflow<In, Out> {
+  /** That of its code. */
+  readonly version: number;
   readonly #code: WorkflowCode<In, Out>;
 
   /** @internal */
-  constructor(name: string, options: WorkflowOptions<In, Out> | undefined, code: WorkflowCode<In, Out>) {
+  constructor(name: string, options: WorkflowOptions<In, Out> | undefined, code: WorkflowCode<In, Out>, { version = 0 }: CodeOptions = {}) {
     super(name, options);
+    if (version >>> 0 !== version)
+      throw invalid(`the version of the workflow "${name}" is ${version}, and must be a whole number from 0 to below 2^32`);
+    this.version = version;
     this.#code = code;
   }
 
   /** @internal */
   play(client: Client | undefined, main: Branch, input: Uint8Array): Promise<Finish["outcome"]> {
-    return Run.play(client, main, this.input, async (run) => {
-      return encode(this.output, await this.#code(run, decode(this.input, input, "the input of the workflow", this.name)));
-    });
+    let decoded: In;
+    try {
+      decoded = this.input.decode(input);
+    } catch (error) {
+      return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
+    }
+    return Run.play(client, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }
 

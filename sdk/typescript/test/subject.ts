@@ -17,6 +17,7 @@ interface Request
   client: ConnectOptions;
   values: string[];
   steps?: Request[];
+  old?: Request[];
   branches?: Request[][];
 }
 
@@ -187,7 +188,7 @@ class Worker {
 
   work(client: Client, signal: AbortSignal): Promise<void> {
     const phases = { starting: "starting", waiting: "waiting", acknowledged: "recorded", found: "recorded", replayed: "" };
-    return runWorker(client, [script.implement((run, steps) => this.#play(run, steps))], {
+    return runWorker(client, [script.implement((run, steps) => this.#play(run, steps), { version: this.request.edition })], {
       signal,
       logger,
       observe: ({ phase, name }) => phases[phase] && this.#pass(`${phases[phase]} ${name}`, ""),
@@ -236,8 +237,11 @@ class Worker {
       }
       case "now":
         return String((await run.now()).getFullYear() > 2000);
-      case "version":
-        return `v${await run.version(name, this.request.edition)}`;
+      case "change": {
+        const { edition } = this.request;
+        const changed = edition >= step.count && (edition >= step.target || run.versionAtLeast(step.count));
+        return changed ? `new(${await this.#play(run, step.steps)})` : `old(${await this.#play(run, step.old)})`;
+      }
       case "parallel": {
         const branches = step.branches!.map((steps) => (arm: Run) => this.#play(arm, steps));
         return `(${(await run.parallel(name, branches)).join("|")})`;
@@ -259,8 +263,9 @@ class Worker {
   async #call(step: Request, { idempotencyKey, signal }: CallContext): Promise<string> {
     const attempt = (this.#attempts.get(idempotencyKey) ?? 0) + 1;
     this.#attempts.set(idempotencyKey, attempt);
-    this.#pass(`called ${step.name}`, idempotencyKey);
-    if (step.hang) {
+    const label = step.value ?? step.name;
+    this.#pass(`called ${label}`, idempotencyKey);
+    if (step.hang || label === this.request.value) {
       await once(signal, "abort");
       this.#pass(`aborted ${step.name}`, idempotencyKey);
       throw signal.reason;

@@ -25,7 +25,7 @@ test("commands", () => {
 });
 
 test("idempotency keys", () => {
-  for (const v of vectors.keys) assert.equal(idempotencyKey(v.namespace, v.run, v, Buffer.from(v.incarnation, "base64")), v.key);
+  for (const v of vectors.keys) assert.equal(idempotencyKey(v.namespace, v.run, v.path, Buffer.from(v.incarnation, "base64")), v.key);
 });
 
 test("failures", () => {

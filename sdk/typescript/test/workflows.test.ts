@@ -202,7 +202,8 @@ describe("a workflow", { concurrency: true }, () => {
     const cut = workflow("cut", (run) => run.sleep("😀".slice(0, 1), 300));
     const client = await serve(t, [cut]);
     await cut.start(client, "r");
-    assert.equal((await until(client, "r", (run) => run.failure)).failure!.code, "invalid");
+    const { failure, steps, openSteps } = await until(client, "r", (run) => run.failure);
+    assert.deepEqual([failure!.kind, steps, openSteps], ["panic", 0, []]);
   });
 
   test("is logged if a step keeps failing, even with an error whose message is no text", async (t) => {

@@ -8,7 +8,7 @@ import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
 import { timeline } from "./timeline.js";
-import { gist, hasEnded, statusBadge, unread, verdict } from "./verdict.js";
+import { gist, hasEnded, isBlocked, statusBadge, unread, verdict } from "./verdict.js";
 
 export function run(page) {
   const runId = page.params.name;
@@ -88,8 +88,8 @@ function actions(page, run) {
     });
   };
   const paused = word(run.status) === "paused";
-  const crashed = !paused && run.failure?.kind === "KIND_PANIC";
-  return [action("Signal", "write", () => signal(page, run)), control(paused ? "Resume" : "Pause"), control("Cancel"), control("Terminate"), crashed && control("Resume")];
+  const blocked = !paused && isBlocked(run);
+  return [action("Signal", "write", () => signal(page, run)), control(paused ? "Resume" : "Pause"), control("Cancel"), control("Terminate"), blocked && control("Resume")];
 }
 
 function signal(page, run) {

@@ -15,7 +15,9 @@ const when = (ms) => [time(ms), " (", ago(ms), ")"];
 
 export const hasEnded = (run) => run.endedAtMs !== undefined;
 
-const isFailing = (run) => !hasEnded(run) && (run.failure?.kind === "KIND_PANIC" || run.openSteps?.some((step) => step.attempts));
+export const isBlocked = (run) => ["KIND_PANIC", "KIND_MISMATCH"].includes(run.failure?.kind);
+
+const isFailing = (run) => !hasEnded(run) && (isBlocked(run) || run.openSteps?.some((step) => step.attempts));
 
 const tones = { ready: "idle", running: "busy", waiting: "idle", paused: "warn", completed: "good", failed: "bad", canceled: "warn", terminated: "warn" };
 
@@ -31,9 +33,6 @@ export function verdict(run, last) {
   const say = (tone, sentence, advice) => ({ tone, sentence, advice });
   const failing = steps.find((step) => step.attempts);
   if (hasEnded(run)) return say(tones[status], ending(run, status));
-  if (status === "paused" && run.failure?.kind === "KIND_MISMATCH") {
-    return say("bad", "Paused, because the worker’s code no longer matches its history.", "Deploy code that matches, then resume it.");
-  }
   if (status === "paused") {
     const reason = run.failure?.message;
     return say("warn", reason === "paused" ? "Paused by hand." : ["Paused, because ", quote(reason), "."], "None of its code runs until it is resumed.");
@@ -42,8 +41,11 @@ export function verdict(run, last) {
   if (status === "ready" && !run.served) {
     return say("bad", ["No worker serves ", name(run.workflow), ", so nothing can run it."], "It goes on as soon as one connects to this namespace.");
   }
+  if (run.failure?.kind === "KIND_MISMATCH") {
+    return say("bad", "Blocked, because the workers’ code does not match it.", "Deploy code that matches, and it goes on by itself.");
+  }
   if (run.failure?.kind === "KIND_PANIC") {
-    return say("bad", ["Its code crashed with ", quote(run.failure.message), ", and ", retry(run.wakeAtMs)], "Deploy a fix. Resuming it cuts the wait short.");
+    return say("bad", ["Its code crashed with ", quote(run.failure.message), ", and ", retry(run.wakeAtMs)], "Deploy a fix, and it goes on by itself.");
   }
   const unserved = !run.served && ["No worker serves ", name(run.workflow), " now, so it could not go on after that."];
   if (failing) return say("bad", ["Step ", name(failing.name), " ", awaited(failing)], unserved);
@@ -82,6 +84,7 @@ export function awaited(step) {
     return ["has failed ", step.attempts === 1 ? "once" : plural(step.attempts, "time"), " with ", quote(step.lastError), ", and ", retry(step.wakeAtMs)];
   }
   if (step.remote) return ["Committing ", name(step.name), " in another partition."];
+  if (word(step.kind) !== "wait" && !step.wakeAtMs) return ["Step ", name(step.name), " has begun."];
   if (word(step.kind) !== "wait") return ["Step ", name(step.name), " was put off until ", when(step.wakeAtMs), ": ", quote(step.lastError), "."];
   const causes = [step.signal && ["the signal ", name(step.signal)], step.childRunId && ["the child ", link("run", step.childRunId)]].filter(Boolean);
   if (causes.length === 0) return step.wakeAtMs ? ["Sleeping until ", when(step.wakeAtMs), "."] : "Waiting until it is canceled.";

@@ -67,12 +67,20 @@ type Run struct {
 	Generation  uint32      `protobuf:"varint,24,opt,name=generation,proto3" json:"generation,omitempty"`
 	// When its code was first due to run, if that was not at its creation.
 	DueSinceMs int64 `protobuf:"varint,42,opt,name=due_since_ms,json=dueSinceMs,proto3" json:"due_since_ms,omitempty"`
-	// The end of a delayed start, or of a back-off after a panic.
+	// The end of a delayed start, or of a blocked run's back-off.
 	WakeAtMs  int64         `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
 	WakeDoubt *viewpb.Doubt `protobuf:"bytes,34,opt,name=wake_doubt,json=wakeDoubt,proto3" json:"wake_doubt,omitempty"`
-	Panics    uint32        `protobuf:"varint,26,opt,name=panics,proto3" json:"panics,omitempty"`
-	Paused    bool          `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Why it is paused or backing off.
+	// How many back-offs it has had since a worker last got it any further. It is blocked while this is not 0.
+	Blocks uint32 `protobuf:"varint,26,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// The code ids of the workers that have failed to continue it in that time.
+	TriedBy []uint64 `protobuf:"fixed64,70,rep,packed,name=tried_by,json=triedBy,proto3" json:"tried_by,omitempty"`
+	// The version that its steps are taken under, and the lowest that a worker must have. See version.go.
+	Version      uint32 `protobuf:"varint,71,opt,name=version,proto3" json:"version,omitempty"`
+	NeedsVersion uint32 `protobuf:"varint,72,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// A former holder may have begun a call of which there is no record.
+	Unsettled bool `protobuf:"varint,73,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Paused    bool `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
+	// Why it is paused or blocked.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set once a cancel was asked for.
 	Cancel *api.Failure `protobuf:"bytes,29,opt,name=cancel,proto3" json:"cancel,omitempty"`
@@ -320,11 +328,39 @@ func (x *Run) GetWakeDoubt() *viewpb.Doubt {
 	return nil
 }
 
-func (x *Run) GetPanics() uint32 {
+func (x *Run) GetBlocks() uint32 {
 	if x != nil {
-		return x.Panics
+		return x.Blocks
 	}
 	return 0
+}
+
+func (x *Run) GetTriedBy() []uint64 {
+	if x != nil {
+		return x.TriedBy
+	}
+	return nil
+}
+
+func (x *Run) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Run) GetNeedsVersion() uint32 {
+	if x != nil {
+		return x.NeedsVersion
+	}
+	return 0
+}
+
+func (x *Run) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
 }
 
 func (x *Run) GetPaused() bool {
@@ -905,7 +941,10 @@ type Lease struct {
 	ScheduledMs int64  `protobuf:"varint,5,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	Crew        uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
 	// How long it is kept after ends_ms. Only a lease without runs has this.
-	DozeMs        int64 `protobuf:"varint,7,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	DozeMs int64  `protobuf:"varint,7,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	CodeId uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
+	// One for each workflow whose blocked runs its claims have looked at.
+	Cursors       []*Cursor `protobuf:"bytes,71,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +1028,73 @@ func (x *Lease) GetDozeMs() int64 {
 	return 0
 }
 
+func (x *Lease) GetCodeId() uint64 {
+	if x != nil {
+		return x.CodeId
+	}
+	return 0
+}
+
+func (x *Lease) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// Cursor is how far a lease has come in a workflow's line of blocked runs.
+type Cursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Turn          uint64                 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Cursor) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Cursor) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 type Schedule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedule      *api.Schedule          `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
@@ -999,7 +1105,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1117,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1130,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1055,7 +1161,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1173,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1186,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1108,7 +1214,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa4\v\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x9c\f\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1145,7 +1251,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x122\n" +
 	"\n" +
 	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12\x16\n" +
-	"\x06panics\x18\x1a \x01(\rR\x06panics\x12\x16\n" +
+	"\x06blocks\x18\x1a \x01(\rR\x06blocks\x12\x19\n" +
+	"\btried_by\x18F \x03(\x06R\atriedBy\x12\x18\n" +
+	"\aversion\x18G \x01(\rR\aversion\x12#\n" +
+	"\rneeds_version\x18H \x01(\rR\fneedsVersion\x12\x1c\n" +
+	"\tunsettled\x18I \x01(\bR\tunsettled\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x12-\n" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
@@ -1193,7 +1303,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"9\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\xc3\x01\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x95\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -1201,7 +1311,12 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aends_ms\x18\x04 \x01(\x03R\x06endsMs\x12!\n" +
 	"\fscheduled_ms\x18\x05 \x01(\x03R\vscheduledMs\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x17\n" +
-	"\adoze_ms\x18\a \x01(\x03R\x06dozeMs\"Z\n" +
+	"\adoze_ms\x18\a \x01(\x03R\x06dozeMs\x12\x17\n" +
+	"\acode_id\x18F \x01(\x06R\x06codeId\x127\n" +
+	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
+	"\x06Cursor\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"Z\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
@@ -1223,7 +1338,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
 	(*Tape)(nil),          // 1: keelson.view.workflow.Tape
@@ -1234,16 +1349,17 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Child)(nil),         // 6: keelson.view.workflow.Child
 	(*Follower)(nil),      // 7: keelson.view.workflow.Follower
 	(*Lease)(nil),         // 8: keelson.view.workflow.Lease
-	(*Schedule)(nil),      // 9: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 10: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 11: keelson.view.Doubt
-	(*api.Failure)(nil),   // 12: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 13: keelson.view.Permit
-	(*api.Trace)(nil),     // 14: keelson.v1.Trace
-	(*api.OpenStep)(nil),  // 15: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 16: keelson.v1.Error
-	(api.RunStatus)(0),    // 17: keelson.v1.RunStatus
-	(*api.Schedule)(nil),  // 18: keelson.v1.Schedule
+	(*Cursor)(nil),        // 9: keelson.view.workflow.Cursor
+	(*Schedule)(nil),      // 10: keelson.view.workflow.Schedule
+	(*Recheck)(nil),       // 11: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),  // 12: keelson.view.Doubt
+	(*api.Failure)(nil),   // 13: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 14: keelson.view.Permit
+	(*api.Trace)(nil),     // 15: keelson.v1.Trace
+	(*api.OpenStep)(nil),  // 16: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 17: keelson.v1.Error
+	(api.RunStatus)(0),    // 18: keelson.v1.RunStatus
+	(*api.Schedule)(nil),  // 19: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -1252,26 +1368,27 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
 	2,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
 	7,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	11, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	12, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	12, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	12, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	13, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	13, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	13, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	14, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	15, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	16, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	11, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	17, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	12, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	12, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	14, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	14, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	15, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	16, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	17, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	12, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	18, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	13, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	13, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	15, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
 	5,  // 19: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	18, // 20: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 20: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	19, // 21: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -1285,7 +1402,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

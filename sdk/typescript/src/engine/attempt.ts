@@ -4,7 +4,7 @@ import { MAX_DURATION_MS } from "../driver/limits.js";
 import type { Turn } from "../driver/turn.js";
 import { isPermanent, recordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
-import type { Failure, Place } from "../gen/api/runs_pb.js";
+import type { Failure } from "../gen/api/runs_pb.js";
 import type { Execution } from "./execution.js";
 
 /** How a step's code is tried. */
@@ -41,16 +41,12 @@ export function jitter(ms: number): bigint {
   return BigInt(Math.ceil(ms * (1 - Math.random() / 2)));
 }
 
-/** It must never change, or a call that is retried across an upgrade, or by another SDK, would apply twice. */
-export function idempotencyKey(namespace: string, runId: string, place: Pick<Place, "branch" | "number">, incarnation: Uint8Array): string {
-  const number = Buffer.allocUnsafe(4);
-  number.writeUInt32BE(place.number);
-  return createHash("sha256")
-    .update(`${namespace}\0${runId}\0${place.branch}\0`)
-    .update(number)
-    .update(incarnation)
-    .digest("hex")
-    .slice(0, 32);
+/**
+ * It must never change, or a call that is retried across an upgrade, or by another SDK, would apply twice. `keyPath` is made of names
+ * and not of step numbers, so a call that is under way keeps its key if other steps are put in front of it.
+ */
+export function idempotencyKey(namespace: string, runId: string, keyPath: string, incarnation: Uint8Array): string {
+  return createHash("sha256").update(`${namespace}\0${runId}\0${keyPath}\0`).update(incarnation).digest("hex").slice(0, 32);
 }
 
 /** One execution of a step's code. */

@@ -1,11 +1,9 @@
-import { create } from "@bufbuild/protobuf";
 import { drained, never } from "../async.js";
 import { MAX_NAME_BYTES } from "../driver/limits.js";
-import { invalid } from "../errors.js";
 import { StepKind } from "../gen/api/runs_pb.js";
-import { EventSchema, type Event } from "../gen/api/workers_pb.js";
+import type { Event } from "../gen/api/workers_pb.js";
 import { HAND_BACK, type Execution } from "./execution.js";
-import { describeStep, MARKER_SUFFIX, placeName, type Track } from "./history.js";
+import { describeStep, placeName, type Track } from "./history.js";
 import { Step } from "./step.js";
 
 /**
@@ -21,12 +19,16 @@ export class Branch {
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
   #next = 0;
+  /** Counts the branch's calls and parallel steps by name, for idempotency keys. */
+  #occurrences?: Map<string, number>;
   #busy?: Step | "ended";
 
   constructor(
     readonly run: Execution,
     readonly path: string,
     parent?: Branch,
+    /** What the key paths of its steps begin with. */
+    private readonly keyScope = "",
   ) {
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
@@ -52,7 +54,10 @@ export class Branch {
     if (!step || !this.#assign(step)) return never();
     let running = count;
     if (count > 1) this.run.branched(count - 1);
-    const arms = Array.from({ length: count }, (_, index) => new Branch(this.run, `${placeName(step.place)}.${index}/`, this));
+    const arms = Array.from(
+      { length: count },
+      (_, index) => new Branch(this.run, `${placeName(step.place)}.${index}/`, this, `${step.keyPath}\t${index}\t`),
+    );
     const play = async (arm: Branch, index: number) => {
       await code(index, arm);
       arm.end();
@@ -62,20 +67,16 @@ export class Branch {
     return this.#complete(await (this.#replay(step) ?? this.#goLive(step, () => step.record({}))));
   }
 
-  /**
-   * Gives the marker of this name before the next step. If the run has not passed this point yet, it records one with the result
-   * `latest`. Otherwise the event is empty. Markers take no number from the steps, so adding or dropping one changes no key.
-   */
-  async version(name: string, latest: Uint8Array): Promise<Event> {
-    const step = this.#begin(StepKind.VERSION, name);
-    if (!step) return never();
-    const branch = this.path + this.#next + MARKER_SUFFIX;
-    const { events } = this.run.history.track(branch);
-    const known = events.find((event) => event.name === name) ?? (this.passed || !this.run.lease ? create(EventSchema) : undefined);
-    if (known) return this.#complete(await known);
-    step.place = { branch, number: events.length };
-    events.push(await this.#goLive(step, () => step.record({ result: latest })));
-    return this.#complete(events.at(-1)!);
+  /** Whether the run takes the path that a version of the code has introduced here. */
+  versionAtLeast(version: number): boolean {
+    const { run } = this;
+    if (!this.isFreeFor("versionAtLeast")) return false;
+    if (Number.isInteger(version) && version <= run.codeVersion)
+      return run.versions.atLeast(version, { branch: this.path, number: this.#next });
+    void run.panic(
+      `the code asks for version ${version}, but the worker was given it as version ${run.codeVersion}: raise the workflow's version`,
+    );
+    return false;
   }
 
   /** Closes a branch whose code has returned. */
@@ -109,7 +110,8 @@ export class Branch {
   #begin(kind: StepKind, name: string): Step | undefined {
     if (!this.isFreeFor(`the step "${name}"`)) return undefined;
     if (typeof name !== "string" || !/^[^\0-\x1f\x7f\p{Cs}]+$/u.test(name) || Buffer.byteLength(name) > MAX_NAME_BYTES) {
-      throw invalid(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters or halves of surrogate pairs`);
+      void this.run.panic(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters or halves of surrogate pairs`);
+      return undefined;
     }
     return (this.#busy = new Step(this, kind, name));
   }
@@ -125,6 +127,12 @@ export class Branch {
   /** Gives the step the next place, which the history must not have given to another. */
   #assign(step: Step): boolean {
     step.place = { branch: this.path, number: this.#next++ };
+    if (step.kind === StepKind.CALL || step.kind === StepKind.JOIN) {
+      const identity = describeStep(step);
+      const before = (this.#occurrences ??= new Map()).get(identity) ?? 0;
+      this.#occurrences.set(identity, before + 1);
+      step.keyPath = `${this.keyScope}${step.name}\t${before}`;
+    }
     const { next } = this.#track;
     if (next && (next.kind !== step.kind || next.name !== step.name || next.place!.number !== step.place.number)) {
       void this.run.mismatch(`${this.#track.describeNext()}, code asked for ${describeStep(step)}`);

@@ -43,7 +43,9 @@ export interface Config {
   driver: Driver;
   name: string;
   handlers: Map<string, Handler>;
-  sources: { workflow: string; queue?: string }[];
+  sources: { workflow: string; queue?: string; version: number }[];
+  /** Stands for this worker's code, so that a run which it cannot continue is not offered to it again and again. */
+  codeId: bigint;
   maxRuns: number;
   calls: CallSlots;
   logger: Logger;

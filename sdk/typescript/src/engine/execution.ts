@@ -7,18 +7,19 @@ import { Branch } from "./branch.js";
 import type { Handler } from "./config.js";
 import { History } from "./history.js";
 import type { Lease } from "./lease.js";
+import { Versions } from "./version.js";
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"] } | { yield: Yield["reason"] } | undefined;
 
 export const HAND_BACK: Exit = { yield: { case: "handBack", value: true } };
 
-export const PAUSED_ADVICE = "; the run is paused: deploy code that matches its history, and resume it";
+export const MISMATCH_ADVICE = "; the run goes on as soon as a worker has code that matches its history";
 
 /** The panic or mismatch in an exit, if there is one. */
 export function troubleOf(exit: Exit): Failure | undefined {
   const reason = exit && "yield" in exit ? exit.yield : undefined;
-  return reason?.case === "panic" || reason?.case === "pause" ? reason.value : undefined;
+  return reason?.case === "blocked" ? reason.value : undefined;
 }
 
 /**
@@ -33,12 +34,15 @@ export function troubleOf(exit: Exit): Failure | undefined {
 export class Execution {
   readonly id: string;
   readonly history: History;
+  readonly versions: Versions;
   canceled: boolean;
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked = "";
   /** Counts the outside calls in progress. */
   calling = 0;
+  /** Counts the calls whose code has been run, and whose outcome is not known to be recorded. */
+  unrecordedCalls = 0;
   #exit: Exit;
   /** The attempts whose code is running. */
   readonly #attempts = new Set<{ abort(reason: Error): void }>();
@@ -52,11 +56,14 @@ export class Execution {
   /** Without a lease, the history is only checked against the code. */
   constructor(
     readonly activation: Activation,
+    /** The version that the worker has of the workflow's code. */
+    readonly codeVersion: number,
     readonly lease: Lease | undefined,
     private readonly ended: (exit: Exit) => void,
   ) {
     this.id = activation.hold!.runId;
     this.history = new History(activation);
+    this.versions = new Versions(activation);
     this.canceled = activation.cancelRequested;
   }
 
@@ -92,7 +99,7 @@ export class Execution {
     return never();
   }
 
-  /** Makes the run back off, so that a fix can be deployed. A text is a misuse of the SDK. */
+  /** Blocks the run, until a fix is deployed. A text is a misuse of the SDK. */
   panic(bug: unknown): Promise<never> {
     const story = typeof bug === "string" ? bug : inspect(bug);
     if (this.stopped && !troubleOf(this.#exit)) {
@@ -101,13 +108,13 @@ export class Execution {
         `the code of the run ${run} went on, without effect, after it had left this worker. It must await nothing but steps: ${story}`,
       );
     }
-    return this.leave({ yield: { case: "panic", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
+    return this.leave({ yield: { case: "blocked", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
   }
 
-  /** Pauses the run, because its code does not fit its history. */
+  /** Blocks the run, because its code does not fit its history. */
   mismatch(what: string): Promise<never> {
-    const message = `run ${this.activation.workflow}/${this.id}, ${what}${PAUSED_ADVICE}`;
-    return this.leave({ yield: { case: "pause", value: newFailure(Failure_Kind.MISMATCH, message) } });
+    const message = `run ${this.activation.workflow}/${this.id}, ${what}${MISMATCH_ADVICE}`;
+    return this.leave({ yield: { case: "blocked", value: newFailure(Failure_Kind.MISMATCH, message) } });
   }
 
   beginAttempt(attempt: { abort(reason: Error): void }): void {

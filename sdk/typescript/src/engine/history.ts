@@ -1,11 +1,8 @@
 import { StepKind as Kind, type OpenStep, type Place } from "../gen/api/runs_pb.js";
 import type { Activation, Event } from "../gen/api/workers_pb.js";
 
-/** Ends the branch that holds the version markers before a step. */
-export const MARKER_SUFFIX = ".v/";
-
 /** What sort of step something is. A take is a worker's claim of a run, and is in no history. */
-export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "version" | "child" | "join";
+export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" | "join";
 
 export function kindName(kind: Kind): StepKind {
   return kind ? (Kind[kind].toLowerCase() as StepKind) : "take";
@@ -48,7 +45,7 @@ export class Track {
 
 /** An activation's recorded and open steps, sorted by branch. */
 export class History {
-  /** Counts the steps that the code has not asked for yet. Version markers are left out, so that code can drop one. */
+  /** Counts the steps that the code has not asked for yet. */
   unmatched: number;
   readonly #tracks = new Map<string, Track>();
 
@@ -56,7 +53,7 @@ export class History {
     for (const event of history) this.track(event.place!.branch).events.push(event);
     for (const open of openSteps) this.track(open.place!.branch).open = open;
     for (const track of this.#tracks.values()) track.events.sort((a, b) => a.place!.number - b.place!.number);
-    this.unmatched = history.filter((event) => event.kind !== Kind.VERSION).length + openSteps.length;
+    this.unmatched = history.length + openSteps.length;
   }
 
   track(branch: string): Track {
@@ -67,13 +64,13 @@ export class History {
 
   /** Whether a parallel step at a place has left anything. */
   hasBranchesAt(place: string): boolean {
-    const began = ([branch, track]: [string, Track]) => branch.startsWith(place + ".") && branch !== place + MARKER_SUFFIX && track.next;
+    const began = ([branch, track]: [string, Track]) => branch.startsWith(place + ".") && track.next;
     return [...this.#tracks].some(began);
   }
 
   /** Describes a step that the code has passed by: in a branch if there is one, since that comes before its join. */
   describeUnmatched(): string | undefined {
-    const branches = [...this.#tracks.keys()].filter((branch) => branch && !branch.endsWith(MARKER_SUFFIX)).sort();
+    const branches = [...this.#tracks.keys()].filter(Boolean).sort();
     return [...branches, ""].map((branch) => this.track(branch).describeNext()).find(Boolean);
   }
 }

@@ -69,7 +69,8 @@ export class Lease {
   /** Takes out a lease on the partition that owns a slot. */
   static async open(config: Config, slot: number): Promise<Lease> {
     const lease = new Lease(config, slot);
-    const opened = await lease.#renew({ worker: config.name, workflows: [...config.handlers.keys()].sort() }, config.stopping);
+    const workflows = [...config.handlers.keys()].sort();
+    const opened = await lease.#renew({ worker: config.name, workflows, codeId: config.codeId }, config.stopping);
     [lease.#id, lease.#slot, lease.#slotEnd] = [opened.lease, opened.slot, opened.slotEnd];
     lease.#mayDoze = opened.slot === slot;
     return lease;
@@ -149,7 +150,10 @@ export class Lease {
     return MAX_WAIT_MS - ((Date.now() - lagMs + Math.floor((MAX_WAIT_MS * this.#slot) / SLOTS)) % MAX_WAIT_MS);
   }
 
-  async #renew(rest: { worker?: string; workflows?: string[]; dozeMs?: bigint }, signal: AbortSignal): Promise<RenewResult> {
+  async #renew(
+    rest: { worker?: string; workflows?: string[]; codeId?: bigint; dozeMs?: bigint },
+    signal: AbortSignal,
+  ): Promise<RenewResult> {
     const sent = performance.now();
     const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
@@ -184,7 +188,8 @@ export class Lease {
   }
 
   #execute(activation: Activation): void {
-    const run: Execution = new Execution(activation, this, (exit) => {
+    const { version } = this.config.sources.find((source) => source.workflow === activation.workflow)!;
+    const run: Execution = new Execution(activation, version, this, (exit) => {
       void this.#release(run, exit).then(() => (this.#runs.delete(run), this.#free(1)));
     });
     this.#runs.add(run);
@@ -194,14 +199,17 @@ export class Lease {
   }
 
   /** Tells the partition how the worker's hold on a run has ended. */
-  async #release({ activation: { hold, workflow } }: Execution, exit: Exit): Promise<void> {
+  async #release({ activation: { hold, workflow }, unrecordedCalls }: Execution, exit: Exit): Promise<void> {
     const trouble = troubleOf(exit);
-    if (trouble) this.config.logger.error(`keelson: the run ${workflow}/${hold!.runId} cannot go on: ${trouble.message}`);
+    if (trouble)
+      this.config.logger.error(
+        `keelson: the run ${workflow}/${hold!.runId} is blocked until other code can continue it: ${trouble.message}`,
+      );
     while (exit && !this.#life.signal.aborted) {
       const effect: EffectInit =
         "finish" in exit
           ? { case: "finish", value: { hold, outcome: exit.finish } }
-          : { case: "yield", value: { hold, reason: exit.yield } };
+          : { case: "yield", value: { hold, reason: exit.yield, settled: unrecordedCalls === 0 } };
       try {
         return void (await this.config.driver.applyOne(effect));
       } catch (error) {

@@ -35,6 +35,8 @@ type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure"
  */
 export class Step {
   place = { branch: "", number: 0 };
+  /** Stands for a call or a parallel step in idempotency keys. */
+  keyPath = "";
   /** Set if an earlier activation left the step open. */
   open?: OpenStep;
   /** The wall clock's time just before the last check of the lease. */
@@ -48,6 +50,8 @@ export class Step {
   /** That of the last attempt. */
   #turn?: Turn;
   #checkingHold = false;
+  /** Set once a call's code has been run in this activation. */
+  #called = false;
 
   constructor(
     private readonly branch: Branch,
@@ -109,9 +113,20 @@ export class Step {
   /** Acts outside of Keelson. Every attempt gets the same idempotency key. */
   call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
     const [run, lease] = [this.#run, this.#lease];
-    const key = idempotencyKey(lease.config.driver.namespace, run.id, this.place, run.activation.incarnation);
+    const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
+    let announced = 0;
     return this.#persist(async () => {
+      // The partition must know of a new version's path before a call is made on it, or an older worker could take the run
+      // over and never learn of the call. The step is tried again only once that command has been accepted.
+      const { versions } = run;
+      versions.recorded = Math.max(versions.recorded, announced);
+      if (versions.needed > versions.recorded) {
+        announced = versions.needed;
+        return this.#command({ retry: { postponed: true } });
+      }
       if (!lease.beginCall(run, this.name)) return this.#postponed("the worker has too many calls in progress");
+      if (!this.#called) run.unrecordedCalls++;
+      this.#called = true;
       const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
       const product = await this.#try(policy, (attempt) => code(key, attempt)).finally(() => {
         clearInterval(holdCheck);
@@ -186,7 +201,7 @@ export class Step {
     return create(CommandSchema, {
       conditions,
       effects,
-      step: { hold, place, name, kind, compensating, result, failure, sent, wait, retry },
+      step: { hold, place, name, kind, compensating, result, failure, sent, wait, retry, needsVersion: this.#run.versions.needed },
     });
   }
 
@@ -200,6 +215,7 @@ export class Step {
         isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } },
       );
     }
+    if (this.#called) this.#run.unrecordedCalls--;
     this.observe("acknowledged", event);
     return event!;
   }

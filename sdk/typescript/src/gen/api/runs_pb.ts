@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIuEBCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwiiwEKBEtpbmQSFAoQS0lORF9BUFBMSUNBVElPThAAEhAKDEtJTkRfVElNRU9VVBABEhEKDUtJTkRfQ0FOQ0VMRUQQAhITCg9LSU5EX1RFUk1JTkFURUQQAxIQCgxLSU5EX1JFRlVTRUQQBBIOCgpLSU5EX1BBTklDEAUSEQoNS0lORF9NSVNNQVRDSBAGIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiYAoFU3RhcnQSDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEg0KBWlucHV0GAMgASgMEhAKCGRlbGF5X21zGAQgASgDEhQKDGZhaXJuZXNzX2tleRgFIAEoCSIeCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIIloKBlNpZ25hbBIOCgZydW5faWQYASABKAkSDAoEbmFtZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgMEgsKA2tleRgEIAEoCRIUCgxiZWZvcmVfc3RhcnQYBSABKAgiIAoMU2lnbmFsUmVzdWx0EhAKCGFjY2VwdGVkGAEgASgIIsUBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCSJuCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASEQoNQUNUSU9OX0NBTkNFTBABEhQKEEFDVElPTl9URVJNSU5BVEUQAhIQCgxBQ1RJT05fUEFVU0UQAxIRCg1BQ1RJT05fUkVTVU1FEAQiPQoERm9yaxIOCgZydW5faWQYASABKAkSEgoKbmV3X3J1bl9pZBgCIAEoCRIRCglmcm9tX3N0ZXAYAyABKA0iRwoIU2NoZWR1bGUSDAoEbmFtZRgBIAEoCRIMCgRjcm9uGAIgASgJEhAKCHdvcmtmbG93GAMgASgJEg0KBWlucHV0GAQgASgMIi0KDUxpc3RTY2hlZHVsZXMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0iogEKE0xpc3RTY2hlZHVsZXNSZXN1bHQSOAoJc2NoZWR1bGVzGAEgAygLMiUua2VlbHNvbi52MS5MaXN0U2NoZWR1bGVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgaQwoFRW50cnkSJgoIc2NoZWR1bGUYASABKAsyFC5rZWVsc29uLnYxLlNjaGVkdWxlEhIKCm5leHRfYXRfbXMYAiABKAMizgEKCE9wZW5TdGVwEiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg4KBnNpZ25hbBgEIAEoCRIUCgxjaGlsZF9ydW5faWQYBSABKAkSEgoKd2FrZV9hdF9tcxgGIAEoAxIQCghhdHRlbXB0cxgHIAEoDRISCgpsYXN0X2Vycm9yGAggASgJEg4KBnJlbW90ZRgJIAEoCCLaAwoHUnVuSW5mbxIOCgZydW5faWQYASABKAkSEAoId29ya2Zsb3cYAiABKAkSJQoGc3RhdHVzGAMgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxITCgtlbmRlZF9hdF9tcxgFIAEoAxIOCgZyZXN1bHQYBiABKAwSJAoHZmFpbHVyZRgHIAEoCzITLmtlZWxzb24udjEuRmFpbHVyZRIoCgpvcGVuX3N0ZXBzGAggAygLMhQua2VlbHNvbi52MS5PcGVuU3RlcBISCgp3YWtlX2F0X21zGAkgASgDEg0KBXN0ZXBzGAogASgNEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYCyABKAgSDgoGd29ya2VyGAwgASgJEg4KBnNlcnZlZBgNIAEoCBIVCg1wYXJlbnRfcnVuX2lkGA4gASgJEhIKCmdlbmVyYXRpb24YDyABKA0SIAoFdHJhY2UYFCABKAsyES5rZWVsc29uLnYxLlRyYWNlEhQKDGZhaXJuZXNzX2tleRgQIAEoCRIiCgdoZWxkX2J5GBEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIWCg51bnJlYWRfc2lnbmFscxgSIAMoCSIdCgtEZXNjcmliZVJ1bhIOCgZydW5faWQYASABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKrgBCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhUKEVNURVBfS0lORF9WRVJTSU9OEAUSEwoPU1RFUF9LSU5EX0NISUxEEAYSEgoOU1RFUF9LSU5EX0pPSU4QB0IZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIuEBCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwiiwEKBEtpbmQSFAoQS0lORF9BUFBMSUNBVElPThAAEhAKDEtJTkRfVElNRU9VVBABEhEKDUtJTkRfQ0FOQ0VMRUQQAhITCg9LSU5EX1RFUk1JTkFURUQQAxIQCgxLSU5EX1JFRlVTRUQQBBIOCgpLSU5EX1BBTklDEAUSEQoNS0lORF9NSVNNQVRDSBAGIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiYAoFU3RhcnQSDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEg0KBWlucHV0GAMgASgMEhAKCGRlbGF5X21zGAQgASgDEhQKDGZhaXJuZXNzX2tleRgFIAEoCSIeCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIIloKBlNpZ25hbBIOCgZydW5faWQYASABKAkSDAoEbmFtZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgMEgsKA2tleRgEIAEoCRIUCgxiZWZvcmVfc3RhcnQYBSABKAgiIAoMU2lnbmFsUmVzdWx0EhAKCGFjY2VwdGVkGAEgASgIIsUBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCSJuCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASEQoNQUNUSU9OX0NBTkNFTBABEhQKEEFDVElPTl9URVJNSU5BVEUQAhIQCgxBQ1RJT05fUEFVU0UQAxIRCg1BQ1RJT05fUkVTVU1FEAQiPQoERm9yaxIOCgZydW5faWQYASABKAkSEgoKbmV3X3J1bl9pZBgCIAEoCRIRCglmcm9tX3N0ZXAYAyABKA0iRwoIU2NoZWR1bGUSDAoEbmFtZRgBIAEoCRIMCgRjcm9uGAIgASgJEhAKCHdvcmtmbG93GAMgASgJEg0KBWlucHV0GAQgASgMIi0KDUxpc3RTY2hlZHVsZXMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0iogEKE0xpc3RTY2hlZHVsZXNSZXN1bHQSOAoJc2NoZWR1bGVzGAEgAygLMiUua2VlbHNvbi52MS5MaXN0U2NoZWR1bGVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgaQwoFRW50cnkSJgoIc2NoZWR1bGUYASABKAsyFC5rZWVsc29uLnYxLlNjaGVkdWxlEhIKCm5leHRfYXRfbXMYAiABKAMi3wEKCE9wZW5TdGVwEiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg4KBnNpZ25hbBgEIAEoCRIUCgxjaGlsZF9ydW5faWQYBSABKAkSEgoKd2FrZV9hdF9tcxgGIAEoAxIQCghhdHRlbXB0cxgHIAEoDRISCgpsYXN0X2Vycm9yGAggASgJEg4KBnJlbW90ZRgJIAEoCBIPCgd2ZXJzaW9uGEYgASgNIoIECgdSdW5JbmZvEg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIlCgZzdGF0dXMYAyABKA4yFS5rZWVsc29uLnYxLlJ1blN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAQgASgDEhMKC2VuZGVkX2F0X21zGAUgASgDEg4KBnJlc3VsdBgGIAEoDBIkCgdmYWlsdXJlGAcgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEigKCm9wZW5fc3RlcHMYCCADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhIKCndha2VfYXRfbXMYCSABKAMSDQoFc3RlcHMYCiABKA0SGAoQY2FuY2VsX3JlcXVlc3RlZBgLIAEoCBIOCgZ3b3JrZXIYDCABKAkSDgoGc2VydmVkGA0gASgIEhUKDXBhcmVudF9ydW5faWQYDiABKAkSEgoKZ2VuZXJhdGlvbhgPIAEoDRIgCgV0cmFjZRgUIAEoCzIRLmtlZWxzb24udjEuVHJhY2USFAoMZmFpcm5lc3Nfa2V5GBAgASgJEiIKB2hlbGRfYnkYESABKAsyES5rZWVsc29uLnYxLkxpbWl0EhYKDnVucmVhZF9zaWduYWxzGBIgAygJEg8KB3ZlcnNpb24YRiABKA0SFQoNbmVlZHNfdmVyc2lvbhhHIAEoDSIdCgtEZXNjcmliZVJ1bhIOCgZydW5faWQYASABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKqEBCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAdCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -22,7 +22,6 @@ export const file_api_runs: GenFile = /*@__PURE__*/
 export type Place = Message<"keelson.v1.Place"> & {
   /**
    * Empty for the main line. Branch 1 of the parallel step at number 4 is "4.1/", and so on inward.
-   * The version markers before step 4 are in "4.v/", so that they take no number from the steps.
    *
    * @generated from field: string branch = 1;
    */
@@ -111,7 +110,7 @@ export enum Failure_Kind {
   PANIC = 5,
 
   /**
-   * The code no longer matches the history.
+   * The code does not match the history, or is too old for it.
    *
    * @generated from enum value: KIND_MISMATCH = 6;
    */
@@ -526,6 +525,13 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
    * @generated from field: bool remote = 9;
    */
   remote: boolean;
+
+  /**
+   * As in an Event.
+   *
+   * @generated from field: uint32 version = 70;
+   */
+  version: number;
 };
 
 /**
@@ -570,7 +576,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   result: Uint8Array;
 
   /**
-   * Why it ended, was paused, or is backing off.
+   * Why it ended, was paused, or is blocked: it waits for code that can continue it.
    *
    * @generated from field: keelson.v1.Failure failure = 7;
    */
@@ -582,7 +588,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   openSteps: OpenStep[];
 
   /**
-   * When a delayed start, or a back-off after a panic, is over.
+   * When a delayed start, or the back-off of a blocked run, is over.
    *
    * @generated from field: int64 wake_at_ms = 9;
    */
@@ -647,6 +653,18 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
    * @generated from field: repeated string unread_signals = 18;
    */
   unreadSignals: string[];
+
+  /**
+   * The version of its workflow's code that it last ran under, and the lowest that can continue it.
+   *
+   * @generated from field: uint32 version = 70;
+   */
+  version: number;
+
+  /**
+   * @generated from field: uint32 needs_version = 71;
+   */
+  needsVersion: number;
 };
 
 /**
@@ -712,7 +730,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
   limit: number;
 
   /**
-   * Only runs that are backing off after a panic, or repeating a step that has failed.
+   * Only runs that are blocked, or repeating a step that has failed.
    *
    * @generated from field: bool failing = 7;
    */
@@ -856,7 +874,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
   paused: bigint;
 
   /**
-   * Those of the others that are backing off after a panic, or repeating a step that has failed.
+   * Those of the others that are blocked, or repeating a step that has failed.
    *
    * @generated from field: uint64 failing = 6;
    */
@@ -915,7 +933,7 @@ export enum RunStatus {
   RUNNING = 2,
 
   /**
-   * For a signal, a timer, a retry, a child, a step in another partition, or a limit.
+   * For a signal, a timer, a retry, a child, a step in another partition, a limit, or other code.
    *
    * @generated from enum value: RUN_STATUS_WAITING = 3;
    */
@@ -989,11 +1007,6 @@ export enum StepKind {
    * @generated from enum value: STEP_KIND_VALUE = 4;
    */
   VALUE = 4,
-
-  /**
-   * @generated from enum value: STEP_KIND_VERSION = 5;
-   */
-  VERSION = 5,
 
   /**
    * The start of a child, which is the step's one sent effect.

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/workers.proto.
  */
 export const file_api_workers: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKKAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAyJSCgtSZW5ld1Jlc3VsdBINCgVsZWFzZRgBIAEoBBIMCgRzbG90GAQgASgNEhAKCHNsb3RfZW5kGAIgASgNEhQKDHNob3J0X2hhbmRlZBgDIAEoCCJ7CgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0aKQoGU291cmNlEhAKCHdvcmtmbG93GAEgASgJEg0KBXF1ZXVlGAIgASgJIjMKC0NsYWltUmVzdWx0EiQKBHJ1bnMYASADKAsyFi5rZWVsc29uLnYxLkFjdGl2YXRpb24iJQoESG9sZBIOCgZydW5faWQYASABKAkSDQoFZXBvY2gYAiABKAQi1AIKCkFjdGl2YXRpb24SHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIQCgh3b3JrZmxvdxgCIAEoCRITCgtpbmNhcm5hdGlvbhgDIAEoDBINCgVpbnB1dBgEIAEoDBIiCgdoaXN0b3J5GAUgAygLMhEua2VlbHNvbi52MS5FdmVudBIoCgpvcGVuX3N0ZXBzGAYgAygLMhQua2VlbHNvbi52MS5PcGVuU3RlcBIYChBjYW5jZWxfcmVxdWVzdGVkGAcgASgIEgwKBG5ld3MYCCABKAQSDgoGcGFuaWNzGAkgASgNEhUKDWNyZWF0ZWRfYXRfbXMYCiABKAMSDQoFZmlyc3QYCyABKAgSIAoFdHJhY2UYDCABKAsyES5rZWVsc29uLnYxLlRyYWNlEgwKBHNlZW4YDSABKA0SFAoMZHVlX3NpbmNlX21zGA4gASgDIpcCCgVFdmVudBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIPCgd0aW1lX21zGAQgASgDEg4KBnJlc3VsdBgFIAEoDBIkCgdmYWlsdXJlGAYgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEikKB2VmZmVjdHMYByADKAsyGC5rZWVsc29uLnYxLkVmZmVjdFJlY29yZBIUCgxjb21wZW5zYXRpbmcYCCABKAgSIAoFdHJhY2UYCSABKAsyES5rZWVsc29uLnYxLlRyYWNlEhAKCGJlZ2FuX21zGAogASgDInkKDEVmZmVjdFJlY29yZBIMCgRraW5kGAEgASgJEgwKBG5hbWUYAiABKAkSDAoEc2VudBgDIAEoCBIQCghwb3NpdGlvbhgEIAEoBBIOCgZudW1iZXIYBSABKAMSHQoEam9icxgGIAMoCzIPLmtlZWxzb24udjEuSm9iInAKBFdhaXQSDgoGc2lnbmFsGAEgASgJEhQKDGNoaWxkX3J1bl9pZBgCIAEoCRIVCgh1bnRpbF9tcxgDIAEoA0gAiAEBEhMKBmZvcl9tcxgEIAEoA0gBiAEBQgsKCV91bnRpbF9tc0IJCgdfZm9yX21zIjsKBVJldHJ5Eg0KBWVycm9yGAEgASgJEhAKCGFmdGVyX21zGAIgASgDEhEKCXBvc3Rwb25lZBgDIAEoCCLIAQoLU3RlcE91dGNvbWUSIAoFZXZlbnQYASABKAsyES5rZWVsc29uLnYxLkV2ZW50EiIKB3JlZnVzYWwYAiABKAsyES5rZWVsc29uLnYxLkVycm9yEhEKCXJldHJ5X25vdxgDIAEoCBIPCgd5aWVsZGVkGAQgASgIEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYBSABKAgSDAoEbmV3cxgGIAEoBBIUCgxvcGVuX2F0X3NpdGUYByABKAgSEQoJdG9vX2Vhcmx5GAggASgIImAKCUF3YWl0U3RlcBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEiAKBXBsYWNlGAIgASgLMhEua2VlbHNvbi52MS5QbGFjZRIRCglwYXN0X3NpdGUYAyABKAgipQEKBVlpZWxkEh4KBGhvbGQYASABKAsyEC5rZWVsc29uLnYxLkhvbGQSEQoHd2FpdGluZxgCIAEoBEgAEhMKCWhhbmRfYmFjaxgDIAEoCEgAEiQKBXBhbmljGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASJAoFcGF1c2UYBSABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIAEIICgZyZWFzb24iiAEKBkZpbmlzaBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKBnJlc3VsdBgCIAEoDEgAEiYKB2ZhaWx1cmUYAyABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIABIZCg9jb250aW51ZV9hc19uZXcYBCABKAxIAEIJCgdvdXRjb21lIhkKB0hpc3RvcnkSDgoGcnVuX2lkGAEgASgJIngKDUhpc3RvcnlSZXN1bHQSIAoDcnVuGAEgASgLMhMua2VlbHNvbi52MS5SdW5JbmZvEhMKC2luY2FybmF0aW9uGAIgASgMEg0KBWlucHV0GAMgASgMEiEKBmV2ZW50cxgEIAMoCzIRLmtlZWxzb24udjEuRXZlbnRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_errors, file_api_queues, file_api_runs]);
+  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKbAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAxIPCgdjb2RlX2lkGEYgASgGIlIKC1JlbmV3UmVzdWx0Eg0KBWxlYXNlGAEgASgEEgwKBHNsb3QYBCABKA0SEAoIc2xvdF9lbmQYAiABKA0SFAoMc2hvcnRfaGFuZGVkGAMgASgIIowBCgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0aOgoGU291cmNlEhAKCHdvcmtmbG93GAEgASgJEg0KBXF1ZXVlGAIgASgJEg8KB3ZlcnNpb24YAyABKA0iMwoLQ2xhaW1SZXN1bHQSJAoEcnVucxgBIAMoCzIWLmtlZWxzb24udjEuQWN0aXZhdGlvbiIlCgRIb2xkEg4KBnJ1bl9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCLsAgoKQWN0aXZhdGlvbhIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKCHdvcmtmbG93GAIgASgJEhMKC2luY2FybmF0aW9uGAMgASgMEg0KBWlucHV0GAQgASgMEiIKB2hpc3RvcnkYBSADKAsyES5rZWVsc29uLnYxLkV2ZW50EigKCm9wZW5fc3RlcHMYBiADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYByABKAgSDAoEbmV3cxgIIAEoBBIVCg1jcmVhdGVkX2F0X21zGAogASgDEg0KBWZpcnN0GAsgASgIEiAKBXRyYWNlGAwgASgLMhEua2VlbHNvbi52MS5UcmFjZRIMCgRzZWVuGA0gASgNEhQKDGR1ZV9zaW5jZV9tcxgOIAEoAxIPCgd2ZXJzaW9uGEYgASgNEhUKDW5lZWRzX3ZlcnNpb24YRyABKA0iqAIKBUV2ZW50EiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg8KB3RpbWVfbXMYBCABKAMSDgoGcmVzdWx0GAUgASgMEiQKB2ZhaWx1cmUYBiABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKQoHZWZmZWN0cxgHIAMoCzIYLmtlZWxzb24udjEuRWZmZWN0UmVjb3JkEhQKDGNvbXBlbnNhdGluZxgIIAEoCBIgCgV0cmFjZRgJIAEoCzIRLmtlZWxzb24udjEuVHJhY2USEAoIYmVnYW5fbXMYCiABKAMSDwoHdmVyc2lvbhhGIAEoDSJ5CgxFZmZlY3RSZWNvcmQSDAoEa2luZBgBIAEoCRIMCgRuYW1lGAIgASgJEgwKBHNlbnQYAyABKAgSEAoIcG9zaXRpb24YBCABKAQSDgoGbnVtYmVyGAUgASgDEh0KBGpvYnMYBiADKAsyDy5rZWVsc29uLnYxLkpvYiJwCgRXYWl0Eg4KBnNpZ25hbBgBIAEoCRIUCgxjaGlsZF9ydW5faWQYAiABKAkSFQoIdW50aWxfbXMYAyABKANIAIgBARITCgZmb3JfbXMYBCABKANIAYgBAUILCglfdW50aWxfbXNCCQoHX2Zvcl9tcyI7CgVSZXRyeRINCgVlcnJvchgBIAEoCRIQCghhZnRlcl9tcxgCIAEoAxIRCglwb3N0cG9uZWQYAyABKAgiyAEKC1N0ZXBPdXRjb21lEiAKBWV2ZW50GAEgASgLMhEua2VlbHNvbi52MS5FdmVudBIiCgdyZWZ1c2FsGAIgASgLMhEua2VlbHNvbi52MS5FcnJvchIRCglyZXRyeV9ub3cYAyABKAgSDwoHeWllbGRlZBgEIAEoCBIYChBjYW5jZWxfcmVxdWVzdGVkGAUgASgIEgwKBG5ld3MYBiABKAQSFAoMb3Blbl9hdF9zaXRlGAcgASgIEhEKCXRvb19lYXJseRgIIAEoCCJgCglBd2FpdFN0ZXASHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIgCgVwbGFjZRgCIAEoCzIRLmtlZWxzb24udjEuUGxhY2USEQoJcGFzdF9zaXRlGAMgASgIIpIBCgVZaWVsZBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhEKB3dhaXRpbmcYAiABKARIABITCgloYW5kX2JhY2sYAyABKAhIABImCgdibG9ja2VkGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASDwoHc2V0dGxlZBhGIAEoCEIICgZyZWFzb24iiAEKBkZpbmlzaBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKBnJlc3VsdBgCIAEoDEgAEiYKB2ZhaWx1cmUYAyABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIABIZCg9jb250aW51ZV9hc19uZXcYBCABKAxIAEIJCgdvdXRjb21lIhkKB0hpc3RvcnkSDgoGcnVuX2lkGAEgASgJIngKDUhpc3RvcnlSZXN1bHQSIAoDcnVuGAEgASgLMhMua2VlbHNvbi52MS5SdW5JbmZvEhMKC2luY2FybmF0aW9uGAIgASgMEg0KBWlucHV0GAMgASgMEiEKBmV2ZW50cxgEIAMoCzIRLmtlZWxzb24udjEuRXZlbnRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_errors, file_api_queues, file_api_runs]);
 
 /**
  * Renew opens, renews or gives up a worker's one lease on a partition. When a lease ends, every
@@ -76,6 +76,14 @@ export type Renew = Message<"keelson.v1.Renew"> & {
    * @generated from field: int64 doze_ms = 8;
    */
   dozeMs: bigint;
+
+  /**
+   * A random number that the worker keeps for as long as its code stays the same, over all of its leases. A run
+   * that it has yielded as blocked is not offered to it again before the run's back-off is over. Read only when opening.
+   *
+   * @generated from field: fixed64 code_id = 70;
+   */
+  codeId: bigint;
 };
 
 /**
@@ -169,6 +177,13 @@ export type Claim_Source = Message<"keelson.v1.Claim.Source"> & {
    * @generated from field: string queue = 2;
    */
   queue: string;
+
+  /**
+   * The version of the worker's code for this workflow. The claim takes no run that needs a higher one.
+   *
+   * @generated from field: uint32 version = 3;
+   */
+  version: number;
 };
 
 /**
@@ -271,13 +286,6 @@ export type Activation = Message<"keelson.v1.Activation"> & {
   news: bigint;
 
   /**
-   * Panics in a row, for the back-off.
-   *
-   * @generated from field: uint32 panics = 9;
-   */
-  panics: number;
-
-  /**
    * @generated from field: int64 created_at_ms = 10;
    */
   createdAtMs: bigint;
@@ -309,6 +317,21 @@ export type Activation = Message<"keelson.v1.Activation"> & {
    * @generated from field: int64 due_since_ms = 14;
    */
   dueSinceMs: bigint;
+
+  /**
+   * The version that new steps are taken under. It is the claim's, unless an earlier holder with a lower version may
+   * have begun a call that is not recorded: the run must then stay on that holder's path.
+   *
+   * @generated from field: uint32 version = 70;
+   */
+  version: number;
+
+  /**
+   * The highest Step.needs_version so far.
+   *
+   * @generated from field: uint32 needs_version = 71;
+   */
+  needsVersion: number;
 };
 
 /**
@@ -379,6 +402,13 @@ export type Event = Message<"keelson.v1.Event"> & {
    * @generated from field: int64 began_ms = 10;
    */
   beganMs: bigint;
+
+  /**
+   * The Activation.version under which the step began.
+   *
+   * @generated from field: uint32 version = 70;
+   */
+  version: number;
 };
 
 /**
@@ -496,7 +526,8 @@ export type Retry = Message<"keelson.v1.Retry"> & {
   afterMs: bigint;
 
   /**
-   * The worker only puts the step off, which does not count as an attempt.
+   * The worker only puts the step off, which does not count as an attempt. With an after_ms of 0 this records
+   * that the step has begun, and is answered with retry_now.
    *
    * @generated from field: bool postponed = 3;
    */
@@ -641,21 +672,21 @@ export type Yield = Message<"keelson.v1.Yield"> & {
     case: "handBack";
   } | {
     /**
-     * It backs off, by the number of panics in a row.
+     * The worker's code cannot continue the run: it has panicked, or does not match the history. The run backs off,
+     * and meanwhile is offered once to every other worker, so that it goes on as soon as code arrives that can.
      *
-     * @generated from field: keelson.v1.Failure panic = 4;
+     * @generated from field: keelson.v1.Failure blocked = 4;
      */
     value: Failure;
-    case: "panic";
-  } | {
-    /**
-     * It stays paused until it is resumed.
-     *
-     * @generated from field: keelson.v1.Failure pause = 5;
-     */
-    value: Failure;
-    case: "pause";
+    case: "blocked";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * The worker has begun no call that it has not recorded, so the next holder may use a newer version.
+   *
+   * @generated from field: bool settled = 70;
+   */
+  settled: boolean;
 };
 
 /**

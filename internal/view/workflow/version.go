@@ -1,0 +1,48 @@
+package workflow
+
+import (
+	"fmt"
+
+	"keelson.dev/keelson/api"
+)
+
+// A worker says which version of a workflow's code it has, and that code asks, wherever it has changed, whether the run
+// may take the new path. The answer must be the same for every worker that ever comes to that point, including one
+// that began an outside call there and died without a record of it. Otherwise the call's effect would be lost, or be
+// made again under another idempotency key. Three things in a run's row see to that:
+//
+//   - Version is what each step is stamped with when it begins. The code's question is answered by the next step's stamp.
+//   - Unsettled is set when a holder goes without saying that all of its calls are recorded. While it is set, a claim
+//     does not raise Version, so the next holder follows the old path until it has written the places in doubt.
+//   - NeedsVersion rises when the code has taken a new path, before any call on that path is made. No claim with a
+//     lower version gets the run. Until then it may go back to older code, as after a rollback.
+//
+// journal/deploys.md has the alternatives.
+
+// adoptVersion sets the version for a holder that has this one.
+func (r *run) adoptVersion(version uint32) {
+	if !r.Unsettled || version < r.Version {
+		r.Version = version
+	}
+}
+
+// versionAt is the version under which the step at a place began, or would begin now.
+func (r *run) versionAt(place *api.Place) uint32 {
+	if o := r.openAt(place); o != nil {
+		return o.Step.Version
+	}
+	return r.Version
+}
+
+// inheritVersion makes a fork need what the events that it has copied may need.
+func (r *run) inheritVersion(source *run, events []*api.Event) {
+	for _, event := range events {
+		r.NeedsVersion = max(r.NeedsVersion, min(event.Version, source.NeedsVersion))
+	}
+}
+
+func (r *run) tooOld(version uint32) *api.Failure {
+	return failure(api.Failure_KIND_MISMATCH, fmt.Sprintf(
+		"the run has taken a path of version %d of the workflow %q, and a worker with version %d cannot continue it; "+
+			"it goes on as soon as a worker with version %[1]d or later is there", r.NeedsVersion, r.Workflow, version))
+}
