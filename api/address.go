@@ -41,6 +41,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "sync_group", k.SyncGroup.GetGroup()
 	case *Effect_Redrive:
 		return "redrive", k.Redrive.GetQueue()
+	case *Effect_EndLease:
+		return "end_lease", k.EndLease.GetQueue()
 	case *Effect_Control:
 		return "control", k.Control.GetRunId()
 	case *Effect_Fork:
@@ -65,6 +67,9 @@ func (e *Effect) Route() string {
 		return leaseRoute(name)
 	case *Effect_Redrive:
 		_, route, _ := ParseJobID(k.Redrive.GetJobId())
+		return route
+	case *Effect_EndLease:
+		_, route, _ := ParseJobID(k.EndLease.GetJobId())
 		return route
 	}
 	return Route(name)

@@ -37,13 +37,13 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 	case *Effect_Pop:
 		k.name("queue", kind.Pop.Queue)
 		k.optionalName("route", kind.Pop.Route)
-		k.duration("lease", kind.Pop.LeaseMs)
+		k.leaseTime(kind.Pop.LeaseMs, MaxJobLease)
 		k.require(alone || kind.Pop.Route != "" || SingleRoute(namespace), "a pop in a transaction or a step needs a route")
 	case *Effect_Ack:
 		k.lease(kind.Ack.Lease)
 	case *Effect_Extend:
 		k.lease(kind.Extend.Lease)
-		k.duration("lease", kind.Extend.LeaseMs)
+		k.leaseTime(kind.Extend.LeaseMs, MaxJobLease)
 	case *Effect_Release:
 		k.lease(kind.Release.Lease)
 		k.duration("delay", kind.Release.GetDelayMs())
@@ -77,8 +77,8 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 			k.optionalName("queue", source.Queue)
 		}
 	case *Effect_Renew:
-		k.duration("lease", kind.Renew.LeaseMs)
-		k.duration("doze", kind.Renew.DozeMs)
+		k.leaseTime(kind.Renew.LeaseMs, MaxMemberLease)
+		k.leaseTime(kind.Renew.DozeMs, MaxMemberLease)
 		k.optionalName("worker", kind.Renew.Worker)
 		k.atMost("workflows of one worker", len(kind.Renew.Workflows), MaxOperations)
 		for _, workflow := range kind.Renew.Workflows {
@@ -99,6 +99,10 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Redrive:
 		k.name("queue", kind.Redrive.Queue)
 		k.optionalJobID(kind.Redrive.JobId)
+	case *Effect_EndLease:
+		k.name("queue", kind.EndLease.Queue)
+		k.require(kind.EndLease.JobId != "", "it names no job")
+		k.optionalJobID(kind.EndLease.JobId)
 	case *Effect_Control:
 		k.name("run id", kind.Control.RunId)
 		k.text("reason", kind.Control.Reason)
@@ -152,7 +156,7 @@ func (k *checker) sameRoute(namespace, what, name, route string) {
 func (k *checker) syncGroup(s *SyncGroup) {
 	k.name("group", s.Group)
 	k.name("member", s.Member)
-	k.duration("lease", s.LeaseMs)
+	k.leaseTime(s.LeaseMs, MaxMemberLease)
 	k.atMost("streams in one group", max(len(s.AddStreams), len(s.Holding)+len(s.Releasing)), MaxGroupStreams)
 	for _, stream := range s.AddStreams {
 		k.name("stream", stream)

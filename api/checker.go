@@ -1,6 +1,9 @@
 package api
 
-import "unicode/utf8"
+import (
+	"time"
+	"unicode/utf8"
+)
 
 // checker keeps the first fault that it finds.
 type checker struct{ err *Error }
@@ -80,6 +83,12 @@ func printable(name string) bool {
 func (k *checker) duration(what string, ms int64) {
 	if ms < 0 || ms > MaxDuration.Milliseconds() {
 		k.fail(Code_CODE_INVALID, "the %s is %d ms, and must be between 0 and 100 years", what, ms)
+	}
+}
+
+func (k *checker) leaseTime(ms int64, limit time.Duration) {
+	if ms < 0 || ms > limit.Milliseconds() {
+		k.fail(Code_CODE_INVALID, "the lease is %d ms, and must be between 0 and %v: take a shorter one, and extend it", ms, limit)
 	}
 }
 

@@ -460,6 +460,7 @@ type Effect struct {
 	//	*Effect_Retain
 	//	*Effect_SyncGroup
 	//	*Effect_Redrive
+	//	*Effect_EndLease
 	//	*Effect_Control
 	//	*Effect_Fork
 	//	*Effect_Schedule
@@ -668,6 +669,15 @@ func (x *Effect) GetRedrive() *Redrive {
 	return nil
 }
 
+func (x *Effect) GetEndLease() *EndLease {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_EndLease); ok {
+			return x.EndLease
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetControl() *Control {
 	if x != nil {
 		if x, ok := x.Kind.(*Effect_Control); ok {
@@ -781,6 +791,10 @@ type Effect_Redrive struct {
 	Redrive *Redrive `protobuf:"bytes,18,opt,name=redrive,proto3,oneof"`
 }
 
+type Effect_EndLease struct {
+	EndLease *EndLease `protobuf:"bytes,40,opt,name=end_lease,json=endLease,proto3,oneof"`
+}
+
 type Effect_Control struct {
 	Control *Control `protobuf:"bytes,19,opt,name=control,proto3,oneof"`
 }
@@ -833,6 +847,8 @@ func (*Effect_Retain) isEffect_Kind() {}
 func (*Effect_SyncGroup) isEffect_Kind() {}
 
 func (*Effect_Redrive) isEffect_Kind() {}
+
+func (*Effect_EndLease) isEffect_Kind() {}
 
 func (*Effect_Control) isEffect_Kind() {}
 
@@ -2383,7 +2399,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\xe5\a\n" +
+	"\x04kind\"\x9a\b\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2404,7 +2420,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06retain\x18\x10 \x01(\v2\x12.keelson.v1.RetainH\x00R\x06retain\x126\n" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x15.keelson.v1.SyncGroupH\x00R\tsyncGroup\x12/\n" +
-	"\aredrive\x18\x12 \x01(\v2\x13.keelson.v1.RedriveH\x00R\aredrive\x12/\n" +
+	"\aredrive\x18\x12 \x01(\v2\x13.keelson.v1.RedriveH\x00R\aredrive\x123\n" +
+	"\tend_lease\x18( \x01(\v2\x14.keelson.v1.EndLeaseH\x00R\bendLease\x12/\n" +
 	"\acontrol\x18\x13 \x01(\v2\x13.keelson.v1.ControlH\x00R\acontrol\x12&\n" +
 	"\x04fork\x18\x14 \x01(\v2\x10.keelson.v1.ForkH\x00R\x04fork\x122\n" +
 	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bschedule\x120\n" +
@@ -2594,70 +2611,71 @@ var file_api_command_proto_goTypes = []any{
 	(*Retain)(nil),              // 31: keelson.v1.Retain
 	(*SyncGroup)(nil),           // 32: keelson.v1.SyncGroup
 	(*Redrive)(nil),             // 33: keelson.v1.Redrive
-	(*Control)(nil),             // 34: keelson.v1.Control
-	(*Fork)(nil),                // 35: keelson.v1.Fork
-	(*Schedule)(nil),            // 36: keelson.v1.Schedule
-	(*Limit)(nil),               // 37: keelson.v1.Limit
-	(*PutResult)(nil),           // 38: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 39: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 40: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 41: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 42: keelson.v1.PushResult
-	(*PopResult)(nil),           // 43: keelson.v1.PopResult
-	(*StartResult)(nil),         // 44: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 45: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 46: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 47: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 48: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 49: keelson.v1.RedriveResult
-	(*SetLimitResult)(nil),      // 50: keelson.v1.SetLimitResult
-	(*Hold)(nil),                // 51: keelson.v1.Hold
-	(*Place)(nil),               // 52: keelson.v1.Place
-	(StepKind)(0),               // 53: keelson.v1.StepKind
-	(*Failure)(nil),             // 54: keelson.v1.Failure
-	(*Wait)(nil),                // 55: keelson.v1.Wait
-	(*Retry)(nil),               // 56: keelson.v1.Retry
-	(*Get)(nil),                 // 57: keelson.v1.Get
-	(*Scan)(nil),                // 58: keelson.v1.Scan
-	(*Changes)(nil),             // 59: keelson.v1.Changes
-	(*Read)(nil),                // 60: keelson.v1.Read
-	(*AwaitStep)(nil),           // 61: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 62: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 63: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 64: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 65: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 66: keelson.v1.ListDead
-	(*History)(nil),             // 67: keelson.v1.History
-	(*ListRuns)(nil),            // 68: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 69: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 70: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 71: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 72: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 73: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 74: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 75: keelson.v1.ListUsage
-	(*Error)(nil),               // 76: keelson.v1.Error
-	(*StepOutcome)(nil),         // 77: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 78: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 79: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 80: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 81: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 82: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 83: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 84: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 85: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 86: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 87: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 88: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 89: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 90: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 91: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 92: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 93: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 94: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 95: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 96: keelson.v1.Grant
-	(*Layout)(nil),              // 97: keelson.v1.Layout
+	(*EndLease)(nil),            // 34: keelson.v1.EndLease
+	(*Control)(nil),             // 35: keelson.v1.Control
+	(*Fork)(nil),                // 36: keelson.v1.Fork
+	(*Schedule)(nil),            // 37: keelson.v1.Schedule
+	(*Limit)(nil),               // 38: keelson.v1.Limit
+	(*PutResult)(nil),           // 39: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 40: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 41: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 42: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 43: keelson.v1.PushResult
+	(*PopResult)(nil),           // 44: keelson.v1.PopResult
+	(*StartResult)(nil),         // 45: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 46: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 47: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 48: keelson.v1.RenewResult
+	(*SyncGroupResult)(nil),     // 49: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 50: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 51: keelson.v1.SetLimitResult
+	(*Hold)(nil),                // 52: keelson.v1.Hold
+	(*Place)(nil),               // 53: keelson.v1.Place
+	(StepKind)(0),               // 54: keelson.v1.StepKind
+	(*Failure)(nil),             // 55: keelson.v1.Failure
+	(*Wait)(nil),                // 56: keelson.v1.Wait
+	(*Retry)(nil),               // 57: keelson.v1.Retry
+	(*Get)(nil),                 // 58: keelson.v1.Get
+	(*Scan)(nil),                // 59: keelson.v1.Scan
+	(*Changes)(nil),             // 60: keelson.v1.Changes
+	(*Read)(nil),                // 61: keelson.v1.Read
+	(*AwaitStep)(nil),           // 62: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 63: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 64: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 65: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 66: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 67: keelson.v1.ListDead
+	(*History)(nil),             // 68: keelson.v1.History
+	(*ListRuns)(nil),            // 69: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 70: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 71: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 72: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 73: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 74: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 75: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 76: keelson.v1.ListUsage
+	(*Error)(nil),               // 77: keelson.v1.Error
+	(*StepOutcome)(nil),         // 78: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 79: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 80: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 81: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 82: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 83: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 84: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 85: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 86: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 87: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 88: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 89: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 90: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 91: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 92: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 93: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 94: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 95: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 96: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 97: keelson.v1.Grant
+	(*Layout)(nil),              // 98: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2686,81 +2704,82 @@ var file_api_command_proto_depIdxs = []int32{
 	31, // 23: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
 	32, // 24: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
 	33, // 25: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	34, // 26: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	35, // 27: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	36, // 28: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	37, // 29: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
-	38, // 30: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	39, // 31: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	40, // 32: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	41, // 33: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	42, // 34: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	43, // 35: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	44, // 36: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	45, // 37: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	46, // 38: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	47, // 39: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	48, // 40: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	49, // 41: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	50, // 42: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
-	51, // 43: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	52, // 44: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	53, // 45: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	54, // 46: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,  // 47: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	55, // 48: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	56, // 49: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30, // 50: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,  // 51: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 52: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	57, // 53: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	58, // 54: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	59, // 55: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	60, // 56: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	61, // 57: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	62, // 58: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	63, // 59: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	64, // 60: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	65, // 61: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	66, // 62: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	67, // 63: keelson.v1.Query.history:type_name -> keelson.v1.History
-	68, // 64: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	69, // 65: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	70, // 66: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	71, // 67: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	72, // 68: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	73, // 69: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	74, // 70: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	75, // 71: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	76, // 72: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 73: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	77, // 74: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	78, // 75: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	79, // 76: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	80, // 77: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	81, // 78: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	82, // 79: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	83, // 80: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	84, // 81: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	85, // 82: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	86, // 83: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	87, // 84: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	88, // 85: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	89, // 86: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	90, // 87: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	91, // 88: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	92, // 89: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	93, // 90: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	94, // 91: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	95, // 92: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	96, // 93: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	97, // 94: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	96, // 95: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	34, // 26: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
+	35, // 27: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	36, // 28: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	37, // 29: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	38, // 30: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	39, // 31: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	40, // 32: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	41, // 33: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	42, // 34: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	43, // 35: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	44, // 36: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	45, // 37: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	46, // 38: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	47, // 39: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	48, // 40: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	49, // 41: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	50, // 42: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	51, // 43: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	52, // 44: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	53, // 45: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	54, // 46: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	55, // 47: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,  // 48: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	56, // 49: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	57, // 50: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	30, // 51: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,  // 52: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,  // 53: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	58, // 54: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	59, // 55: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	60, // 56: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	61, // 57: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	62, // 58: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	63, // 59: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	64, // 60: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	65, // 61: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	66, // 62: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	67, // 63: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	68, // 64: keelson.v1.Query.history:type_name -> keelson.v1.History
+	69, // 65: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	70, // 66: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	71, // 67: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	72, // 68: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	73, // 69: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	74, // 70: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	75, // 71: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	76, // 72: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	77, // 73: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,  // 74: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	78, // 75: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	79, // 76: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	80, // 77: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	81, // 78: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	82, // 79: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	83, // 80: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	84, // 81: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	85, // 82: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	86, // 83: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	87, // 84: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	88, // 85: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	89, // 86: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	90, // 87: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	91, // 88: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	92, // 89: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	93, // 90: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	94, // 91: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	95, // 92: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	96, // 93: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	97, // 94: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	98, // 95: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	97, // 96: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2801,6 +2820,7 @@ func file_api_command_proto_init() {
 		(*Effect_Retain)(nil),
 		(*Effect_SyncGroup)(nil),
 		(*Effect_Redrive)(nil),
+		(*Effect_EndLease)(nil),
 		(*Effect_Control)(nil),
 		(*Effect_Fork)(nil),
 		(*Effect_Schedule)(nil),

@@ -34,8 +34,12 @@ const (
 	// MaxPageBytes ends an answer early. It always has room for one item.
 	MaxPageBytes = 2 << 20
 
-	// MaxDuration bounds a TTL, delay, lease, timer or retention, so that no deadline overflows.
+	// MaxDuration bounds a TTL, delay, timer or retention, so that no deadline overflows.
 	MaxDuration = 100 * 365 * 24 * time.Hour
+	// MaxJobLease bounds what one pop or extension asks for, and MaxMemberLease the lease of a worker or of a consumer
+	// group's member. To hold on for longer takes further requests, so a revoked token cannot keep work from others for ever.
+	MaxJobLease    = 24 * time.Hour
+	MaxMemberLease = time.Hour
 	// MaxWait is the longest that one request waits. A longer wait is lowered to it, and SDKs ask again.
 	MaxWait = 30 * time.Second
 	// RetryWindow is how long after its first send a command can still be retried.

@@ -38,7 +38,9 @@ type Job struct {
 	OrderKey    string `protobuf:"bytes,9,opt,name=order_key,json=orderKey,proto3" json:"order_key,omitempty"`
 	FairnessKey string `protobuf:"bytes,10,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	// What the last Release said.
-	LastError     string `protobuf:"bytes,11,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	LastError string `protobuf:"bytes,11,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// Only in a list of leased jobs, which leaves out the lease itself: when that will run out.
+	LeaseEndsAtMs int64 `protobuf:"varint,40,opt,name=lease_ends_at_ms,json=leaseEndsAtMs,proto3" json:"lease_ends_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Job) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *Job) GetLeaseEndsAtMs() int64 {
+	if x != nil {
+		return x.LeaseEndsAtMs
+	}
+	return 0
 }
 
 type Push struct {
@@ -756,6 +765,68 @@ func (x *RedriveResult) GetMore() bool {
 	return false
 }
 
+// EndLease takes a job from its holder, as if the lease had run out. It is for an admin, who does not know the lease.
+type EndLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// If not 0, only the lease with this token is ended, and no later one.
+	FencingToken  uint64 `protobuf:"varint,3,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndLease) Reset() {
+	*x = EndLease{}
+	mi := &file_api_queues_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndLease) ProtoMessage() {}
+
+func (x *EndLease) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
+func (*EndLease) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *EndLease) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *EndLease) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *EndLease) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
 // DescribeQueue counts one partition's jobs. It can wait until one is ready.
 type DescribeQueue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -766,7 +837,7 @@ type DescribeQueue struct {
 
 func (x *DescribeQueue) Reset() {
 	*x = DescribeQueue{}
-	mi := &file_api_queues_proto_msgTypes[11]
+	mi := &file_api_queues_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +849,7 @@ func (x *DescribeQueue) String() string {
 func (*DescribeQueue) ProtoMessage() {}
 
 func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[11]
+	mi := &file_api_queues_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +862,7 @@ func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQueue.ProtoReflect.Descriptor instead.
 func (*DescribeQueue) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{11}
+	return file_api_queues_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeQueue) GetQueue() string {
@@ -818,7 +889,7 @@ type QueueInfo struct {
 
 func (x *QueueInfo) Reset() {
 	*x = QueueInfo{}
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +901,7 @@ func (x *QueueInfo) String() string {
 func (*QueueInfo) ProtoMessage() {}
 
 func (x *QueueInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +914,7 @@ func (x *QueueInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueInfo.ProtoReflect.Descriptor instead.
 func (*QueueInfo) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{12}
+	return file_api_queues_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QueueInfo) GetReady() uint64 {
@@ -901,7 +972,7 @@ type ListQueues struct {
 
 func (x *ListQueues) Reset() {
 	*x = ListQueues{}
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +984,7 @@ func (x *ListQueues) String() string {
 func (*ListQueues) ProtoMessage() {}
 
 func (x *ListQueues) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +997,7 @@ func (x *ListQueues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueues.ProtoReflect.Descriptor instead.
 func (*ListQueues) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{13}
+	return file_api_queues_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListQueues) GetPrefix() string {
@@ -962,7 +1033,7 @@ type ListQueuesResult struct {
 
 func (x *ListQueuesResult) Reset() {
 	*x = ListQueuesResult{}
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1045,7 @@ func (x *ListQueuesResult) String() string {
 func (*ListQueuesResult) ProtoMessage() {}
 
 func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1058,7 @@ func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{14}
+	return file_api_queues_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListQueuesResult) GetQueues() []*ListQueuesResult_Entry {
@@ -1016,15 +1087,17 @@ type ListDead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
 	// A job id from an earlier answer.
-	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List the jobs that are leased instead. They have no index, so this reads all of the namespace's jobs.
+	Leased        bool `protobuf:"varint,40,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListDead) Reset() {
 	*x = ListDead{}
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1109,7 @@ func (x *ListDead) String() string {
 func (*ListDead) ProtoMessage() {}
 
 func (x *ListDead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1122,7 @@ func (x *ListDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDead.ProtoReflect.Descriptor instead.
 func (*ListDead) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{15}
+	return file_api_queues_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListDead) GetQueue() string {
@@ -1073,6 +1146,13 @@ func (x *ListDead) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListDead) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
 type ListDeadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -1085,7 +1165,7 @@ type ListDeadResult struct {
 
 func (x *ListDeadResult) Reset() {
 	*x = ListDeadResult{}
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1177,7 @@ func (x *ListDeadResult) String() string {
 func (*ListDeadResult) ProtoMessage() {}
 
 func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1190,7 @@ func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeadResult.ProtoReflect.Descriptor instead.
 func (*ListDeadResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{16}
+	return file_api_queues_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDeadResult) GetJobs() []*Job {
@@ -1147,7 +1227,7 @@ type ListQueuesResult_Entry struct {
 
 func (x *ListQueuesResult_Entry) Reset() {
 	*x = ListQueuesResult_Entry{}
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1239,7 @@ func (x *ListQueuesResult_Entry) String() string {
 func (*ListQueuesResult_Entry) ProtoMessage() {}
 
 func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1252,7 @@ func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_queues_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *ListQueuesResult_Entry) GetQueue() string {
@@ -1201,7 +1281,7 @@ var File_api_queues_proto protoreflect.FileDescriptor
 const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/queues.proto\x12\n" +
-	"keelson.v1\"\xb7\x02\n" +
+	"keelson.v1\"\xe0\x02\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
@@ -1216,7 +1296,8 @@ const file_api_queues_proto_rawDesc = "" +
 	"\ffairness_key\x18\n" +
 	" \x01(\tR\vfairnessKey\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\v \x01(\tR\tlastError\"\xfd\x01\n" +
+	"last_error\x18\v \x01(\tR\tlastError\x12'\n" +
+	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\"\xfd\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +
@@ -1256,7 +1337,11 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\"7\n" +
 	"\rRedriveResult\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\\\n" +
+	"\bEndLease\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x15\n" +
+	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12#\n" +
+	"\rfencing_token\x18\x03 \x01(\x04R\ffencingToken\"%\n" +
 	"\rDescribeQueue\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\"\x9d\x01\n" +
 	"\tQueueInfo\x12\x14\n" +
@@ -1278,11 +1363,12 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x05Entry\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12)\n" +
 	"\x04jobs\x18\x02 \x01(\v2\x15.keelson.v1.QueueInfoR\x04jobs\x12-\n" +
-	"\x13oldest_pushed_at_ms\x18\x03 \x01(\x03R\x10oldestPushedAtMs\"L\n" +
+	"\x13oldest_pushed_at_ms\x18\x03 \x01(\x03R\x10oldestPushedAtMs\"d\n" +
 	"\bListDead\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06leased\x18( \x01(\bR\x06leased\"_\n" +
 	"\x0eListDeadResult\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
@@ -1300,7 +1386,7 @@ func file_api_queues_proto_rawDescGZIP() []byte {
 	return file_api_queues_proto_rawDescData
 }
 
-var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_queues_proto_goTypes = []any{
 	(*Job)(nil),                    // 0: keelson.v1.Job
 	(*Push)(nil),                   // 1: keelson.v1.Push
@@ -1313,19 +1399,20 @@ var file_api_queues_proto_goTypes = []any{
 	(*Release)(nil),                // 8: keelson.v1.Release
 	(*Redrive)(nil),                // 9: keelson.v1.Redrive
 	(*RedriveResult)(nil),          // 10: keelson.v1.RedriveResult
-	(*DescribeQueue)(nil),          // 11: keelson.v1.DescribeQueue
-	(*QueueInfo)(nil),              // 12: keelson.v1.QueueInfo
-	(*ListQueues)(nil),             // 13: keelson.v1.ListQueues
-	(*ListQueuesResult)(nil),       // 14: keelson.v1.ListQueuesResult
-	(*ListDead)(nil),               // 15: keelson.v1.ListDead
-	(*ListDeadResult)(nil),         // 16: keelson.v1.ListDeadResult
-	(*ListQueuesResult_Entry)(nil), // 17: keelson.v1.ListQueuesResult.Entry
+	(*EndLease)(nil),               // 11: keelson.v1.EndLease
+	(*DescribeQueue)(nil),          // 12: keelson.v1.DescribeQueue
+	(*QueueInfo)(nil),              // 13: keelson.v1.QueueInfo
+	(*ListQueues)(nil),             // 14: keelson.v1.ListQueues
+	(*ListQueuesResult)(nil),       // 15: keelson.v1.ListQueuesResult
+	(*ListDead)(nil),               // 16: keelson.v1.ListDead
+	(*ListDeadResult)(nil),         // 17: keelson.v1.ListDeadResult
+	(*ListQueuesResult_Entry)(nil), // 18: keelson.v1.ListQueuesResult.Entry
 }
 var file_api_queues_proto_depIdxs = []int32{
 	0,  // 0: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
-	17, // 1: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
+	18, // 1: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
 	0,  // 2: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
-	12, // 3: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
+	13, // 3: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1345,7 +1432,7 @@ func file_api_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_queues_proto_rawDesc), len(file_api_queues_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

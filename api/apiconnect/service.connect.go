@@ -95,6 +95,8 @@ const (
 	QueuesListDeadProcedure = "/keelson.v1.Queues/ListDead"
 	// QueuesRedriveProcedure is the fully-qualified name of the Queues's Redrive RPC.
 	QueuesRedriveProcedure = "/keelson.v1.Queues/Redrive"
+	// QueuesEndLeaseProcedure is the fully-qualified name of the Queues's EndLease RPC.
+	QueuesEndLeaseProcedure = "/keelson.v1.Queues/EndLease"
 	// TransactionsCommitProcedure is the fully-qualified name of the Transactions's Commit RPC.
 	TransactionsCommitProcedure = "/keelson.v1.Transactions/Commit"
 	// WorkflowsStartProcedure is the fully-qualified name of the Workflows's Start RPC.
@@ -725,6 +727,7 @@ type QueuesClient interface {
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
+	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
 }
 
 // NewQueuesClient constructs a client for the keelson.v1.Queues service. By default, it uses the
@@ -792,6 +795,12 @@ func NewQueuesClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(queuesMethods.ByName("Redrive")),
 			connect.WithClientOptions(opts...),
 		),
+		endLease: connect.NewClient[api.EndLease, api.Empty](
+			httpClient,
+			baseURL+QueuesEndLeaseProcedure,
+			connect.WithSchema(queuesMethods.ByName("EndLease")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -806,6 +815,7 @@ type queuesClient struct {
 	describe *connect.Client[api.DescribeQueue, api.QueueInfo]
 	listDead *connect.Client[api.ListDead, api.ListDeadResult]
 	redrive  *connect.Client[api.Redrive, api.RedriveResult]
+	endLease *connect.Client[api.EndLease, api.Empty]
 }
 
 // Push calls keelson.v1.Queues.Push.
@@ -889,6 +899,15 @@ func (c *queuesClient) Redrive(ctx context.Context, req *api.Redrive) (*api.Redr
 	return nil, err
 }
 
+// EndLease calls keelson.v1.Queues.EndLease.
+func (c *queuesClient) EndLease(ctx context.Context, req *api.EndLease) (*api.Empty, error) {
+	response, err := c.endLease.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QueuesHandler is an implementation of the keelson.v1.Queues service.
 type QueuesHandler interface {
 	Push(context.Context, *api.Push) (*api.PushResult, error)
@@ -903,6 +922,7 @@ type QueuesHandler interface {
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
+	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
 }
 
 // NewQueuesHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -966,6 +986,12 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(queuesMethods.ByName("Redrive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queuesEndLeaseHandler := connect.NewUnaryHandlerSimple(
+		QueuesEndLeaseProcedure,
+		svc.EndLease,
+		connect.WithSchema(queuesMethods.ByName("EndLease")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.Queues/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QueuesPushProcedure:
@@ -986,6 +1012,8 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 			queuesListDeadHandler.ServeHTTP(w, r)
 		case QueuesRedriveProcedure:
 			queuesRedriveHandler.ServeHTTP(w, r)
+		case QueuesEndLeaseProcedure:
+			queuesEndLeaseHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1029,6 +1057,10 @@ func (UnimplementedQueuesHandler) ListDead(context.Context, *api.ListDead) (*api
 
 func (UnimplementedQueuesHandler) Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.Redrive is not implemented"))
+}
+
+func (UnimplementedQueuesHandler) EndLease(context.Context, *api.EndLease) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.EndLease is not implemented"))
 }
 
 // TransactionsClient is a client for the keelson.v1.Transactions service.

@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 func (g *globals) queueCommand() *cobra.Command {
 	return noun("queue", "Push jobs, lease them, and look after dead letters",
-		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueList(), g.queueInfo(), g.queueDead(), g.queueRedrive())
+		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueList(), g.queueInfo(), g.queueDead(), g.queueRedrive(),
+		g.queueLeased(), g.queueEndLease())
 }
 
 func (g *globals) queuePush() *cobra.Command {
@@ -153,4 +156,51 @@ func (g *globals) queueRedrive() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&all, "all", false, "every dead letter of the queue")
 	return cmd
+}
+
+func (g *globals) queueLeased() *cobra.Command {
+	return g.listVerb("leased QUEUE", cobra.ExactArgs(1), "List the jobs that are leased, and until when", "  keelson queue leased emails",
+		func(s *session, args []string, limit int) error {
+			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit), Leased: true})
+			return printList(s, jobs, limit, []any{"JOB", "LEASED UNTIL", "ATTEMPT", "PAYLOAD"}, func(job *api.Job) []any {
+				return []any{job.Id, stamp(job.LeaseEndsAtMs), job.Attempt, brief(job.Payload)}
+			})
+		})
+}
+
+func (g *globals) queueEndLease() *cobra.Command {
+	var all bool
+	cmd := g.verb("end-lease QUEUE [JOB]", cobra.RangeArgs(1, 2), "Take leased jobs from their holders, as if the leases had run out",
+		"  keelson queue end-lease emails 17@k3x9\n  keelson queue end-lease emails --all   # as after revoking a consumer's token",
+		func(s *session, args []string) error {
+			if all == (optional(args, 1) != "") {
+				return errors.New("name one job, or say --all")
+			}
+			if all {
+				return s.endAllLeases(args[0])
+			}
+			return s.perform(&api.Effect{Kind: &api.Effect_EndLease{EndLease: &api.EndLease{Queue: args[0], JobId: args[1]}}})
+		})
+	cmd.Long = `A holder that is still at work is not stopped, but it can no longer ack, extend or release.
+The attempt counts, so a job that was on its last one becomes a dead letter.`
+	cmd.Flags().BoolVar(&all, "all", false, "every leased job of the queue")
+	return cmd
+}
+
+// endAllLeases goes through the leased jobs once. It names each lease, so that it spares a holder who has come since.
+func (s *session) endAllLeases(queue string) error {
+	defer s.paced()()
+	var ended uint32
+	for job, err := range pace(s, s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: queue, Leased: true})) {
+		if err == nil {
+			end := &api.EndLease{Queue: queue, JobId: job.Id, FencingToken: job.FencingToken}
+			_, err = s.apply(&api.Effect{Kind: &api.Effect_EndLease{EndLease: end}})
+		}
+		if err == nil {
+			ended++
+		} else if driver.Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND {
+			return fmt.Errorf("after ending %s: %w", counted(int(ended), "lease"), err)
+		}
+	}
+	return s.print(wrapperspb.UInt32(ended), "%s ended", counted(int(ended), "lease"))
 }

@@ -45,7 +45,7 @@ func (g *globals) tokenCreate() *cobra.Command {
   read     keys, streams, queues and runs
   write    change keys, streams and queues; start, signal, cancel and schedule runs
   worker   execute workflows
-  admin    pause, resume, terminate and fork runs; redrive; set retention and limits.
+  admin    pause, resume, terminate and fork runs; redrive; end leases; set retention and limits.
            With --all-namespaces, also the cluster and its tokens`
 	cmd.Flags().StringVar(&right, "right", "", "monitor, read, write, worker or admin")
 	cmd.Flags().BoolVar(&all, "all-namespaces", false, "make it good in every namespace, and for the cluster itself")

@@ -169,7 +169,7 @@ func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.J
 		compare: func(a, b *api.Job) int { return cmp.Compare(number(a), number(b)) },
 		fetch: func(ctx context.Context, s span, last *api.Job, limit uint32) (page[*api.Job], error) {
 			return firstItems(cmp.Or(last.GetId(), list.After), func(after string) ([]*api.Job, pageEnd[string], error) {
-				part := &api.ListDead{Queue: list.Queue, After: after, Limit: limit}
+				part := &api.ListDead{Queue: list.Queue, After: after, Limit: limit, Leased: list.Leased}
 				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
 				return reply.GetListDead().GetJobs(), reply.GetListDead(), err
 			})

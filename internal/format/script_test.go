@@ -105,6 +105,9 @@ func (s *script) queues() {
 		s.do(`release {lease: %q error: "no good"}`, job.Lease)
 	}
 	s.do(`redrive {queue: "jobs" limit: 1}`)
+	s.do(`push {queue: "taken" route: "a"}`)
+	taken := s.pop("taken")
+	s.do(`end_lease {queue: "taken" job_id: %q fencing_token: %d}`, taken.Id, taken.FencingToken)
 	s.do(`push {queue: "jobs" route: "a" payload: %q priority: 2 fairness_key: "shipper"}`, bytes.Repeat([]byte("large"), 2000))
 	s.do(`push {queue: "jobs" order_key: "{here}" delay_ms: 3600000}`)
 	s.do(`push {queue: "jobs" order_key: "{here}"}`)

@@ -41,7 +41,7 @@ var routeNeeds = map[access.Need]string{
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
 		Workflows/Start Workflows/Signal Workflows/Cancel Workflows/Schedule`,
-	access.Admin:   `Streams/Retain Queues/Redrive Limits/Set Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/Fork`,
+	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/Fork`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
@@ -57,7 +57,7 @@ var kindNeeds = map[api.Right]string{
 		list_dead list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
 	api.Right_RIGHT_WORKER: `claim renew yield finish await_step`,
-	api.Right_RIGHT_ADMIN:  `retain redrive control fork set_limit`,
+	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control fork set_limit`,
 }
 
 func lookUp[K comparable](t *testing.T, table map[K]string, name string) (need K) {

@@ -38,7 +38,8 @@ func (p *partition) stock(n int) {
 		p.do(effect(&api.Push{Queue: "q", Payload: []byte(name), MaxAttempts: 1}))
 		p.do(effect(&api.Release{Lease: p.do(effect(&api.Pop{Queue: "q"})).GetPop().Jobs[0].Lease}))
 		p.do(effect(&api.Push{Queue: name, DelayMs: int64(i%2) * 1e9}), effect(&api.Append{Stream: name, Records: [][]byte{nil}}))
-		p.do(effect(&api.SyncGroup{Group: name, Member: "m", AddStreams: []string{"s", fmt.Sprint(i % 3)}, LeaseMs: 1e9}))
+		p.do(effect(&api.SyncGroup{Group: name, Member: "m", AddStreams: []string{"s", fmt.Sprint(i % 3)}, LeaseMs: 1e6}))
+		p.do(effect(&api.Push{Queue: "leased", Route: "a"}), effect(&api.Pop{Queue: "leased", Route: "a"}))
 		p.pass(int64(i % 2))
 		if i == n/2 {
 			p.flush()
@@ -55,6 +56,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.Changes{Key: "{a}", Prefix: true, After: new(uint64(0)), Limit: limit},
 			&api.Read{Stream: "s", From: &api.Read_Offset{Offset: 5}, Limit: limit},
 			&api.ListDead{Queue: "q", Limit: limit},
+			&api.ListDead{Queue: "leased", Limit: limit, Leased: true},
 			&api.ListQueues{After: "{a}0003", Limit: limit},
 			&api.ListStreams{Prefix: "{a}", Limit: limit},
 			&api.ListGroups{Stream: "1", Limit: limit},

@@ -113,6 +113,8 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 		return queue.Extend(tx, kind.Extend)
 	case *api.Effect_Release:
 		return queue.Release(tx, kind.Release)
+	case *api.Effect_EndLease:
+		return queue.EndLease(tx, kind.EndLease)
 	case *api.Effect_Redrive:
 		redriven, err := queue.Redrive(tx, kind.Redrive)
 		result.Kind = &api.Result_Redrive{Redrive: redriven}

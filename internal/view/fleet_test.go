@@ -169,7 +169,7 @@ func (f *fleet) take(h *half, n uint32) (got []*task) {
 		w.lease, w.leaseEnd, got = job.Lease, f.now+leaseMs, append(got, w)
 	}
 	if f.worker[h] == 0 {
-		f.worker[h] = f.must(h, &api.Renew{LeaseMs: api.MaxDuration.Milliseconds()}).GetRenew().Lease
+		f.worker[h] = f.must(h, &api.Renew{LeaseMs: api.MaxMemberLease.Milliseconds()}).GetRenew().Lease
 	}
 	claim := &api.Claim{Lease: f.worker[h], Limit: n, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "starts"}}}
 	for _, run := range f.must(h, claim).GetClaim().Runs {

@@ -34,6 +34,10 @@ func (queues) Release(ctx context.Context, release *api.Release) (*api.Empty, er
 	return perform(ctx, &api.Effect{Kind: &api.Effect_Release{Release: release}})
 }
 
+func (queues) EndLease(ctx context.Context, end *api.EndLease) (*api.Empty, error) {
+	return perform(ctx, &api.Effect{Kind: &api.Effect_EndLease{EndLease: end}})
+}
+
 func (queues) List(ctx context.Context, list *api.ListQueues) (*api.ListQueuesResult, error) {
 	c := callerOf(ctx)
 	return c.ListQueues(ctx, c.namespace, list)

@@ -38,7 +38,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	})(apiconnect.NewStreamsHandler(streams{}, options...))
 	service(access.Methods{
 		"List": read, "Describe": read, "ListDead": read,
-		"Push": write, "Pop": write, "Ack": write, "Extend": write, "Release": write, "Redrive": admin,
+		"Push": write, "Pop": write, "Ack": write, "Extend": write, "Release": write, "Redrive": admin, "EndLease": admin,
 	})(apiconnect.NewQueuesHandler(queues{}, options...))
 	service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
 	service(access.Methods{

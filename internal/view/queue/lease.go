@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // Judge says why a lease is not live, if it is not.
@@ -71,6 +73,46 @@ func Abandon(tx *state.Tx, popped *api.PopResult) {
 			j.giveBack(tx)
 		}
 	}
+}
+
+// EndLease ends a lease before its time, on an admin's order. Its holder is fenced like one whose lease has run out.
+func EndLease(tx *state.Tx, end *api.EndLease) *api.Error {
+	number, route, _ := api.ParseJobID(end.JobId)
+	j, _ := load(tx, number, api.RouteSlot(tx.Namespace, route))
+	if j.State != stateLeased || j.Queue != end.Queue || j.Route != route || end.FencingToken != 0 && end.FencingToken != j.Token {
+		return api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no such lease of the job %q: it may have just ended", end.Queue, end.JobId)
+	}
+	j.LastError = "an admin ended its lease"
+	j.fail(tx, 0)
+	return nil
+}
+
+// listLeased lists some slots' leased jobs by number. It leaves out the leases themselves, with which any reader could ack.
+func listLeased(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
+	after, _, _ := api.ParseJobID(q.After)
+	result := new(api.ListDeadResult)
+	var counts viewpb.QueueCounts
+	if tx.Load(countsKey(tx, q.Queue), &counts); counts.Leased == 0 || after >= tx.Last() {
+		return result
+	}
+	last, page := q.After, tx.Page(q.Limit)
+	for key, value := range tx.Browse(tx.Key(Jobs).Uint(after+1), tx.Key(Jobs).End()) {
+		parts := key.Parts()
+		j := &job{number: parts.Uint(), slot: key.Slot()}
+		state.Decode(bytes.Clone(value), &j.JobRow)
+		wanted := j.State == stateLeased && j.Queue == q.Queue && slots.Has(j.slot)
+		if !page.Consider(wanted, j.size()) {
+			break
+		}
+		last = api.JobID(j.number, j.Route)
+		if wanted {
+			listed := j.toAPI(tx)
+			listed.Lease, listed.LeaseEndsAtMs = "", tx.FromSteady(j.LeaseEndMs)
+			result.Jobs = append(result.Jobs, listed)
+		}
+	}
+	result.More, result.After = page.End(last)
+	return result
 }
 
 // Due ends a job's delay or lease.

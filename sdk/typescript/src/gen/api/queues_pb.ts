@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/queues.proto.
  */
 export const file_api_queues: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIs0BCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCSKoAQoEUHVzaBINCgVxdWV1ZRgBIAEoCRIPCgdwYXlsb2FkGAIgASgMEg0KBXJvdXRlGAMgASgJEhAKCGRlbGF5X21zGAQgASgDEhAKCHByaW9yaXR5GAUgASgNEhEKCW9yZGVyX2tleRgGIAEoCRIUCgxmYWlybmVzc19rZXkYByABKAkSFAoMbWF4X2F0dGVtcHRzGAggASgNEg4KBnJ1bl9pZBgJIAEoCSIcCgpQdXNoUmVzdWx0Eg4KBmpvYl9pZBgBIAEoCSJECgNQb3ASDQoFcXVldWUYASABKAkSDQoFbGltaXQYAiABKA0SEAoIbGVhc2VfbXMYAyABKAMSDQoFcm91dGUYBCABKAkiKgoJUG9wUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYiIfCg5MZWFzZUNvbmRpdGlvbhINCgVsZWFzZRgBIAEoCSIUCgNBY2sSDQoFbGVhc2UYASABKAkiKQoGRXh0ZW5kEg0KBWxlYXNlGAEgASgJEhAKCGxlYXNlX21zGAIgASgDIlsKB1JlbGVhc2USDQoFbGVhc2UYASABKAkSFQoIZGVsYXlfbXMYAiABKANIAIgBARINCgVlcnJvchgDIAEoCRIOCgZ1bnNlZW4YBCABKAhCCwoJX2RlbGF5X21zIjcKB1JlZHJpdmUSDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEg0KBWxpbWl0GAMgASgNIisKDVJlZHJpdmVSZXN1bHQSDAoEam9icxgBIAEoDRIMCgRtb3JlGAIgASgIIh4KDURlc2NyaWJlUXVldWUSDQoFcXVldWUYASABKAkibAoJUXVldWVJbmZvEg0KBXJlYWR5GAEgASgEEg8KB3dhaXRpbmcYAiABKAQSDgoGbGVhc2VkGAMgASgEEgwKBGRlYWQYBCABKAQSEwoLb3ZlcmNvdW50ZWQYBSABKAgSDAoEaGVsZBgGIAEoBCI6CgpMaXN0UXVldWVzEg4KBnByZWZpeBgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSK9AQoQTGlzdFF1ZXVlc1Jlc3VsdBIyCgZxdWV1ZXMYASADKAsyIi5rZWVsc29uLnYxLkxpc3RRdWV1ZXNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRpYCgVFbnRyeRINCgVxdWV1ZRgBIAEoCRIjCgRqb2JzGAIgASgLMhUua2VlbHNvbi52MS5RdWV1ZUluZm8SGwoTb2xkZXN0X3B1c2hlZF9hdF9tcxgDIAEoAyI3CghMaXN0RGVhZBINCgVxdWV1ZRgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJMCg5MaXN0RGVhZFJlc3VsdBIdCgRqb2JzGAEgAygLMg8ua2VlbHNvbi52MS5Kb2ISDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIucBCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDIqgBCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJIhwKClB1c2hSZXN1bHQSDgoGam9iX2lkGAEgASgJIkQKA1BvcBINCgVxdWV1ZRgBIAEoCRINCgVsaW1pdBgCIAEoDRIQCghsZWFzZV9tcxgDIAEoAxINCgVyb3V0ZRgEIAEoCSIqCglQb3BSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iIh8KDkxlYXNlQ29uZGl0aW9uEg0KBWxlYXNlGAEgASgJIhQKA0FjaxINCgVsZWFzZRgBIAEoCSIpCgZFeHRlbmQSDQoFbGVhc2UYASABKAkSEAoIbGVhc2VfbXMYAiABKAMiWwoHUmVsZWFzZRINCgVsZWFzZRgBIAEoCRIVCghkZWxheV9tcxgCIAEoA0gAiAEBEg0KBWVycm9yGAMgASgJEg4KBnVuc2VlbhgEIAEoCEILCglfZGVsYXlfbXMiNwoHUmVkcml2ZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSDQoFbGltaXQYAyABKA0iKwoNUmVkcml2ZVJlc3VsdBIMCgRqb2JzGAEgASgNEgwKBG1vcmUYAiABKAgiQAoIRW5kTGVhc2USDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEhUKDWZlbmNpbmdfdG9rZW4YAyABKAQiHgoNRGVzY3JpYmVRdWV1ZRINCgVxdWV1ZRgBIAEoCSJsCglRdWV1ZUluZm8SDQoFcmVhZHkYASABKAQSDwoHd2FpdGluZxgCIAEoBBIOCgZsZWFzZWQYAyABKAQSDAoEZGVhZBgEIAEoBBITCgtvdmVyY291bnRlZBgFIAEoCBIMCgRoZWxkGAYgASgEIjoKCkxpc3RRdWV1ZXMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIr0BChBMaXN0UXVldWVzUmVzdWx0EjIKBnF1ZXVlcxgBIAMoCzIiLmtlZWxzb24udjEuTGlzdFF1ZXVlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGlgKBUVudHJ5Eg0KBXF1ZXVlGAEgASgJEiMKBGpvYnMYAiABKAsyFS5rZWVsc29uLnYxLlF1ZXVlSW5mbxIbChNvbGRlc3RfcHVzaGVkX2F0X21zGAMgASgDIkcKCExpc3REZWFkEg0KBXF1ZXVlGAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBmxlYXNlZBgoIAEoCCJMCg5MaXN0RGVhZFJlc3VsdBIdCgRqb2JzGAEgAygLMg8ua2VlbHNvbi52MS5Kb2ISDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
 
 /**
  * @generated from message keelson.v1.Job
@@ -80,6 +80,13 @@ export type Job = Message<"keelson.v1.Job"> & {
    * @generated from field: string last_error = 11;
    */
   lastError: string;
+
+  /**
+   * Only in a list of leased jobs, which leaves out the lease itself: when that will run out.
+   *
+   * @generated from field: int64 lease_ends_at_ms = 40;
+   */
+  leaseEndsAtMs: bigint;
 };
 
 /**
@@ -388,6 +395,37 @@ export const RedriveResultSchema: GenMessage<RedriveResult> = /*@__PURE__*/
   messageDesc(file_api_queues, 10);
 
 /**
+ * EndLease takes a job from its holder, as if the lease had run out. It is for an admin, who does not know the lease.
+ *
+ * @generated from message keelson.v1.EndLease
+ */
+export type EndLease = Message<"keelson.v1.EndLease"> & {
+  /**
+   * @generated from field: string queue = 1;
+   */
+  queue: string;
+
+  /**
+   * @generated from field: string job_id = 2;
+   */
+  jobId: string;
+
+  /**
+   * If not 0, only the lease with this token is ended, and no later one.
+   *
+   * @generated from field: uint64 fencing_token = 3;
+   */
+  fencingToken: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.EndLease.
+ * Use `create(EndLeaseSchema)` to create a new message.
+ */
+export const EndLeaseSchema: GenMessage<EndLease> = /*@__PURE__*/
+  messageDesc(file_api_queues, 11);
+
+/**
  * DescribeQueue counts one partition's jobs. It can wait until one is ready.
  *
  * @generated from message keelson.v1.DescribeQueue
@@ -404,7 +442,7 @@ export type DescribeQueue = Message<"keelson.v1.DescribeQueue"> & {
  * Use `create(DescribeQueueSchema)` to create a new message.
  */
 export const DescribeQueueSchema: GenMessage<DescribeQueue> = /*@__PURE__*/
-  messageDesc(file_api_queues, 11);
+  messageDesc(file_api_queues, 12);
 
 /**
  * @generated from message keelson.v1.QueueInfo
@@ -452,7 +490,7 @@ export type QueueInfo = Message<"keelson.v1.QueueInfo"> & {
  * Use `create(QueueInfoSchema)` to create a new message.
  */
 export const QueueInfoSchema: GenMessage<QueueInfo> = /*@__PURE__*/
-  messageDesc(file_api_queues, 12);
+  messageDesc(file_api_queues, 13);
 
 /**
  * ListQueues lists by name the queues that have a job in one partition.
@@ -483,7 +521,7 @@ export type ListQueues = Message<"keelson.v1.ListQueues"> & {
  * Use `create(ListQueuesSchema)` to create a new message.
  */
 export const ListQueuesSchema: GenMessage<ListQueues> = /*@__PURE__*/
-  messageDesc(file_api_queues, 13);
+  messageDesc(file_api_queues, 14);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult
@@ -512,7 +550,7 @@ export type ListQueuesResult = Message<"keelson.v1.ListQueuesResult"> & {
  * Use `create(ListQueuesResultSchema)` to create a new message.
  */
 export const ListQueuesResultSchema: GenMessage<ListQueuesResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 14);
+  messageDesc(file_api_queues, 15);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult.Entry
@@ -542,7 +580,7 @@ export type ListQueuesResult_Entry = Message<"keelson.v1.ListQueuesResult.Entry"
  * Use `create(ListQueuesResult_EntrySchema)` to create a new message.
  */
 export const ListQueuesResult_EntrySchema: GenMessage<ListQueuesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_queues, 14, 0);
+  messageDesc(file_api_queues, 15, 0);
 
 /**
  * ListDead lists one slot range's dead letters by number.
@@ -566,6 +604,13 @@ export type ListDead = Message<"keelson.v1.ListDead"> & {
    * @generated from field: uint32 limit = 3;
    */
   limit: number;
+
+  /**
+   * List the jobs that are leased instead. They have no index, so this reads all of the namespace's jobs.
+   *
+   * @generated from field: bool leased = 40;
+   */
+  leased: boolean;
 };
 
 /**
@@ -573,7 +618,7 @@ export type ListDead = Message<"keelson.v1.ListDead"> & {
  * Use `create(ListDeadSchema)` to create a new message.
  */
 export const ListDeadSchema: GenMessage<ListDead> = /*@__PURE__*/
-  messageDesc(file_api_queues, 15);
+  messageDesc(file_api_queues, 16);
 
 /**
  * @generated from message keelson.v1.ListDeadResult
@@ -602,5 +647,5 @@ export type ListDeadResult = Message<"keelson.v1.ListDeadResult"> & {
  * Use `create(ListDeadResultSchema)` to create a new message.
  */
 export const ListDeadResultSchema: GenMessage<ListDeadResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 16);
+  messageDesc(file_api_queues, 17);
 
