@@ -22,11 +22,11 @@ func TestEveryoneOnABusyKeyGetsANumberOfTheirOwn(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Partitions: 3})
 	counter, counting := keelson.NewKeys[int]("counter"), keelson.NewWorkflow[int, int]("count")
 	count := func(tx *keelson.Tx) (int, error) {
-		n, err := counter.Get(tx, "")
+		n, err := counter.GetTx(tx, "")
 		if err != nil {
 			return 0, err
 		}
-		return n, counter.Put(tx, "", n+1)
+		return n, counter.PutTx(tx, "", n+1)
 	}
 
 	ctx, stop := context.WithCancel(t.Context())
@@ -40,7 +40,7 @@ func TestEveryoneOnABusyKeyGetsANumberOfTheirOwn(t *testing.T) {
 		}
 		t.Cleanup(func() { client.Close() })
 		if i == 0 {
-			if err := counter.Put(client.With(ctx), "", 0); err != nil {
+			if err := counter.Put(ctx, client, "", 0); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -94,12 +94,12 @@ func TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin(t *testing.T) {
 			var attempts atomic.Int64
 			allHaveRead := make(chan struct{})
 			count := func(tx *keelson.Tx) (int, error) {
-				n, err := counter.Lookup(tx, "")
+				n, err := counter.LookupTx(tx, "")
 				if attempts.Add(1) == crowd {
 					close(allHaveRead)
 				}
 				<-allHaveRead
-				return n.Value, errors.Join(err, counter.Put(tx, "", n.Value+1))
+				return n.Value, errors.Join(err, counter.PutTx(tx, "", n.Value+1))
 			}
 			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 			counting.Handle(worker, func(run *keelson.Run, _ int) (int, error) { return keelson.Commit(run, "count", count) })
@@ -119,7 +119,7 @@ func TestACrowdThatLooksAtVersionsTriesOnlyAFewTimesForEachWin(t *testing.T) {
 			if err := all.Wait(); err != nil {
 				t.Fatal(err)
 			}
-			if n, err := counter.Get(client.With(ctx), ""); n != crowd || err != nil {
+			if n, err := counter.Get(ctx, client, ""); n != crowd || err != nil {
 				t.Errorf("the count is %d (%v), want %d", n, err, crowd)
 			}
 			// Each has a first attempt and a last, and its win undoes the attempt with the other retry right. The

@@ -13,9 +13,10 @@ type Child[Out any] struct {
 // StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
 // parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
 func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
-	start, err := wf.start(id, input, lastOf(options))
+	start := wf.start(id, input, options)
+	err := start.err
 	if err == nil {
-		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start).Failure)
+		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect).Failure)
 	}
 	return Child[Out]{name, id, err}, err
 }

@@ -7,16 +7,20 @@
 //
 //	client, err := keelson.Connect(ctx)
 //	...
-//	err = Capacity.Put(client.With(ctx), "truck-7", 24)
+//	err = Capacity.Put(ctx, client, "truck-7", 24)
 //
-// Every call is retried, through any node, until its context ends, and applies at most once. See
-// [Error] for what a failure tells you. A struct of options that comes last may be left out. If
-// there are several, only the last counts.
+// Every request takes a context and a Client, and ends in an error. It is retried, through any node,
+// until its context ends, and applies at most once. See [Error] for what a failure tells you. A
+// struct of options that comes last may be left out, and a second one is refused with [ErrInvalid].
 //
 // # Data
 //
-// The handles are [Keys], [Streams] and [Queue]. [Client.Transact] changes several of them at once,
-// if their names share a route: the part in braces, as in "{truck-7}/capacity".
+// The handles are [Keys], [Counters], [Streams] and [Queue]. [Client.Transact] changes several of
+// them at once, if their names share a route: the part in braces, as in "{truck-7}/capacity". A
+// method that can be part of a transaction has a twin whose name ends in Tx, and which takes the
+// [Tx] in place of the context and the Client:
+//
+//	err = Capacity.PutTx(tx, "truck-7", 24)
 //
 // # Workflows
 //
@@ -71,14 +75,6 @@ type Options struct {
 	Tracing trace.TracerProvider
 }
 
-// lastOf is the options that count, of those that a call was given.
-func lastOf[T any](options []T) (last T) {
-	if len(options) > 0 {
-		last = options[len(options)-1]
-	}
-	return last
-}
-
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	driver    *driver.Driver
@@ -90,7 +86,10 @@ type Client struct {
 // Connect returns once it has reached a node. It keeps trying until ctx ends, or for ten seconds
 // if ctx has no deadline, but not with the wrong certificates. The Client outlives ctx.
 func Connect(ctx context.Context, options ...Options) (*Client, error) {
-	opts := lastOf(options)
+	opts, err := optionsOf(options)
+	if err != nil {
+		return nil, err
+	}
 	addrs := driver.ParseAddrs(cmp.Or(opts.Addr, os.Getenv("KEELSON_ADDR"), api.DefaultAddr))
 	harness := worker.HarnessOf(ctx)
 	reach, err := trust.NewClient(opts.Token, opts.CA, opts.Certs)
@@ -149,4 +148,9 @@ func converted[From, To any](items iter.Seq2[From, error], convert func(From) To
 			}
 		}
 	}
+}
+
+// failing is a list that yields only an error.
+func failing[T any](err error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) { yield(*new(T), err) }
 }

@@ -133,16 +133,15 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
 	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
 	defer cancel()
-	s := k.client.With(reporting)
 	var err error
 	switch {
 	case errors.Is(failure, ErrAcked):
 	case failure == nil:
-		err = job.Ack(s)
+		err = job.Ack(reporting, k.client)
 	case ctx.Err() != nil:
-		err = job.ReleaseAfter(s, failure, 0)
+		err = job.ReleaseAfter(reporting, k.client, failure, 0)
 	default:
-		err = job.Release(s, failure)
+		err = job.Release(reporting, k.client, failure)
 	}
 	// A lost lease is no news: handle has acked the job itself, or another consumer has it now.
 	if err != nil && !errors.Is(err, ErrLeaseLost) {
@@ -188,5 +187,5 @@ func (k *consumer[T]) keepLease(ctx context.Context, lease Lease, since time.Tim
 func (k *consumer[T]) extend(ctx context.Context, lease Lease, since time.Time) error {
 	inTime, cancel := context.WithDeadline(ctx, since.Add(k.opts.Lease))
 	defer cancel()
-	return lease.Extend(k.client.With(inTime), k.opts.Lease)
+	return lease.Extend(inTime, k.client, k.opts.Lease)
 }

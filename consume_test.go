@@ -51,7 +51,7 @@ func (f fixture) slowClient() (*keelson.Client, *sluice) {
 
 func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
-	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
 	client, answers := f.slowClient()
 	answers.Lock()
 	handled := make(chan int, 100)
@@ -64,13 +64,13 @@ func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	})
 	f.awaitCounts(keelson.QueueInfo{Dead: 1})
 	answers.Unlock()
-	f.ok(chores.Push(f.now, 2, keelson.PushOptions{MaxAttempts: 100}).Err())
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, handled), nil)
 }
 
 func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
-	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
 	client, answers := f.slowClient()
 	answers.Lock()
 	popped := make(chan int, 1)
@@ -81,6 +81,6 @@ func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	})
 	f.awaitCounts(keelson.QueueInfo{Dead: 1})
 	answers.Unlock()
-	f.ok(chores.Push(f.now, 2, keelson.PushOptions{MaxAttempts: 100}).Err())
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, popped), nil)
 }

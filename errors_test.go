@@ -13,7 +13,7 @@ func TestMistakesThatWouldPassInSilenceAreRefused(t *testing.T) {
 	chores := keelson.NewQueue[int]("chores")
 	f.fails(keelson.NewStreams[int]("").Consume(f.ctx, f.client, "no streams", keelson.GroupOptions{}, nil), keelson.ErrInvalid)
 	f.fails(chores.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: -1}), keelson.ErrInvalid)
-	f.fails(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: -1}).Err(), keelson.ErrInvalid)
+	f.fails(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: -1})), keelson.ErrInvalid)
 }
 
 func TestAnExecuteThatHasStartedItsRunNeverSaysNotApplied(t *testing.T) {

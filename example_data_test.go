@@ -38,14 +38,14 @@ func ExampleKeys() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	drivers, direct := keelson.NewKeys[string]("driver/"), client.With(ctx)
+	drivers := keelson.NewKeys[string]("driver/")
 
-	exitOn(drivers.Put(direct, "truck-7", "Ada"))
-	fmt.Println(drivers.Get(direct, "truck-7"))
-	fmt.Println(errors.Is(drivers.Create(direct, "truck-7", "Bob"), keelson.ErrConflict))
+	exitOn(drivers.Put(ctx, client, "truck-7", "Ada"))
+	fmt.Println(drivers.Get(ctx, client, "truck-7"))
+	fmt.Println(errors.Is(drivers.Create(ctx, client, "truck-7", "Bob"), keelson.ErrConflict))
 
-	exitOn(drivers.Delete(direct, "truck-7"))
-	_, err := drivers.Get(direct, "truck-7")
+	exitOn(drivers.Delete(ctx, client, "truck-7"))
+	_, err := drivers.Get(ctx, client, "truck-7")
 	fmt.Println(errors.Is(err, keelson.ErrNotFound))
 	// Output:
 	// Ada <nil>
@@ -57,13 +57,14 @@ func ExampleKeys_Swap() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	drivers, direct := keelson.NewKeys[string]("driver/"), client.With(ctx)
-	exitOn(drivers.Put(direct, "truck-7", "Ada"))
+	drivers := keelson.NewKeys[string]("driver/")
+	exitOn(drivers.Put(ctx, client, "truck-7", "Ada"))
 
-	seen, err := drivers.Lookup(direct, "truck-7")
+	seen, err := drivers.Lookup(ctx, client, "truck-7")
 	exitOn(err)
 	for _, rival := range []string{"Bob", "Cy"} {
-		fmt.Println(rival, drivers.Swap(direct, "truck-7", seen.Version, rival).Err() == nil)
+		_, err := drivers.Swap(ctx, client, "truck-7", seen.Version, rival)
+		fmt.Println(rival, err == nil)
 	}
 	// Output:
 	// Bob true
@@ -76,7 +77,7 @@ func ExampleKeys_Scan() {
 	defer stop()
 	capacity := keelson.NewKeys[int]("capacity/")
 	for name, pallets := range map[string]int{"truck-9": 2, "van-1": 1, "truck-7": 24} {
-		exitOn(capacity.Put(client.With(ctx), name, pallets))
+		exitOn(capacity.Put(ctx, client, name, pallets))
 	}
 
 	for truck, err := range capacity.Scan(ctx, client, keelson.ScanOptions{Prefix: "truck-"}) {
@@ -96,7 +97,7 @@ func ExampleKeys_Watch() {
 
 	watch, err := ports.Watch(ctx, client)
 	exitOn(err)
-	exitOn(ports.Put(client.With(ctx), "bergen", "closed"))
+	exitOn(ports.Put(ctx, client, "bergen", "closed"))
 
 	for change, err := range watch.Changes(ctx) {
 		exitOn(err)
@@ -113,7 +114,8 @@ func ExampleStreams() {
 	type Event struct{ Booking, What string }
 	events := keelson.NewStreams[Event]("events/")
 
-	exitOn(events.Append(client.With(ctx), "acme", Event{"b1", "reserved"}, Event{"b1", "paid"}).Err())
+	_, err := events.Append(ctx, client, "acme", []Event{{"b1", "reserved"}, {"b1", "paid"}})
+	exitOn(err)
 
 	for record, err := range events.Read(ctx, client, "acme") {
 		exitOn(err)
@@ -129,7 +131,8 @@ func ExampleStreams_Consume() {
 	client, stop := exampleClient()
 	defer stop()
 	events := keelson.NewStreams[string]("events/")
-	exitOn(events.Append(client.With(ctx), "acme", "paid").Err())
+	_, err := events.Append(ctx, client, "acme", []string{"paid"})
+	exitOn(err)
 
 	// Run this in several processes, and they share the streams.
 	opts := keelson.GroupOptions{Streams: []string{"acme", "globex"}}
@@ -146,7 +149,8 @@ func ExampleQueue_Consume() {
 	client, stop := exampleClient()
 	defer stop()
 	emails := keelson.NewQueue[string]("emails")
-	exitOn(emails.Push(client.With(ctx), "ada@example.com").Err())
+	_, err := emails.Push(ctx, client, "ada@example.com")
+	exitOn(err)
 
 	exitOn(emails.Consume(ctx, client, keelson.ConsumeOptions{}, func(_ context.Context, job keelson.Job[string]) error {
 		fmt.Println("attempt", job.Attempt, "to write to", job.Payload)
@@ -169,12 +173,15 @@ func ExampleQueue_SetLimit() {
 		return job
 	}
 
-	exitOn(prints.Push(client.With(ctx), "Ada's first", keelson.PushOptions{FairnessKey: "ada"}).Err())
+	_, err := prints.Push(ctx, client, "Ada's first", keelson.PushOptions{FairnessKey: "ada"})
+	exitOn(err)
 	first := pop()
-	exitOn(prints.Push(client.With(ctx), "Ada's second", keelson.PushOptions{FairnessKey: "ada"}).Err())
-	exitOn(prints.Push(client.With(ctx), "Bob's first", keelson.PushOptions{FairnessKey: "bob"}).Err())
+	_, err = prints.Push(ctx, client, "Ada's second", keelson.PushOptions{FairnessKey: "ada"})
+	exitOn(err)
+	_, err = prints.Push(ctx, client, "Bob's first", keelson.PushOptions{FairnessKey: "bob"})
+	exitOn(err)
 	pop()
-	exitOn(first.Ack(client.With(ctx)))
+	exitOn(first.Ack(ctx, client))
 	pop()
 	// Output:
 	// Ada's first <nil>
@@ -187,10 +194,11 @@ func ExampleQueue_DeadLetters() {
 	client, stop := exampleClient()
 	defer stop()
 	emails := keelson.NewQueue[string]("emails")
-	exitOn(emails.Push(client.With(ctx), "ada@", keelson.PushOptions{MaxAttempts: 1}).Err())
+	_, err := emails.Push(ctx, client, "ada@", keelson.PushOptions{MaxAttempts: 1})
+	exitOn(err)
 	job, err := emails.Pop(ctx, client)
 	exitOn(err)
-	exitOn(job.Release(client.With(ctx), errors.New("no such address")))
+	exitOn(job.Release(ctx, client, errors.New("no such address")))
 
 	for dead, err := range emails.DeadLetters(ctx, client) {
 		exitOn(err)
@@ -208,35 +216,37 @@ func ExampleClient_Transact() {
 	client, stop := exampleClient()
 	defer stop()
 	loads, capacity, manifests := keelson.NewQueue[int]("loads"), keelson.NewKeys[int]("capacity/"), keelson.NewStreams[int]("manifest/")
-	exitOn(capacity.Put(client.With(ctx), "{truck-7}", 24))
-	exitOn(loads.Push(client.With(ctx), 4, keelson.PushOptions{Route: "truck-7"}).Err())
+	exitOn(capacity.Put(ctx, client, "{truck-7}", 24))
+	_, err := loads.Push(ctx, client, 4, keelson.PushOptions{Route: "truck-7"})
+	exitOn(err)
 
 	job, err := loads.Pop(ctx, client)
 	exitOn(err)
 	exitOn(client.Transact(ctx, func(tx *keelson.Tx) error {
-		free, err := capacity.Get(tx, "{truck-7}")
+		free, err := capacity.GetTx(tx, "{truck-7}")
 		if err != nil {
 			return err
 		}
 		if free < job.Payload {
 			return errors.New("the truck is full")
 		}
-		return errors.Join(job.Ack(tx), capacity.Put(tx, "{truck-7}", free-job.Payload), manifests.Append(tx, "{truck-7}", job.Payload).Err())
+		_, err = manifests.AppendTx(tx, "{truck-7}", job.Payload)
+		return errors.Join(err, capacity.PutTx(tx, "{truck-7}", free-job.Payload), job.AckTx(tx))
 	}))
 
-	fmt.Println(capacity.Get(client.With(ctx), "{truck-7}"))
+	fmt.Println(capacity.Get(ctx, client, "{truck-7}"))
 	// Output: 20 <nil>
 }
 
-func ExampleKeys_AddWithin() {
+func ExampleCounters_AddWithin() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	seats := keelson.NewKeys[int64]("seats/")
-	exitOn(seats.Put(client.With(ctx), "flight-1", 3))
+	seats := keelson.NewCounters("seats/")
+	exitOn(seats.Put(ctx, client, "flight-1", 3))
 
 	for range 2 {
-		left, err := seats.AddWithin(client.With(ctx), "flight-1", -2, 0, 180).Get()
+		left, err := seats.AddWithin(ctx, client, "flight-1", -2, 0, 180)
 		if errors.Is(err, keelson.ErrOutOfBounds) {
 			fmt.Println("sold out")
 			continue
@@ -248,14 +258,14 @@ func ExampleKeys_AddWithin() {
 	// sold out
 }
 
-func ExampleDirect_Once() {
+func ExampleWriteOptions() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	points := keelson.NewKeys[int64]("points/")
+	points := keelson.NewCounters("points/")
 
 	for range 2 { // as a webhook that is delivered twice
-		fmt.Println(points.Add(client.With(ctx).Once("delivery-17"), "ada", 10).Get())
+		fmt.Println(points.Add(ctx, client, "ada", 10, keelson.WriteOptions{IdempotencyKey: "delivery-17"}))
 	}
 	// Output:
 	// 10 <nil>
@@ -266,12 +276,15 @@ func ExampleClient_TransactOnce() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	points, statements := keelson.NewKeys[int64]("points/"), keelson.NewStreams[string]("statement/")
+	points, statements := keelson.NewCounters("points/"), keelson.NewStreams[string]("statement/")
 
 	for range 2 {
 		fmt.Println(client.TransactOnce(ctx, "{ada}/delivery-17", func(tx *keelson.Tx) error {
-			statements.Append(tx, "{ada}", "10 points for a delivery")
-			return points.Add(tx, "{ada}", 10).Err()
+			if _, err := statements.AppendTx(tx, "{ada}", "10 points for a delivery"); err != nil {
+				return err
+			}
+			_, err := points.AddTx(tx, "{ada}", 10)
+			return err
 		}))
 	}
 	// Output:

@@ -22,14 +22,18 @@ func exampleWorker(handle func(*keelson.Worker)) (ctx context.Context, client *k
 
 func ExampleCommit() {
 	load := keelson.NewWorkflow[int64, int64]("load")
-	pallets, manifests := keelson.NewKeys[int64]("pallets/"), keelson.NewStreams[string]("manifest/")
+	pallets, manifests := keelson.NewCounters("pallets/"), keelson.NewStreams[string]("manifest/")
 	notices := keelson.NewStreams[string]("notices/")
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		load.Handle(w, func(run *keelson.Run, count int64) (int64, error) {
-			total, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (keelson.Result[int64], error) {
-				manifests.Append(tx, "{truck-7}", run.ID())
-				notices.Append(tx.Outbox(), "{acme}", "your load is on truck-7") // another route
-				return pallets.Add(tx, "{truck-7}", count), nil
+			total, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (none keelson.Pending[int64], err error) {
+				if _, err := manifests.AppendTx(tx, "{truck-7}", run.ID()); err != nil {
+					return none, err
+				}
+				if _, err := notices.AppendTx(tx.Outbox(), "{acme}", "your load is on truck-7"); err != nil { // another route
+					return none, err
+				}
+				return pallets.AddTx(tx, "{truck-7}", count)
 			})
 			if err != nil {
 				return 0, err
@@ -57,7 +61,8 @@ func ExampleWorkflow() {
 				return "", err
 			}
 			return "reminded " + member, run.Commit("remind", func(tx *keelson.Tx) error {
-				return reminders.Push(tx, member).Err()
+				_, err := reminders.PushTx(tx, member)
+				return err
 			})
 		})
 	})
@@ -115,8 +120,10 @@ func ExampleSignal_Wait() {
 	})
 	defer stop()
 
-	exitOn(offer.Start(client.With(ctx), "offer-1", time.Hour).Err())
-	exitOn(accepted.Send(client.With(ctx), "offer-1", "Northway").Err())
+	_, err := offer.Start(ctx, client, "offer-1", time.Hour)
+	exitOn(err)
+	_, err = accepted.Send(ctx, client, "offer-1", "Northway")
+	exitOn(err)
 	fmt.Println(offer.Await(ctx, client, "offer-1"))
 	fmt.Println(offer.Execute(ctx, client, "offer-2", time.Millisecond))
 	// Output:
@@ -164,9 +171,12 @@ func ExampleWorkflow_StartChild() {
 }
 
 func ExampleRun_Compensate() {
-	transfer, balances := keelson.NewWorkflow[int64, bool]("transfer"), keelson.NewKeys[int64]("balance/")
+	transfer, balances := keelson.NewWorkflow[int64, bool]("transfer"), keelson.NewCounters("balance/")
 	add := func(run *keelson.Run, step, account string, amount int64) error {
-		return run.Commit(step, func(tx *keelson.Tx) error { return balances.AddWithin(tx, account, amount, 0, 100).Err() })
+		return run.Commit(step, func(tx *keelson.Tx) error {
+			_, err := balances.AddWithinTx(tx, account, amount, 0, 100)
+			return err
+		})
 	}
 	ctx, client, stop := exampleWorker(func(w *keelson.Worker) {
 		transfer.Handle(w, func(run *keelson.Run, amount int64) (bool, error) {
@@ -179,11 +189,11 @@ func ExampleRun_Compensate() {
 	})
 	defer stop()
 
-	exitOn(balances.Put(client.With(ctx), "{ada}", 50))
-	exitOn(balances.Put(client.With(ctx), "{bob}", 90))
+	exitOn(balances.Put(ctx, client, "{ada}", 50))
+	exitOn(balances.Put(ctx, client, "{bob}", 90))
 	_, err := transfer.Execute(ctx, client, "transfer-1", 20)
 	fmt.Println(errors.Is(err, keelson.ErrOutOfBounds))
-	fmt.Println(balances.Get(client.With(ctx), "{ada}"))
+	fmt.Println(balances.Get(ctx, client, "{ada}"))
 	// Output:
 	// true
 	// 50 <nil>
@@ -215,7 +225,8 @@ func ExampleWorkflow_HandleQueue() {
 	})
 	defer stop()
 
-	exitOn(parcels.Push(client.With(ctx), "a lamp", keelson.PushOptions{RunID: "parcel-1"}).Err())
+	_, err := parcels.Push(ctx, client, "a lamp", keelson.PushOptions{RunID: "parcel-1"})
+	exitOn(err)
 	fmt.Println(deliver.Await(ctx, client, "parcel-1"))
 	// Output: delivered a lamp <nil>
 }
@@ -253,8 +264,10 @@ func ExampleClient_DescribeRun() {
 	ctx := context.Background()
 	client, stop := exampleClient()
 	defer stop()
-	exitOn(keelson.NewWorkflow[string, string]("report").Start(client.With(ctx), "report-1", "north").Err())
-	exitOn(keelson.NewSignal[struct{}]("hurry").Send(client.With(ctx), "report-1", struct{}{}).Err())
+	_, err := keelson.NewWorkflow[string, string]("report").Start(ctx, client, "report-1", "north")
+	exitOn(err)
+	_, err = keelson.NewSignal[struct{}]("hurry").Send(ctx, client, "report-1", struct{}{})
+	exitOn(err)
 
 	run, err := client.DescribeRun(ctx, "report-1")
 	exitOn(err)

@@ -19,7 +19,6 @@ type fixture struct {
 	cluster *nodetest.Cluster
 	client  *keelson.Client
 	ctx     context.Context
-	now     keelson.Direct
 }
 
 func newFixture(t *testing.T, opts nodetest.Options) fixture {
@@ -37,7 +36,7 @@ func (f fixture) in(namespace string) fixture {
 	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: strings.Join(f.cluster.Addrs, ","), Namespace: namespace})
 	f.ok(err)
 	f.Cleanup(func() { client.Close() })
-	f.client, f.now = client, client.With(f.ctx)
+	f.client = client
 	return f
 }
 

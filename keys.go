@@ -47,22 +47,42 @@ func (k Keys[T]) entry(kv *api.KeyValue) (entry Entry[T], err error) {
 	return entry, err
 }
 
-// Get returns a key's value, or ErrNotFound. Transactions that Get and then write a busy key take
-// turns, and so rarely conflict. Of those that Lookup its version, only one can win in each commit.
-func (k Keys[T]) Get(s Scope, key string) (T, error) {
-	entry, err := k.read(s, key, false)
+// Get returns a key's value, or ErrNotFound.
+func (k Keys[T]) Get(ctx context.Context, c *Client, key string, options ...GetOptions) (T, error) {
+	return k.valueOf(k.Lookup(ctx, c, key, options...))
+}
+
+// GetTx is [Keys.Get] in a transaction. Transactions that get and then write a busy key take turns,
+// and so rarely conflict.
+func (k Keys[T]) GetTx(tx *Tx, key string) (T, error) { return k.valueOf(k.readTx(tx, key, false)) }
+
+func (k Keys[T]) valueOf(entry Entry[T], err error) (T, error) {
 	if err == nil && entry.Version == 0 {
-		err = publicError(api.Errorf(api.Code_CODE_NOT_FOUND, "there is no key %q", k.prefix+key))
+		err = publicError(api.Errorf(api.Code_CODE_NOT_FOUND, "there is no key %q", k.prefix+entry.Key))
 	}
 	return entry.Value, err
 }
 
-// Lookup returns a key with its version. An absent key has version 0 and the zero value. One that
-// the Tx itself has written has the highest version there is, until the commit.
-func (k Keys[T]) Lookup(s Scope, key string) (Entry[T], error) { return k.read(s, key, true) }
+// Lookup returns a key with its version. An absent key has version 0 and the zero value.
+func (k Keys[T]) Lookup(ctx context.Context, c *Client, key string, options ...GetOptions) (Entry[T], error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return Entry[T]{Key: key}, err
+	}
+	kv, err := c.readKey(ctx, k.prefix+key, consistencyOf(opts.Stale))
+	if err != nil || kv.Version == 0 {
+		return Entry[T]{Key: key}, err
+	}
+	return k.entry(kv)
+}
 
-func (k Keys[T]) read(s Scope, key string, withVersion bool) (Entry[T], error) {
-	kv, err := s.readKey(k.prefix+key, withVersion)
+// LookupTx is [Keys.Lookup] in a transaction. A key that the transaction itself has written has the
+// highest version there is, until the commit. Of the transactions that look up a busy key's version,
+// only one can win in each commit, so prefer [Keys.GetTx] where the value is enough.
+func (k Keys[T]) LookupTx(tx *Tx, key string) (Entry[T], error) { return k.readTx(tx, key, true) }
+
+func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) {
+	kv, err := tx.readKey(k.prefix+key, withVersion)
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
 	}
@@ -70,56 +90,85 @@ func (k Keys[T]) read(s Scope, key string, withVersion bool) (Entry[T], error) {
 }
 
 // Put sets a key.
-func (k Keys[T]) Put(s Scope, key string, value T) error {
-	return s.apply(k.put(&api.Put{}, key, value)).err
+func (k Keys[T]) Put(ctx context.Context, c *Client, key string, value T, options ...WriteOptions) error {
+	return c.apply(ctx, k.put(&api.Put{}, key, value), options...)
+}
+
+// PutTx is [Keys.Put] in a transaction or an outbox.
+func (k Keys[T]) PutTx(w Writer, key string, value T) error {
+	return w.add(k.put(&api.Put{}, key, value))
 }
 
 // Create sets a key that is absent, or fails with ErrConflict.
-func (k Keys[T]) Create(s Scope, key string, value T) error {
-	return k.Swap(s, key, 0, value).err
+func (k Keys[T]) Create(ctx context.Context, c *Client, key string, value T, options ...WriteOptions) error {
+	return c.apply(ctx, k.swap(key, 0, value), options...)
 }
 
-// Swap sets a key that has the given version, or fails with ErrConflict. The result is the new version.
-func (k Keys[T]) Swap(s Scope, key string, version uint64, value T) Result[uint64] {
-	return Result[uint64]{s.apply(k.put(&api.Put{IfVersion: &version}, key, value))}
+// CreateTx is [Keys.Create] in a transaction.
+func (k Keys[T]) CreateTx(tx *Tx, key string, value T) error { return tx.add(k.swap(key, 0, value)) }
+
+// Swap sets a key that has the given version, or fails with ErrConflict. It returns the new version.
+func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64, value T, options ...WriteOptions) (uint64, error) {
+	result, err := c.write(ctx, k.swap(key, version, value), options...)
+	return result.GetPut().GetVersion(), err
 }
 
-// SwapValue is Swap for a key whose stored bytes are those of old.
-func (k Keys[T]) SwapValue(s Scope, key string, old, value T) Result[uint64] {
+// SwapTx is [Keys.Swap] in a transaction. It is for a version that was read elsewhere: what the
+// transaction has read itself is a condition of its commit already, so [Keys.PutTx] is enough.
+func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[uint64], error) {
+	return pendingOf[uint64](tx, k.swap(key, version, value))
+}
+
+// SwapValue is Swap for a key whose value has the same encoding as old.
+func (k Keys[T]) SwapValue(ctx context.Context, c *Client, key string, old, value T, options ...WriteOptions) (uint64, error) {
+	result, err := c.write(ctx, k.swapValue(key, old, value), options...)
+	return result.GetPut().GetVersion(), err
+}
+
+// SwapValueTx is [Keys.SwapValue] in a transaction.
+func (k Keys[T]) SwapValueTx(tx *Tx, key string, old, value T) (Pending[uint64], error) {
+	return pendingOf[uint64](tx, k.swapValue(key, old, value))
+}
+
+func (k Keys[T]) swap(key string, version uint64, value T) write {
+	return k.put(&api.Put{IfVersion: &version}, key, value)
+}
+
+func (k Keys[T]) swapValue(key string, old, value T) write {
 	expected, err := encode(old)
 	if err != nil {
-		return Result[uint64]{s.apply(nil, err)}
+		return write{err: err}
 	}
-	return Result[uint64]{s.apply(k.put(&api.Put{IfValue: expected}, key, value))}
+	return k.put(&api.Put{IfValue: expected}, key, value)
 }
 
-func (k Keys[T]) put(put *api.Put, key string, value T) (_ *api.Effect, err error) {
+func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
-	put.Value, err = encode(value)
-	return &api.Effect{Kind: &api.Effect_Put{Put: put}}, err
+	put.Value, w.err = encode(value)
+	w.effect = &api.Effect{Kind: &api.Effect_Put{Put: put}}
+	return w
 }
 
 // Delete removes a key, if it is there.
-func (k Keys[T]) Delete(s Scope, key string) error {
-	return s.apply(&api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: k.prefix + key}}}, nil).err
+func (k Keys[T]) Delete(ctx context.Context, c *Client, key string, options ...WriteOptions) error {
+	return c.apply(ctx, k.delete(key, nil), options...)
 }
+
+// DeleteTx is [Keys.Delete] in a transaction or an outbox.
+func (k Keys[T]) DeleteTx(w Writer, key string) error { return w.add(k.delete(key, nil)) }
 
 // DeleteVersion removes a key that has the given version, or fails with ErrConflict.
-func (k Keys[T]) DeleteVersion(s Scope, key string, version uint64) error {
-	return s.apply(&api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: k.prefix + key, IfVersion: &version}}}, nil).err
+func (k Keys[T]) DeleteVersion(ctx context.Context, c *Client, key string, version uint64, options ...WriteOptions) error {
+	return c.apply(ctx, k.delete(key, &version), options...)
 }
 
-// Add changes a key that holds a whole number. An absent key counts as 0. The result is the sum.
-// It reads nothing, so it never conflicts, however busy the key is.
-func (k Keys[T]) Add(s Scope, key string, delta int64) Result[int64] {
-	return Result[int64]{s.apply(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: k.prefix + key, Delta: delta}}}, nil)}
+// DeleteVersionTx is [Keys.DeleteVersion] in a transaction.
+func (k Keys[T]) DeleteVersionTx(tx *Tx, key string, version uint64) error {
+	return tx.add(k.delete(key, &version))
 }
 
-// AddWithin is Add, unless the sum would be below least or above most. Then it fails with
-// ErrOutOfBounds, and in a Tx the commit does.
-func (k Keys[T]) AddWithin(s Scope, key string, delta, least, most int64) Result[int64] {
-	add := &api.Add{Key: k.prefix + key, Delta: delta, Min: &least, Max: &most}
-	return Result[int64]{s.apply(&api.Effect{Kind: &api.Effect_Add{Add: add}}, nil)}
+func (k Keys[T]) delete(key string, version *uint64) write {
+	return write{effect: &api.Effect{Kind: &api.Effect_Delete{Delete: &api.Delete{Key: k.prefix + key, IfVersion: version}}}}
 }
 
 // ScanOptions choose among a handle's keys. The zero value is all of them.
@@ -128,14 +177,17 @@ type ScanOptions struct {
 	Prefix string
 	// After skips this key and those before it.
 	After string
-	// Stale is as in [Direct.Stale].
+	// Stale is as in [GetOptions].
 	Stale bool
 }
 
 // Scan yields keys in name order, from all partitions, fetching a page at a time. It is not a
 // snapshot: each key is as it was when its page was read. An error is the last thing yielded.
 func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) iter.Seq2[Entry[T], error] {
-	opts := lastOf(options)
+	opts, err := optionsOf(options)
+	if err != nil {
+		return failing[Entry[T]](err)
+	}
 	return func(yield func(Entry[T], error) bool) {
 		scan := &api.Scan{Prefix: k.prefix + opts.Prefix, Limit: api.MaxPage}
 		if opts.After != "" {
@@ -179,7 +231,10 @@ type Watch[T any] struct {
 // Watch returns a Watch that will see every change made after this call has returned. To keep a
 // copy of some keys, call Watch, then Scan, then apply the changes whose versions are newer.
 func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) (*Watch[T], error) {
-	opts := lastOf(options)
+	opts, err := optionsOf(options)
+	if err != nil {
+		return nil, err
+	}
 	key, prefix := k.prefix+opts.Prefix, true
 	if opts.Key != "" {
 		key, prefix = k.prefix+opts.Key, false

@@ -13,70 +13,96 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
-// The same calls must mean the same on their own and in a transaction.
-func TestKeyOperationsInEitherScope(t *testing.T) {
+func TestKeyOperations(t *testing.T) {
 	f := newFixture(t, threePartitions)
-	for name, within := range map[string]func(func(keelson.Scope)){
-		"direct": func(fn func(keelson.Scope)) { fn(f.now) },
-		"tx": func(fn func(keelson.Scope)) {
-			f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { fn(tx); return nil }))
-		},
-	} {
-		numbers, texts := keelson.NewKeys[int]("{"+name+"}/"), keelson.NewKeys[string]("{"+name+"}/")
-		f.ok(numbers.Put(f.now, "old", 10))
-		old, err := numbers.Lookup(f.now, "old")
-		f.ok(err)
-		within(func(s keelson.Scope) {
-			f.fails(errorOf(numbers.Get(s, "a")), keelson.ErrNotFound, keelson.ErrNotApplied)
-			f.gives(keelson.Entry[int]{Key: "a"})(numbers.Lookup(s, "a"))
-			f.ok(numbers.Create(s, "a", 1))
-			f.fails(numbers.Create(s, "a", 2), keelson.ErrConflict)
-			f.fails(numbers.SwapValue(s, "a", 2, 3).Err(), keelson.ErrConflict)
-			f.ok(numbers.SwapValue(s, "a", 1, 3).Err())
-			f.ok(numbers.Add(s, "a", 4).Err())
-			f.gives(7)(numbers.Get(s, "a"))
+	ctx, c := f.ctx, f.client
+	numbers, texts := keelson.NewCounters("{t}/"), keelson.NewKeys[string]("{t}/")
+	f.ok(numbers.Put(ctx, c, "old", 10))
+	old, err := numbers.Lookup(ctx, c, "old")
+	f.ok(err)
 
-			f.fails(numbers.Swap(s, "old", old.Version+1, 0).Err(), keelson.ErrConflict)
-			f.ok(numbers.Swap(s, "old", old.Version, 11).Err())
-			f.fails(numbers.DeleteVersion(s, "old", old.Version), keelson.ErrConflict)
-			f.ok(numbers.Delete(s, "old"))
-			f.ok(numbers.Add(s, "old", -1).Err())
+	f.fails(errorOf(numbers.Get(ctx, c, "a")), keelson.ErrNotFound, keelson.ErrNotApplied)
+	f.gives(keelson.Entry[int64]{Key: "a"})(numbers.Lookup(ctx, c, "a"))
+	f.ok(numbers.Create(ctx, c, "a", 1))
+	f.fails(numbers.Create(ctx, c, "a", 2), keelson.ErrConflict)
+	f.fails(errorOf(numbers.SwapValue(ctx, c, "a", 2, 3)), keelson.ErrConflict)
+	f.ok(errorOf(numbers.SwapValue(ctx, c, "a", 1, 3)))
+	f.ok(errorOf(numbers.Add(ctx, c, "a", 4)))
+	f.gives(int64(7))(numbers.Get(ctx, c, "a"))
 
-			f.fails(texts.SwapValue(s, "empty", "", "x").Err(), keelson.ErrConflict)
-			f.ok(texts.Put(s, "empty", "y"))
-			f.fails(texts.SwapValue(s, "empty", "", "x").Err(), keelson.ErrConflict)
-			f.ok(texts.Put(s, "empty", ""))
-			f.ok(texts.SwapValue(s, "empty", "", "x").Err())
-		})
-		f.gives([]string{"a=7", "empty=x", "old=-1"})(gathered(texts.Scan(f.ctx, f.client, keelson.ScanOptions{Stale: true}),
-			func(e keelson.Entry[string]) string { return e.Key + "=" + e.Value }))
-	}
+	f.fails(errorOf(numbers.Swap(ctx, c, "old", old.Version+1, 0)), keelson.ErrConflict)
+	f.ok(errorOf(numbers.Swap(ctx, c, "old", old.Version, 11)))
+	f.fails(numbers.DeleteVersion(ctx, c, "old", old.Version), keelson.ErrConflict)
+	f.ok(numbers.Delete(ctx, c, "old"))
+	f.ok(errorOf(numbers.Add(ctx, c, "old", -1)))
+
+	f.fails(errorOf(texts.SwapValue(ctx, c, "empty", "", "x")), keelson.ErrConflict)
+	f.ok(texts.Put(ctx, c, "empty", "y"))
+	f.fails(errorOf(texts.SwapValue(ctx, c, "empty", "", "x")), keelson.ErrConflict)
+	f.ok(texts.Put(ctx, c, "empty", ""))
+	f.ok(errorOf(texts.SwapValue(ctx, c, "empty", "", "x")))
+	f.gives([]string{"a=7", "empty=x", "old=-1"})(gathered(texts.Scan(ctx, c, keelson.ScanOptions{Stale: true}), showEntry))
+}
+
+func showEntry(e keelson.Entry[string]) string { return e.Key + "=" + e.Value }
+
+// The twins must mean in a transaction what the requests of TestKeyOperations mean on their own.
+func TestKeyOperationsInATransaction(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	numbers, texts := keelson.NewCounters("{t}/"), keelson.NewKeys[string]("{t}/")
+	f.ok(numbers.Put(f.ctx, f.client, "old", 10))
+	old, err := numbers.Lookup(f.ctx, f.client, "old")
+	f.ok(err)
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		f.fails(errorOf(numbers.GetTx(tx, "a")), keelson.ErrNotFound, keelson.ErrNotApplied)
+		f.gives(keelson.Entry[int64]{Key: "a"})(numbers.LookupTx(tx, "a"))
+		f.ok(numbers.CreateTx(tx, "a", 1))
+		f.fails(numbers.CreateTx(tx, "a", 2), keelson.ErrConflict)
+		f.fails(errorOf(numbers.SwapValueTx(tx, "a", 2, 3)), keelson.ErrConflict)
+		f.ok(errorOf(numbers.SwapValueTx(tx, "a", 1, 3)))
+		f.ok(errorOf(numbers.AddTx(tx, "a", 4)))
+		f.gives(int64(7))(numbers.GetTx(tx, "a"))
+
+		f.fails(errorOf(numbers.SwapTx(tx, "old", old.Version+1, 0)), keelson.ErrConflict)
+		f.ok(errorOf(numbers.SwapTx(tx, "old", old.Version, 11)))
+		f.fails(numbers.DeleteVersionTx(tx, "old", old.Version), keelson.ErrConflict)
+		f.ok(numbers.DeleteTx(tx, "old"))
+		f.ok(errorOf(numbers.AddTx(tx, "old", -1)))
+
+		f.fails(errorOf(texts.SwapValueTx(tx, "empty", "", "x")), keelson.ErrConflict)
+		f.ok(texts.PutTx(tx, "empty", "y"))
+		f.fails(errorOf(texts.SwapValueTx(tx, "empty", "", "x")), keelson.ErrConflict)
+		f.ok(texts.PutTx(tx, "empty", ""))
+		f.ok(errorOf(texts.SwapValueTx(tx, "empty", "", "x")))
+		return nil
+	}))
+	f.gives([]string{"a=7", "empty=x", "old=-1"})(gathered(texts.Scan(f.ctx, f.client, keelson.ScanOptions{Stale: true}), showEntry))
 }
 
 func TestBoundsIdempotencyKeysAndNamespaces(t *testing.T) {
 	f := newFixture(t, threePartitions)
-	seats := keelson.NewKeys[int]("")
-	f.gives(int64(5))(seats.Add(f.now.Once("delivery"), "seats", 5).Get())
-	f.gives(int64(5))(seats.Add(f.in("").now.Once("delivery"), "seats", 5).Get())
-	f.fails(seats.Add(f.now.Once("delivery"), "seats", 6).Err(), keelson.ErrIdempotencyMismatch)
-	f.fails(seats.AddWithin(f.now, "seats", -6, 0, math.MaxInt64).Err(), keelson.ErrOutOfBounds, keelson.ErrNotApplied)
-	f.gives(5)(seats.Get(f.now.Stale(), "seats"))
-	f.fails(errorOf(seats.Get(f.in("other").now, "seats")), keelson.ErrNotFound)
+	seats := keelson.NewCounters("")
+	f.gives(int64(5))(seats.Add(f.ctx, f.client, "seats", 5, keelson.WriteOptions{IdempotencyKey: "delivery"}))
+	f.gives(int64(5))(seats.Add(f.ctx, f.in("").client, "seats", 5, keelson.WriteOptions{IdempotencyKey: "delivery"}))
+	f.fails(errorOf(seats.Add(f.ctx, f.client, "seats", 6, keelson.WriteOptions{IdempotencyKey: "delivery"})), keelson.ErrIdempotencyMismatch)
+	f.fails(errorOf(seats.AddWithin(f.ctx, f.client, "seats", -6, 0, math.MaxInt64)), keelson.ErrOutOfBounds, keelson.ErrNotApplied)
+	f.gives(int64(5))(seats.Get(f.ctx, f.client, "seats", keelson.GetOptions{Stale: true}))
+	f.fails(errorOf(seats.Get(f.ctx, f.in("other").client, "seats")), keelson.ErrNotFound)
 }
 
 func TestBadInputIsRefusedAndSaysWhy(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	texts := keelson.NewKeys[string]("")
-	f.fails(texts.Put(f.now, "", "x"), keelson.ErrInvalid, keelson.ErrNotApplied)
-	f.fails(texts.Put(f.now, "a\x00b", "x"), keelson.ErrInvalid)
-	f.fails(texts.Put(f.now, "a", strings.Repeat("x", 1<<20+1)), keelson.ErrTooLarge)
-	f.fails(texts.WithTTL(-time.Nanosecond).Put(f.now, "a", "x"), keelson.ErrInvalid)
-	f.fails(keelson.NewKeys[func()]("").Put(f.now, "a", func() {}), keelson.ErrInvalid)
-	f.fails(keelson.NewStreams[[]byte]("").Append(f.now, "s", make([]byte, 1<<20), make([]byte, 1<<20),
-		make([]byte, 1<<20), make([]byte, 1<<20)).Err(), keelson.ErrTooLarge)
-	f.fails(keelson.Lease("forged").Ack(f.now), keelson.ErrInvalid)
-	f.ok(texts.Put(f.now, "a", "x"))
-	if _, err := keelson.NewKeys[int]("").Get(f.now, "a"); err == nil || !strings.Contains(err.Error(), `key "a": "x" is not a int`) {
+	f.fails(texts.Put(f.ctx, f.client, "", "x"), keelson.ErrInvalid, keelson.ErrNotApplied)
+	f.fails(texts.Put(f.ctx, f.client, "a\x00b", "x"), keelson.ErrInvalid)
+	f.fails(texts.Put(f.ctx, f.client, "a", strings.Repeat("x", 1<<20+1)), keelson.ErrTooLarge)
+	f.fails(texts.WithTTL(-time.Nanosecond).Put(f.ctx, f.client, "a", "x"), keelson.ErrInvalid)
+	f.fails(keelson.NewKeys[func()]("").Put(f.ctx, f.client, "a", func() {}), keelson.ErrInvalid)
+	f.fails(errorOf(keelson.NewStreams[[]byte]("").Append(f.ctx, f.client, "s", [][]byte{make([]byte, 1<<20), make([]byte, 1<<20),
+		make([]byte, 1<<20), make([]byte, 1<<20)})), keelson.ErrTooLarge)
+	f.fails(keelson.Lease("forged").Ack(f.ctx, f.client), keelson.ErrInvalid)
+	f.ok(texts.Put(f.ctx, f.client, "a", "x"))
+	if _, err := keelson.NewKeys[int]("").Get(f.ctx, f.client, "a"); err == nil || !strings.Contains(err.Error(), `key "a": "x" is not a int`) {
 		t.Errorf("reading text as a number: %v", err)
 	}
 }
@@ -84,10 +110,10 @@ func TestBadInputIsRefusedAndSaysWhy(t *testing.T) {
 func TestAWatchSeesPutsDeletesAndExpiriesAndResumes(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	rooms := keelson.NewKeys[int]("rooms/")
-	f.ok(rooms.Put(f.now, "a", 0))
+	f.ok(rooms.Put(f.ctx, f.client, "a", 0))
 	watch, err := rooms.Watch(f.ctx, f.client, keelson.WatchOptions{Key: "a"})
 	f.ok(err)
-	f.ok(errors.Join(rooms.Put(f.now, "ab", 9), rooms.Put(f.now, "a", 1), rooms.Delete(f.now, "a"), rooms.WithTTL(time.Millisecond).Put(f.now, "a", 2)))
+	f.ok(errors.Join(rooms.Put(f.ctx, f.client, "ab", 9), rooms.Put(f.ctx, f.client, "a", 1), rooms.Delete(f.ctx, f.client, "a"), rooms.WithTTL(time.Millisecond).Put(f.ctx, f.client, "a", 2)))
 	for _, want := range []string{"a 1 false", "a 0 true", "a 2 false", "a 0 true"} {
 		for change, err := range watch.Changes(f.ctx) {
 			f.gives(want)(fmt.Sprint(change.Key, " ", change.Value, change.Deleted), err)
@@ -103,17 +129,17 @@ func TestAWatchSeesPutsDeletesAndExpiriesAndResumes(t *testing.T) {
 
 func TestAMinorityRefusesWritesUntilTheMajorityIsBack(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Nodes: 3})
-	visits := keelson.NewKeys[int]("")
-	f.ok(visits.Add(f.now, "a", 1).Err())
+	visits := keelson.NewCounters("")
+	f.ok(errorOf(visits.Add(f.ctx, f.client, "a", 1)))
 	f.cluster.Stop(0)
 	f.cluster.Stop(1)
 	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
 	defer cancel()
-	refused := visits.Add(f.client.With(ctx), "a", 1).Err()
+	_, refused := visits.Add(ctx, f.client, "a", 1)
 	f.fails(refused, keelson.ErrUnavailable, context.DeadlineExceeded)
 	f.cluster.Restart(0)
 	f.cluster.Restart(1)
-	sum, err := visits.Add(f.now, "a", 1).Get()
+	sum, err := visits.Add(f.ctx, f.client, "a", 1)
 	f.ok(err)
 	if sum != 2 && errors.Is(refused, keelson.ErrNotApplied) || sum > 3 {
 		t.Errorf("the sum is %d, after: %v", sum, refused)

@@ -84,7 +84,10 @@ type LimitUsageFilter struct {
 // LimitUsage yields how much work each limit has let through and holds back, in the order of
 // [Client.Limits]. An error is the last thing yielded.
 func (c *Client) LimitUsage(ctx context.Context, filters ...LimitUsageFilter) iter.Seq2[LimitUsage, error] {
-	filter := lastOf(filters)
+	filter, err := optionsOf(filters)
+	if err != nil {
+		return failing[LimitUsage](err)
+	}
 	list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
 	return converted(c.driver.Usages(ctx, c.namespace, list), func(u *api.Usage) LimitUsage {
 		return LimitUsage{

@@ -26,7 +26,7 @@ func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testin
 	f := newFixture(t, threePartitions)
 	const jobs = 30
 	for i := range jobs {
-		f.ok(chores.Push(f.now, i, keelson.PushOptions{Route: fmt.Sprint(i)}).Err())
+		f.ok(errorOf(chores.Push(f.ctx, f.client, i, keelson.PushOptions{Route: fmt.Sprint(i)})))
 	}
 	one := keelson.LimitInfo{Queue: "chores", Limit: keelson.Limit{Concurrency: 1}}
 	f.ok(chores.SetLimit(f.ctx, f.client, one.Limit))
@@ -46,7 +46,7 @@ func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testin
 		job := received(f, popped)
 		f.awaitCounts(keelson.QueueInfo{Leased: 1, Held: left - 1})
 		f.awaitUsage(keelson.LimitUsage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
-		f.ok(job.Ack(f.now))
+		f.ok(job.Ack(f.ctx, f.client))
 	}
 	f.ok(chores.SetLimit(f.ctx, f.client, keelson.Limit{}))
 	f.awaitCounts(keelson.QueueInfo{Leased: jobs - 3})
@@ -60,7 +60,9 @@ func TestARunSaysWhichLimitHoldsItAndOtherKeysGoAhead(t *testing.T) {
 	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{})
 	errand.Handle(worker, func(_ *keelson.Run, n int) (int, error) { return n, nil })
 	f.background(worker.Run)
-	start := func(id, key string) { f.ok(errand.Start(f.now, id, 7, keelson.StartOptions{FairnessKey: key}).Err()) }
+	start := func(id, key string) {
+		f.ok(errorOf(errand.Start(f.ctx, f.client, id, 7, keelson.StartOptions{FairnessKey: key})))
+	}
 
 	start("first", "acme")
 	f.gives(7)(errand.Await(f.ctx, f.client, "first"))

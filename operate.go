@@ -123,12 +123,13 @@ type RunFilter struct {
 
 // Runs yields runs from all partitions, the newest first. An error is the last thing yielded.
 func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunInfo, error] {
-	filter := lastOf(filters)
+	filter, err := optionsOf(filters)
+	if err != nil {
+		return failing[RunInfo](err)
+	}
 	status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
 	if !known && filter.Status != "" {
-		return func(yield func(RunInfo, error) bool) {
-			yield(RunInfo{}, invalidf("%q is not a run's status", filter.Status))
-		}
+		return failing[RunInfo](invalidf("%q is not a run's status", filter.Status))
 	}
 	list := &api.ListRuns{
 		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
@@ -160,7 +161,7 @@ func (c *Client) ResumeRun(ctx context.Context, id string) error {
 }
 
 func (c *Client) control(ctx context.Context, control *api.Control) error {
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Control{Control: control}}, nil).err
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Control{Control: control}}})
 }
 
 // ForkRun starts a run with the input of a paused or ended one, and its history before a step of
@@ -170,5 +171,5 @@ func (c *Client) control(ctx context.Context, control *api.Control) error {
 // are any, a paused source is terminated, which undoes nothing, and no other fork of it may copy one.
 func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep int) error {
 	fork := &api.Fork{RunId: id, NewRunId: newID, FromStep: uint32(fromStep)}
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Fork{Fork: fork}}, checkCount("fromStep", fromStep)).err
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Fork{Fork: fork}}, err: checkCount("fromStep", fromStep)})
 }

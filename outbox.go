@@ -4,10 +4,18 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// Outbox is the Scope for a workflow step's writes to other routes. They are decided with the step,
-// and arrive exactly once, but later. So they can have no condition, bound or result. One that
-// fails all the same goes to [Undelivered].
-func (tx *Tx) Outbox() Scope { return outbox{tx} }
+// Writer takes the writes of a transaction or step that need no condition. It is a [*Tx], or the
+// [Tx.Outbox] of a step.
+type Writer interface {
+	add(w write) error
+	// last says where the answer to the write that was added last will be.
+	last() receipt
+}
+
+// Outbox takes a workflow step's writes to other routes. They are decided with the step, and arrive
+// exactly once, but later. So they can have no condition, bound or answer. One that fails all the
+// same goes to [Undelivered].
+func (tx *Tx) Outbox() Writer { return outbox{tx} }
 
 // Undelivered has a dead letter for each write from an outbox that failed when it arrived, such as
 // an add to a key that holds no number. List them with [Queue.DeadLetters]: LastError says what went
@@ -17,22 +25,15 @@ var Undelivered = NewQueue[[]byte](api.UndeliveredQueue)
 
 type outbox struct{ tx *Tx }
 
-func (o outbox) readKey(key string, _ bool) (*api.KeyValue, error) {
-	_, err := o.readEnd(key)
-	return nil, err
-}
-
-func (o outbox) readEnd(name string) (uint64, error) {
-	return 0, o.tx.fail(invalidf("%q cannot be read through an outbox: read it in a step of its own", name))
-}
-
-func (o outbox) apply(effect *api.Effect, err error) receipt {
+func (o outbox) add(w write) error {
 	if !o.tx.inStep {
-		err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
+		w.err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
 	}
-	if err := o.tx.fail(err); err != nil {
-		return receipt{err: err}
+	if err := o.tx.fail(w.err); err != nil {
+		return err
 	}
-	o.tx.sent = append(o.tx.sent, effect)
-	return receipt{effect: -1}
+	o.tx.sent = append(o.tx.sent, w.effect)
+	return nil
 }
+
+func (o outbox) last() receipt { return receipt{} }

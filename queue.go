@@ -11,7 +11,7 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// ErrNoJob is the result of a [Queue.PopFrom] that found no job ready.
+// ErrNoJob is the error of a [Queue.PopFrom] or a [Queue.PopTx] that found no job ready.
 var ErrNoJob = errors.New("no job is ready")
 
 // Queue is a handle on a work queue whose payloads are each a T. Its jobs are spread over all
@@ -62,16 +62,36 @@ type PushOptions struct {
 	MaxAttempts int
 	// RunID names the run that the job becomes, if a worker starts workflows from this queue.
 	RunID string
+	// IdempotencyKey is as in [WriteOptions]. A push in a transaction can have none.
+	IdempotencyKey string
 }
 
-// Push adds a job. The result is its id.
-func (q Queue[T]) Push(s Scope, payload T, options ...PushOptions) Result[string] {
-	opts := lastOf(options)
+// Push adds a job, and returns its id.
+func (q Queue[T]) Push(ctx context.Context, c *Client, payload T, options ...PushOptions) (id string, err error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return "", err
+	}
+	result, err := c.write(ctx, q.push(payload, opts), WriteOptions{IdempotencyKey: opts.IdempotencyKey})
+	return result.GetPush().GetJobId(), err
+}
+
+// PushTx is [Queue.Push] in a transaction or an outbox.
+func (q Queue[T]) PushTx(w Writer, payload T, options ...PushOptions) (Pending[string], error) {
+	opts, err := optionsOf(options)
+	if opts.IdempotencyKey != "" {
+		err = invalidf("a push in a transaction cannot have an idempotency key: give the key to TransactOnce. A step applies once without one")
+	}
+	push := q.push(payload, opts)
+	push.err = cmp.Or(err, push.err)
+	return pendingOf[string](w, push)
+}
+
+func (q Queue[T]) push(payload T, opts PushOptions) write {
 	data, err := encode(payload)
-	err = cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))
 	push := &api.Push{Queue: q.name, Payload: data, Route: opts.Route, DelayMs: api.Millis(opts.Delay), Priority: uint32(opts.Priority),
 		OrderKey: opts.OrderKey, FairnessKey: opts.FairnessKey, MaxAttempts: uint32(opts.MaxAttempts), RunId: opts.RunID}
-	return Result[string]{s.apply(&api.Effect{Kind: &api.Effect_Push{Push: push}}, err)}
+	return write{effect: &api.Effect{Kind: &api.Effect_Push{Push: push}}, err: cmp.Or(err, checkCount("MaxAttempts", opts.MaxAttempts))}
 }
 
 // PopOptions are about the lease, and which jobs will do.
@@ -86,7 +106,11 @@ type PopOptions struct {
 // It passes over a job whose lease ran out on its way here, so ask for far more than a round trip.
 // If the payload is not a T, the job comes with the error, so that it can be released.
 func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (job Job[T], err error) {
-	jobs, err := q.pop(ctx, c, lastOf(options), 1)
+	opts, err := optionsOf(options)
+	if err != nil {
+		return job, err
+	}
+	jobs, err := q.pop(ctx, c, opts, 1)
 	if err == nil {
 		err = job.fill(jobs[0])
 	}
@@ -99,16 +123,29 @@ func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int
 	return jobs, publicError(err)
 }
 
-// PopFrom leases a ready job of one route, without waiting: the result is ErrNoJob if there is
-// none. In a Tx the route may be left out, and is then that of the other names.
-func (q Queue[T]) PopFrom(s Scope, options ...PopOptions) Result[Job[T]] {
-	opts := lastOf(options)
-	var err error
-	if _, direct := s.(Direct); direct && opts.Route == "" {
-		err = invalidf("PopFrom needs a route outside a Tx: use Pop to take a job from anywhere")
+// PopFrom leases a ready job of the route that the options name. It does not wait, and fails with
+// ErrNoJob if there is none.
+func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job Job[T], err error) {
+	if opts.Route == "" {
+		return job, invalidf("PopFrom needs a route: use Pop to take a job from anywhere")
 	}
+	result, err := c.write(ctx, q.popFrom(opts, nil))
+	if err != nil {
+		return job, err
+	}
+	return answerOf[Job[T]](result)
+}
+
+// PopTx is [Queue.PopFrom] in a transaction. The route may be left out, and is then that of the
+// transaction's other names. If no job is ready the transaction still commits, and [Pending.Get]
+// returns ErrNoJob.
+func (q Queue[T]) PopTx(tx *Tx, options ...PopOptions) (Pending[Job[T]], error) {
+	return pendingOf[Job[T]](tx, q.popFrom(optionsOf(options)))
+}
+
+func (q Queue[T]) popFrom(opts PopOptions, err error) write {
 	pop := &api.Pop{Queue: q.name, LeaseMs: api.Millis(opts.Lease), Route: opts.Route}
-	return Result[Job[T]]{s.apply(&api.Effect{Kind: &api.Effect_Pop{Pop: pop}}, err)}
+	return write{effect: &api.Effect{Kind: &api.Effect_Pop{Pop: pop}}, err: err}
 }
 
 // Lease is the hold on a job. It can be passed to another process. Its methods fail with
@@ -116,30 +153,52 @@ func (q Queue[T]) PopFrom(s Scope, options ...PopOptions) Result[Job[T]] {
 type Lease string
 
 // Ack ends the job for good.
-func (l Lease) Ack(s Scope) error {
-	return s.apply(&api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: string(l)}}}, nil).err
+func (l Lease) Ack(ctx context.Context, c *Client) error { return c.apply(ctx, l.ack()) }
+
+// AckTx is [Lease.Ack] in a transaction, whose writes then apply exactly once for the job.
+func (l Lease) AckTx(tx *Tx) error { return tx.add(l.ack()) }
+
+func (l Lease) ack() write {
+	return write{effect: &api.Effect{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: string(l)}}}}
 }
 
 // Extend makes the lease last at least d from now.
-func (l Lease) Extend(s Scope, d time.Duration) error {
-	return s.apply(&api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: string(l), LeaseMs: api.Millis(d)}}}, nil).err
+func (l Lease) Extend(ctx context.Context, c *Client, d time.Duration) error {
+	return c.apply(ctx, l.extend(d))
+}
+
+// ExtendTx is [Lease.Extend] in a transaction.
+func (l Lease) ExtendTx(tx *Tx, d time.Duration) error { return tx.add(l.extend(d)) }
+
+func (l Lease) extend(d time.Duration) write {
+	return write{effect: &api.Effect{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: string(l), LeaseMs: api.Millis(d)}}}}
 }
 
 // Release gives the job back, to be ready after a delay that doubles with each attempt. cause, which
 // may be nil, becomes its LastError.
-func (l Lease) Release(s Scope, cause error) error { return l.release(s, cause, nil) }
-
-// ReleaseAfter is Release with a delay of the caller's choice.
-func (l Lease) ReleaseAfter(s Scope, cause error, delay time.Duration) error {
-	return l.release(s, cause, new(api.Millis(delay)))
+func (l Lease) Release(ctx context.Context, c *Client, cause error) error {
+	return c.apply(ctx, l.release(cause, nil))
 }
 
-func (l Lease) release(s Scope, cause error, delayMs *int64) error {
+// ReleaseTx is [Lease.Release] in a transaction.
+func (l Lease) ReleaseTx(tx *Tx, cause error) error { return tx.add(l.release(cause, nil)) }
+
+// ReleaseAfter is Release with a delay of the caller's choice.
+func (l Lease) ReleaseAfter(ctx context.Context, c *Client, cause error, delay time.Duration) error {
+	return c.apply(ctx, l.release(cause, new(api.Millis(delay))))
+}
+
+// ReleaseAfterTx is [Lease.ReleaseAfter] in a transaction.
+func (l Lease) ReleaseAfterTx(tx *Tx, cause error, delay time.Duration) error {
+	return tx.add(l.release(cause, new(api.Millis(delay))))
+}
+
+func (l Lease) release(cause error, delayMs *int64) write {
 	release := &api.Release{Lease: string(l), DelayMs: delayMs}
 	if cause != nil {
 		release.Error = api.CleanText(cause.Error())
 	}
-	return s.apply(&api.Effect{Kind: &api.Effect_Release{Release: release}}, nil).err
+	return write{effect: &api.Effect{Kind: &api.Effect_Release{Release: release}}}
 }
 
 // QueueInfo counts a queue's jobs.

@@ -33,20 +33,20 @@ func TestAJobsLifeFromPushThroughDeadLetterToAck(t *testing.T) {
 		f.ok(err)
 		return job
 	}
-	id, err := chores.Push(f.now, 7, keelson.PushOptions{MaxAttempts: 2, Delay: 20 * time.Millisecond}).Get()
+	id, err := chores.Push(f.ctx, f.client, 7, keelson.PushOptions{MaxAttempts: 2, Delay: 20 * time.Millisecond})
 	f.ok(err)
 	first := pop()
-	f.ok(first.ReleaseAfter(f.now, errors.New("\xff"+strings.Repeat("é", 5000)), 0))
+	f.ok(first.ReleaseAfter(f.ctx, f.client, errors.New("\xff"+strings.Repeat("é", 5000)), 0))
 	second := pop()
 	if second.ID != id || second.Attempt != 2 || second.FencingToken <= first.FencingToken || !strings.HasPrefix(second.LastError, "?é") {
 		t.Fatalf("popped %+v, then %+v", first, second)
 	}
-	f.fails(first.Ack(f.now), keelson.ErrLeaseLost)
-	f.fails(first.Extend(f.now, time.Hour), keelson.ErrLeaseLost)
-	f.ok(second.Release(f.now, nil))
+	f.fails(first.Ack(f.ctx, f.client), keelson.ErrLeaseLost)
+	f.fails(first.Extend(f.ctx, f.client, time.Hour), keelson.ErrLeaseLost)
+	f.ok(second.Release(f.ctx, f.client, nil))
 	f.gives([]string{id})(gathered(chores.DeadLetters(f.ctx, f.client), func(job keelson.Job[int]) string { return job.ID }))
 	f.gives(1)(chores.Redrive(f.ctx, f.client, id))
-	f.ok(pop().Ack(f.now))
+	f.ok(pop().Ack(f.ctx, f.client))
 	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))
 
 	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
@@ -58,33 +58,33 @@ func TestAJobsLifeFromPushThroughDeadLetterToAck(t *testing.T) {
 func TestConsumersApplyEachJobOnceWhileNodesStop(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Nodes: 3, Partitions: 3})
 	const rounds, each = 3, 60
-	done := keelson.NewKeys[int]("")
+	done := keelson.NewCounters("")
 	for range 2 {
 		client := f.in("").client
 		f.background(func(ctx context.Context) error {
 			return chores.Consume(ctx, client, keelson.ConsumeOptions{Lease: 2 * time.Second}, func(ctx context.Context, job keelson.Job[int]) error {
 				return client.Transact(ctx, func(tx *keelson.Tx) error {
-					return errors.Join(job.Ack(tx), done.Add(tx, fmt.Sprint(job.Payload), 1).Err())
+					return errors.Join(job.AckTx(tx), errorOf(done.AddTx(tx, fmt.Sprint(job.Payload), 1)))
 				})
 			})
 		})
 	}
 	for i := range rounds * each {
-		f.ok(chores.Push(f.now, i, keelson.PushOptions{Route: fmt.Sprint(i), MaxAttempts: 1000}).Err())
+		f.ok(errorOf(chores.Push(f.ctx, f.client, i, keelson.PushOptions{Route: fmt.Sprint(i), MaxAttempts: 1000})))
 		if i%each == each/2 {
 			f.cluster.Restart(i / each)
 		}
 	}
 	f.awaitCounts(keelson.QueueInfo{})
 	for i := range rounds * each {
-		f.gives(1)(done.Get(f.now, fmt.Sprint(i)))
+		f.gives(int64(1))(done.Get(f.ctx, f.client, fmt.Sprint(i)))
 	}
 }
 
 func TestConsumeLeasesOnlyWhatItCanStartAndHandsBackAtTheEnd(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	for i := range 30 {
-		f.ok(chores.Push(f.now, i, keelson.PushOptions{}).Err())
+		f.ok(errorOf(chores.Push(f.ctx, f.client, i, keelson.PushOptions{})))
 	}
 	started := make(chan struct{}, 30)
 	stop := f.background(func(ctx context.Context) error {
@@ -104,8 +104,8 @@ func TestConsumeLeasesOnlyWhatItCanStartAndHandsBackAtTheEnd(t *testing.T) {
 func TestConsumeMakesDeadLettersOfErrorsPanicsAndBadPayloads(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	once := keelson.PushOptions{MaxAttempts: 1, Route: "r"}
-	f.ok(errors.Join(chores.Push(f.now, 1, once).Err(), chores.Push(f.now, 2, once).Err(), chores.Push(f.now, 3, once).Err(),
-		keelson.NewQueue[string]("chores").Push(f.now, "four", once).Err()))
+	f.ok(errors.Join(errorOf(chores.Push(f.ctx, f.client, 1, once)), errorOf(chores.Push(f.ctx, f.client, 2, once)), errorOf(chores.Push(f.ctx, f.client, 3, once)),
+		errorOf(keelson.NewQueue[string]("chores").Push(f.ctx, f.client, "four", once))))
 	f.background(func(ctx context.Context) error {
 		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: time.Hour}, func(_ context.Context, job keelson.Job[int]) error {
 			switch job.Payload {
@@ -128,7 +128,7 @@ func TestConsumeMakesDeadLettersOfErrorsPanicsAndBadPayloads(t *testing.T) {
 func TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	const lease = 4 * time.Second
-	f.ok(chores.Push(f.now, 1, keelson.PushOptions{MaxAttempts: 1}).Err())
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
 	held, lost := make(chan keelson.Job[int], 1), make(chan error, 1)
 	f.background(func(ctx context.Context) error {
 		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: lease}, func(ctx context.Context, job keelson.Job[int]) error {
@@ -141,8 +141,8 @@ func TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne(t *testing.T) {
 	job := received(f, held)
 	// A job that is ready only when the first lease would have ended serves as the cluster's clock.
 	clock := keelson.NewQueue[int]("clock")
-	f.ok(clock.Push(f.now, 0, keelson.PushOptions{Delay: lease}).Err())
+	f.ok(errorOf(clock.Push(f.ctx, f.client, 0, keelson.PushOptions{Delay: lease})))
 	f.ok(errorOf(clock.Pop(f.ctx, f.client, keelson.PopOptions{})))
-	f.ok(job.Ack(f.now))
+	f.ok(job.Ack(f.ctx, f.client))
 	f.fails(received(f, lost), keelson.ErrLeaseLost)
 }

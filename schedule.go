@@ -16,7 +16,7 @@ func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron 
 	}
 	data, err := encode(input)
 	schedule := &api.Schedule{Name: name, Cron: cron, Workflow: wf.name, Input: data}
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err).err
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err: err})
 }
 
 // ScheduleInfo is what [Workflow.Schedule] has set up.
@@ -37,5 +37,5 @@ func (c *Client) Schedules(ctx context.Context) iter.Seq2[ScheduleInfo, error] {
 
 // Unschedule removes a schedule, if it is there. The runs that it has started go on.
 func (c *Client) Unschedule(ctx context.Context, name string) error {
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: name}}}, nil).err
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Schedule{Schedule: &api.Schedule{Name: name}}}})
 }

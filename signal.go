@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"time"
@@ -27,12 +28,25 @@ type SignalOptions struct {
 	BeforeStart bool
 }
 
-// Send gives a run the signal. The result is false if it was a duplicate, or if the run had ended.
-func (sig Signal[T]) Send(s Scope, runID string, payload T, options ...SignalOptions) Result[bool] {
-	opts := lastOf(options)
+// Send gives a run the signal. It reports false if the signal was a duplicate, or if the run had ended.
+func (sig Signal[T]) Send(ctx context.Context, c *Client, runID string, payload T, options ...SignalOptions) (accepted bool, err error) {
+	result, err := c.write(ctx, sig.send(runID, payload, options))
+	return result.GetSignal().GetAccepted(), err
+}
+
+// SendTx is [Signal.Send] in a transaction or an outbox.
+func (sig Signal[T]) SendTx(w Writer, runID string, payload T, options ...SignalOptions) (Pending[bool], error) {
+	return pendingOf[bool](w, sig.send(runID, payload, options))
+}
+
+func (sig Signal[T]) send(runID string, payload T, options []SignalOptions) write {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return write{err: err}
+	}
 	data, err := encode(payload)
 	signal := &api.Signal{RunId: runID, Name: sig.name, Payload: data, Key: opts.Key, BeforeStart: opts.BeforeStart}
-	return Result[bool]{s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: signal}}, err)}
+	return write{effect: &api.Effect{Kind: &api.Effect_Signal{Signal: signal}}, err: err}
 }
 
 // Wait is a step that ends with the run's next signal of this kind, or with [ErrTimeout]. Exactly

@@ -42,7 +42,7 @@ const spreadNames = 16 // enough for some to lie in every part
 
 func TestWritersReadersAndWatchersSeeNothingOfASplit(t *testing.T) {
 	s := newSplitting(t)
-	counts, ctx := keelson.NewKeys[int64]("count/"), t.Context()
+	counts, ctx := keelson.NewCounters("count/"), t.Context()
 	watch, err := counts.Watch(ctx, s.client, keelson.WatchOptions{})
 	s.check(err)
 
@@ -50,17 +50,17 @@ func TestWritersReadersAndWatchersSeeNothingOfASplit(t *testing.T) {
 	var all errgroup.Group
 	for i := range spreadNames {
 		all.Go(func() error {
-			name, scope := fmt.Sprint(i), s.client.With(ctx)
+			name := fmt.Sprint(i)
 			for want := int64(1); !enough.Load(); want++ {
-				added, err := counts.Add(scope, name, 1).Get()
+				added, err := counts.Add(ctx, s.client, name, 1)
 				if err != nil {
 					return err
 				}
-				if read, err := counts.Get(scope.Stale(), name); added != want || read != want || err != nil {
+				if read, err := counts.Get(ctx, s.client, name, keelson.GetOptions{Stale: true}); added != want || read != want || err != nil {
 					return fmt.Errorf("add %d to key %s gave %d, and a stale read %d: %w", want, name, added, read, err)
 				}
 			}
-			return counts.Delete(scope, name)
+			return counts.Delete(ctx, s.client, name)
 		})
 	}
 	all.Go(func() error {

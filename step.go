@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -24,8 +25,13 @@ type StepOptions struct {
 	FirstDelay, MaxDelay time.Duration
 }
 
+// policyOf panics at a second struct of options. That is a mistake in the workflow's code, and a panic
+// leaves the run waiting for the deploy that mends it, where an error would fail the run for good.
 func policyOf(options []StepOptions) worker.Policy {
-	opts := lastOf(options)
+	opts, err := optionsOf(options)
+	if err != nil {
+		panic(err)
+	}
 	first := cmp.Or(max(opts.FirstDelay, 0), 100*time.Millisecond)
 	return worker.Policy{
 		Timeout:     cmp.Or(max(opts.Timeout, 0), 30*time.Second),
@@ -39,8 +45,8 @@ func policyOf(options []StepOptions) worker.Policy {
 // once. The names that fn uses must share a route, which need not be the run's: see [Tx].
 //
 // fn runs again after a conflict or a crash, or if it has read a busy key, and not at all at a replay.
-// So it must do nothing but use tx, and hand everything back through its result. That may be the
-// [Result] of one of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
+// So it must do nothing but use tx, and hand everything back through its result. That may hold the
+// [Pending] answers of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
 //
 // An error from fn leads to another attempt, unless it is [Permanent], or Keelson's own "no": the
 // ErrNotFound of a Get, or the ErrConflict of a Create or a swap. For a step without a result there is [Run.Commit].
@@ -55,10 +61,13 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		if tx == nil {
 			tx = newTx(ctx, run.client, true)
 		}
-		tx.hints.ctx, tx.stepSlot = ctx, slot
+		tx.ctx, tx.stepSlot = ctx, slot
 		var result []byte
-		cmd, err := tx.run(func(tx *Tx) (err error) {
-			result, err = encodeResult(fn(tx))
+		cmd, err := tx.run(func(tx *Tx) error {
+			value, err := fn(tx)
+			tx.answers.allowRecording(true)
+			defer tx.answers.allowRecording(false)
+			result, err = encodeResult(value, err)
 			return err
 		})
 		attempt := attemptOf(result, err)
@@ -131,6 +140,8 @@ func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
 		run.branch.Mismatch(fmt.Sprintf("step %s: the result of %q in its history does not fit the code: %v",
 			worker.PlaceName(event.Place), event.Name, err))
 	}
-	bindResult(&value, event.Effects)
+	if holdsPending(event, event.Result) {
+		bindPending(reflect.ValueOf(value), answersOf(event.Effects))
+	}
 	return value, nil
 }

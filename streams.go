@@ -26,29 +26,50 @@ type Record[T any] struct {
 	Value  T
 }
 
-// Append adds all of the values or none. The result is the offset of the first.
-func (st Streams[T]) Append(s Scope, stream string, values ...T) Result[uint64] {
-	return Result[uint64]{s.apply(st.append(stream, nil, values))}
+// Append adds all of the values or none, and returns the offset of the first.
+func (st Streams[T]) Append(ctx context.Context, c *Client, stream string, values []T, options ...WriteOptions) (uint64, error) {
+	result, err := c.write(ctx, st.append(stream, nil, values), options...)
+	return result.GetAppend().GetFirstOffset(), err
+}
+
+// AppendTx is [Streams.Append] in a transaction or an outbox.
+func (st Streams[T]) AppendTx(w Writer, stream string, values ...T) (Pending[uint64], error) {
+	return pendingOf[uint64](w, st.append(stream, nil, values))
 }
 
 // AppendAt is Append if the first value would get the offset end, and otherwise fails with ErrConflict.
-func (st Streams[T]) AppendAt(s Scope, stream string, end uint64, values ...T) Result[uint64] {
-	return Result[uint64]{s.apply(st.append(stream, &end, values))}
+func (st Streams[T]) AppendAt(ctx context.Context, c *Client, stream string, end uint64, values []T, options ...WriteOptions) (uint64, error) {
+	result, err := c.write(ctx, st.append(stream, &end, values), options...)
+	return result.GetAppend().GetFirstOffset(), err
 }
 
-func (st Streams[T]) append(stream string, end *uint64, values []T) (_ *api.Effect, err error) {
+// AppendAtTx is [Streams.AppendAt] in a transaction.
+func (st Streams[T]) AppendAtTx(tx *Tx, stream string, end uint64, values ...T) (Pending[uint64], error) {
+	return pendingOf[uint64](tx, st.append(stream, &end, values))
+}
+
+func (st Streams[T]) append(stream string, end *uint64, values []T) (w write) {
 	records := make([][]byte, len(values))
 	for i, value := range values {
-		if records[i], err = encode(value); err != nil {
-			return nil, err
+		if records[i], w.err = encode(value); w.err != nil {
+			return w
 		}
 	}
-	return &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: st.prefix + stream, Records: records, IfEnd: end}}}, nil
+	return write{effect: &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: st.prefix + stream, Records: records, IfEnd: end}}}}
 }
 
-// End is the offset that the stream's next record will get.
-func (st Streams[T]) End(s Scope, stream string) (uint64, error) {
-	return s.readEnd(st.prefix + stream)
+// End returns the offset that the stream's next record will get.
+func (st Streams[T]) End(ctx context.Context, c *Client, stream string, options ...GetOptions) (uint64, error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return 0, err
+	}
+	return c.readEnd(ctx, st.prefix+stream, consistencyOf(opts.Stale))
+}
+
+// EndTx is [Streams.End] in a transaction.
+func (st Streams[T]) EndTx(tx *Tx, stream string) (uint64, error) {
+	return tx.readEnd(st.prefix + stream)
 }
 
 // ReadOptions say where reading begins. The zero value is the first record kept.
@@ -57,22 +78,26 @@ type ReadOptions struct {
 	Offset *uint64
 	// Since begins at the first record that is not older, in place of Offset.
 	Since time.Time
-	// Stale is as in [Direct.Stale].
+	// Stale is as in [GetOptions].
 	Stale bool
 }
 
 // Read yields a stream's records in order, until it has caught up. An error is the last thing yielded.
 func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, lastOf(options), false)
+	return st.records(ctx, c, stream, options, false)
 }
 
 // Follow is Read, but then waits for new records until ctx ends. It fetches more only when the loop
 // asks for more, so a slow reader piles nothing up.
 func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, lastOf(options), true)
+	return st.records(ctx, c, stream, options, true)
 }
 
-func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opts ReadOptions, follow bool) iter.Seq2[Record[T], error] {
+func (st Streams[T]) records(ctx context.Context, c *Client, stream string, options []ReadOptions, follow bool) iter.Seq2[Record[T], error] {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return failing[Record[T]](err)
+	}
 	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
 	if !opts.Since.IsZero() {
 		read.From = &api.Read_TimeMs{TimeMs: opts.Since.UnixMilli()}
@@ -107,7 +132,7 @@ type Retention struct {
 // Retain sets a stream's retention, in place of the cluster's default.
 func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep Retention) error {
 	retain := &api.Retain{Stream: st.prefix + stream, MaxAgeMs: api.Millis(keep.MaxAge), MaxBytes: keep.MaxBytes}
-	return c.With(ctx).apply(&api.Effect{Kind: &api.Effect_Retain{Retain: retain}}, nil).err
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Retain{Retain: retain}}})
 }
 
 // StreamInfo describes a stream, which keeps the offsets from First up to End.

@@ -23,8 +23,8 @@ func TestAppendReadAndRetain(t *testing.T) {
 		many[i] = i
 	}
 	f.gives([]int(nil))(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{}), valueOfRecord))
-	f.gives(uint64(0))(readings.AppendAt(f.now, "a", 0, many...).Get())
-	conflict, _ := errors.AsType[*keelson.Error](readings.AppendAt(f.now, "a", 7, 0).Err())
+	f.gives(uint64(0))(readings.AppendAt(f.ctx, f.client, "a", 0, many))
+	conflict, _ := errors.AsType[*keelson.Error](errorOf(readings.AppendAt(f.ctx, f.client, "a", 7, []int{0})))
 	f.gives(uint64(2500))(conflict.Offset, nil)
 	f.gives(many)(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Since: time.Now().Add(-time.Hour)}), valueOfRecord))
 	f.gives(many[2498:])(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Offset: new(uint64(2498)), Stale: true}), valueOfRecord))
@@ -42,7 +42,7 @@ func TestAppendReadAndRetain(t *testing.T) {
 
 func TestAFollowerMissesNothingWhileNodesStop(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Nodes: 3})
-	f.ok(readings.Append(f.now, "a", 0).Err())
+	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{0})))
 	next := 0
 	for record, err := range readings.Follow(f.ctx, f.in("").client, "a", keelson.ReadOptions{Stale: true}) {
 		f.gives(next)(record.Value, err)
@@ -55,7 +55,7 @@ func TestAFollowerMissesNothingWhileNodesStop(t *testing.T) {
 		} else {
 			f.cluster.Restart(next/2 - 1)
 		}
-		f.ok(readings.Append(f.now, "a", next).Err())
+		f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{next})))
 	}
 }
 
@@ -90,7 +90,7 @@ func TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats(t *testing.T) {
 		for by := map[string]int{}; by["one"] != one || by["two"] != two; rounds++ {
 			clear(by)
 			for _, stream := range streams {
-				f.ok(readings.Append(f.now, stream, rounds).Err())
+				f.ok(errorOf(readings.Append(f.ctx, f.client, stream, []int{rounds})))
 				by[received(f, handled)]++
 			}
 		}
@@ -128,7 +128,7 @@ func TestAGroupGoesOnAtTheRecordThatFailedUnlessItIsGone(t *testing.T) {
 		}
 		return first, err
 	}
-	f.ok(readings.Append(f.now, "a", make([]int, 1000)...).Err())
+	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", make([]int, 1000))))
 	f.gives(0)(consume(keelson.GroupOptions{}, 2))
 	f.gives(2)(consume(keelson.GroupOptions{}, 2))
 	f.ok(readings.Retain(f.ctx, f.client, "a", keelson.Retention{MaxBytes: 100}))
@@ -140,7 +140,7 @@ func TestAGroupGoesOnAtTheRecordThatFailedUnlessItIsGone(t *testing.T) {
 
 func TestAMemberThatLosesItsLeaseStopsAndJoinsAgain(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
-	f.ok(readings.Append(f.now, "a", 0).Err())
+	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{0})))
 	events := make(chan string, 100)
 	f.background(func(ctx context.Context) error {
 		opts := keelson.GroupOptions{Streams: []string{"a"}, Lease: time.Second}

@@ -15,7 +15,11 @@ import (
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.
 const eagerReruns = 4
 
-// Tx is the Scope of one transaction or workflow step: all of its writes apply in one log entry, or
+// A transaction's reads are only hints from the leader, and the log judges them. That holds for an outcome
+// without writes too: "the truck is full" may rest on an old value until its reads are checked.
+const hint = api.Consistency_CONSISTENCY_HINT
+
+// Tx is one transaction or workflow step: all of its writes apply in one log entry, or
 // none does. Its names must share a route, as {truck-7}/capacity and {truck-7}/manifest do.
 //
 // It takes no locks. Writes are collected, and reads, which see those writes, become conditions of
@@ -23,9 +27,8 @@ const eagerReruns = 4
 // the start, so it must do nothing but use the Tx. A Tx is for one goroutine, and only until the
 // function returns.
 type Tx struct {
-	// Reads are only hints from the leader, and the log judges them. That holds for an outcome
-	// without writes too: "the truck is full" may rest on an old value until its reads are checked.
-	hints  Direct
+	client *Client
+	ctx    context.Context
 	inStep bool
 	// stepSlot is where a step's command will be sent.
 	stepSlot uint32
@@ -38,8 +41,8 @@ type Tx struct {
 	effects    []*api.Effect
 	sent       []*api.Effect
 	turn       *driver.Turn
-	committed  *api.Reply // filled in after the commit, for the run's Results
-	err        error      // the first operation that could not be carried out
+	answers    *answers // shared with the run's Pendings, and nil until it has one
+	err        error    // the first operation that could not be carried out
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
 
@@ -64,7 +67,9 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 		c.fillSender(ctx, cmd)
 		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
 		if err == nil {
-			tx.committed.Results = reply.Results
+			if tx.answers != nil {
+				tx.answers.results = reply.Results
+			}
 			return failure
 		}
 		refusal := driver.Refusal(err)
@@ -83,12 +88,12 @@ var onceKeys = NewKeys[string]("keelson.once/")
 // not run fn, and reports false. One that failed leaves the key unused.
 //
 // The key needs the transaction's route in braces, as in "{truck-7}/order-17". It is kept as a key
-// under "keelson.once/", for as long as those of [Direct.Once].
+// under "keelson.once/", for as long as those of [WriteOptions].
 func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn func(tx *Tx) error) (applied bool, err error) {
-	// Direct.Once would not do: it answers only the very same command, and keeps a conflict as its answer.
+	// A command's own idempotency key would not do: it answers only the very same command, and keeps a conflict as its answer.
 	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
 	err = c.Transact(ctx, func(tx *Tx) error {
-		applied = onceKeys.WithTTL(keep).Create(tx, idempotencyKey, "") == nil
+		applied = onceKeys.WithTTL(keep).CreateTx(tx, idempotencyKey, "") == nil
 		if !applied {
 			return nil // any error but a conflict has already failed tx
 		}
@@ -103,7 +108,7 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 
 // newTx makes the Tx for all attempts at one transaction or step.
 func newTx(ctx context.Context, c *Client, inStep bool) *Tx {
-	return &Tx{hints: Direct{client: c, ctx: ctx, consistency: api.Consistency_CONSISTENCY_HINT}, inStep: inStep}
+	return &Tx{client: c, ctx: ctx, inStep: inStep}
 }
 
 // run calls fn from a clean slate, and returns the command that would commit what it did, with the
@@ -116,7 +121,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	tx.conditions = nil
 	tx.effects = nil
 	tx.sent = nil
-	tx.committed = new(api.Reply)
+	tx.answers = nil
 	tx.err = nil
 	tx.turn, tx.readBusyKey = nil, false
 	returned := false
@@ -142,7 +147,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	tx.contended = conflict.Current.GetKey()
 	if tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
-		c := tx.hints.client
+		c := tx.client
 		tx.retryRight.Release()
 		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, tx.contended)
 	}
@@ -153,7 +158,7 @@ func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 }
 
 // Context is that of the transaction or step.
-func (tx *Tx) Context() context.Context { return tx.hints.ctx }
+func (tx *Tx) Context() context.Context { return tx.ctx }
 
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {
@@ -215,20 +220,20 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 // takes none if the function looks at versions, which swaps on their way don't have yet. If the
 // command would reach the key only through the relay, it only finds out whether the key is busy.
 func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
-	c := tx.hints.client
+	c := tx.client
 	wantsTurn := key == tx.contended || tx.contended == "" && len(tx.keys) == 0
 	if !wantsTurn || tx.needsVersions {
-		return tx.hints.readKey(key, true)
+		return c.readKey(tx.ctx, key, hint)
 	}
 	if layout := c.driver.Layout(); tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
-		reply, err := c.ask(tx.hints.ctx, &api.Query{
-			Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
+		reply, err := c.ask(tx.ctx, &api.Query{
+			Consistency: hint, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
 		tx.readBusyKey = reply.GetBusy()
 		return reply.GetKey(), err
 	}
 	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended, InStep: tx.inStep}
-	kv, tx.turn, err = c.driver.TakeTurn(tx.hints.ctx, swap)
+	kv, tx.turn, err = c.driver.TakeTurn(tx.ctx, swap)
 	return kv, publicError(err)
 }
 
@@ -238,7 +243,7 @@ func (tx *Tx) readEnd(stream string) (end uint64, err error) {
 	}
 	end, read := tx.ends[stream]
 	if !read {
-		if end, err = tx.hints.readEnd(stream); err != nil {
+		if end, err = tx.client.readEnd(tx.ctx, stream, hint); err != nil {
 			return 0, tx.fail(err)
 		}
 		if tx.ends == nil {
@@ -256,15 +261,22 @@ func (tx *Tx) readEnd(stream string) (end uint64, err error) {
 	return end, nil
 }
 
-func (tx *Tx) apply(effect *api.Effect, err error) receipt {
-	if err := tx.fail(err); err != nil {
-		return receipt{err: err}
+func (tx *Tx) add(w write) error {
+	if err := tx.fail(w.err); err != nil {
+		return err
 	}
-	if err := tx.checkEffect(effect); err != nil {
-		return receipt{err: err}
+	if err := tx.checkEffect(w.effect); err != nil {
+		return err
 	}
-	tx.effects = append(tx.effects, effect)
-	return receipt{reply: tx.committed, effect: len(tx.effects) - 1}
+	tx.effects = append(tx.effects, w.effect)
+	return nil
+}
+
+func (tx *Tx) last() receipt {
+	if tx.answers == nil {
+		tx.answers = new(answers)
+	}
+	return receipt{answers: tx.answers, effect: len(tx.effects) - 1}
 }
 
 // checkEffect settles an effect's own condition by reading, and takes it off. The function then hears of

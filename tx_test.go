@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	accounts = keelson.NewKeys[int]("{bank}/")
+	accounts = keelson.NewCounters("{bank}/")
 	ledgers  = keelson.NewStreams[int]("{bank}/")
 )
 
@@ -24,13 +24,13 @@ func TestContendingTransactionsLoseNoUpdate(t *testing.T) {
 	for range callers * each {
 		all.Go(func() error {
 			return f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-				balance, err := accounts.Lookup(tx, "a")
-				return errors.Join(err, accounts.Put(tx, "a", balance.Value+1), ledgers.Append(tx, "ledger", balance.Value).Err())
+				balance, err := accounts.LookupTx(tx, "a")
+				return errors.Join(err, accounts.PutTx(tx, "a", balance.Value+1), errorOf(ledgers.AppendTx(tx, "ledger", int(balance.Value))))
 			})
 		})
 	}
 	f.ok(all.Wait())
-	f.gives(callers * each)(accounts.Get(f.now, "a"))
+	f.gives(int64(callers * each))(accounts.Get(f.ctx, f.client, "a"))
 	for record, err := range ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}) {
 		f.gives(int(record.Offset))(record.Value, err)
 	}
@@ -40,12 +40,12 @@ func TestARerunSeesTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	var seen []int
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		a, err := accounts.Lookup(tx, "a")
-		seen = append(seen, a.Value)
+		a, err := accounts.LookupTx(tx, "a")
+		seen = append(seen, int(a.Value))
 		if len(seen) == 1 {
-			f.ok(accounts.Put(f.now, "a", 1))
+			f.ok(accounts.Put(f.ctx, f.client, "a", 1))
 		}
-		return errors.Join(err, ledgers.Append(tx, "ledger", a.Value).Err())
+		return errors.Join(err, errorOf(ledgers.AppendTx(tx, "ledger", int(a.Value))))
 	}))
 	f.gives([]int{0, 1})(seen, nil)
 	f.gives([]int{1})(gathered(ledgers.Read(f.ctx, f.client, "ledger", keelson.ReadOptions{}), func(r keelson.Record[int]) int { return r.Value }))
@@ -57,10 +57,10 @@ func TestOutcomesWithoutWritesAreConfirmedToo(t *testing.T) {
 	for _, outcome := range []error{errBroke, nil} {
 		var ends []uint64
 		err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-			end, err := ledgers.End(tx, "ledger")
+			end, err := ledgers.EndTx(tx, "ledger")
 			ends = append(ends, end)
 			if len(ends) == 1 {
-				f.ok(ledgers.Append(f.now, "ledger", 0).Err())
+				f.ok(errorOf(ledgers.Append(f.ctx, f.client, "ledger", []int{0})))
 			}
 			return errors.Join(err, outcome)
 		})
@@ -75,31 +75,36 @@ func TestATransactionIsAllOrNothing(t *testing.T) {
 	errMine := errors.New("mine")
 	for want, spoil := range map[error]func(*keelson.Tx) error{
 		errMine:                func(*keelson.Tx) error { return errMine },
-		keelson.ErrOutOfBounds: func(tx *keelson.Tx) error { return accounts.AddWithin(tx, "b", -1, 0, 9).Err() },
-		keelson.ErrLeaseLost:   func(tx *keelson.Tx) error { return keelson.Lease("1:1@bank").Ack(tx) },
-		keelson.ErrCrossRoute:  func(tx *keelson.Tx) error { return keelson.NewKeys[int]("").Put(tx, "elsewhere", 1) },
-		keelson.ErrInvalid:     func(tx *keelson.Tx) error { ledgers.Append(tx.Outbox(), "unheeded", 1); return nil },
+		keelson.ErrOutOfBounds: func(tx *keelson.Tx) error { return errorOf(accounts.AddWithinTx(tx, "b", -1, 0, 9)) },
+		keelson.ErrLeaseLost:   func(tx *keelson.Tx) error { return keelson.Lease("1:1@bank").AckTx(tx) },
+		keelson.ErrCrossRoute:  func(tx *keelson.Tx) error { return keelson.NewKeys[int]("").PutTx(tx, "elsewhere", 1) },
+		keelson.ErrInvalid:     func(tx *keelson.Tx) error { ledgers.AppendTx(tx.Outbox(), "unheeded", 1); return nil },
 	} {
-		f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errors.Join(accounts.Put(tx, "a", 1), spoil(tx)) }), want)
-		f.fails(errorOf(accounts.Get(f.now, "a")), keelson.ErrNotFound)
+		f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errors.Join(accounts.PutTx(tx, "a", 1), spoil(tx)) }), want)
+		f.fails(errorOf(accounts.Get(f.ctx, f.client, "a")), keelson.ErrNotFound)
 	}
 }
 
 func TestResultsAreReadyOnlyAfterTheCommit(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	transfers := keelson.NewQueue[int]("transfers")
-	id, err := transfers.Push(f.now, 30, keelson.PushOptions{Route: "bank"}).Get()
-	f.ok(errors.Join(err, ledgers.Append(f.now, "ledger", 0).Err()))
+	id, err := transfers.Push(f.ctx, f.client, 30, keelson.PushOptions{Route: "bank"})
+	f.ok(errors.Join(err, errorOf(ledgers.Append(f.ctx, f.client, "ledger", []int{0}))))
 	var (
 		escaped       *keelson.Tx
-		sum           keelson.Result[int64]
-		offset        keelson.Result[uint64]
-		first, second keelson.Result[keelson.Job[int]]
+		sum           keelson.Pending[int64]
+		offset        keelson.Pending[uint64]
+		first, second keelson.Pending[keelson.Job[int]]
 	)
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		escaped, sum, offset = tx, accounts.Add(tx, "a", 5), ledgers.AppendAt(tx, "ledger", 1, 5, 6)
-		first, second = transfers.PopFrom(tx, keelson.PopOptions{}), transfers.PopFrom(tx, keelson.PopOptions{})
-		f.gives(uint64(3))(ledgers.End(tx, "ledger"))
+		var errs [4]error
+		escaped = tx
+		sum, errs[0] = accounts.AddTx(tx, "a", 5)
+		offset, errs[1] = ledgers.AppendAtTx(tx, "ledger", 1, 5, 6)
+		first, errs[2] = transfers.PopTx(tx)
+		second, errs[3] = transfers.PopTx(tx)
+		f.ok(errors.Join(errs[:]...))
+		f.gives(uint64(3))(ledgers.EndTx(tx, "ledger"))
 		f.fails(errorOf(sum.Get()), keelson.ErrInvalid)
 		return nil
 	}))
@@ -108,14 +113,14 @@ func TestResultsAreReadyOnlyAfterTheCommit(t *testing.T) {
 	job, err := first.Get()
 	f.gives([]any{id, 30})([]any{job.ID, job.Payload}, err)
 	f.fails(errorOf(second.Get()), keelson.ErrNoJob)
-	f.fails(accounts.Put(escaped, "a", 1), keelson.ErrInvalid)
+	f.fails(accounts.PutTx(escaped, "a", 1), keelson.ErrInvalid)
 }
 
 func TestAnyNamesCombineInANamespaceWithOneRoute(t *testing.T) {
 	f := newFixture(t, threePartitions).in("{billing}")
 	keys, jobs := keelson.NewKeys[int](""), keelson.NewQueue[int]("jobs")
 	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		return errors.Join(keys.Put(tx, "a", 1), keys.Put(tx, "b", 2), jobs.Push(tx, 3, keelson.PushOptions{}).Err())
+		return errors.Join(keys.PutTx(tx, "a", 1), keys.PutTx(tx, "b", 2), errorOf(jobs.PushTx(tx, 3, keelson.PushOptions{})))
 	}))
 	f.gives([]int{1, 2})(gathered(keys.Scan(f.ctx, f.client, keelson.ScanOptions{}), func(e keelson.Entry[int]) int { return e.Value }))
 	job, err := jobs.Pop(f.ctx, f.client, keelson.PopOptions{})
@@ -126,16 +131,16 @@ func TestTransactOnceAppliesOnceAmongRivalsAndAFailureUsesNoKey(t *testing.T) {
 	f := newFixture(t, threePartitions)
 	errEmpty := errors.New("the account is empty")
 	withdraw := func(tx *keelson.Tx) error {
-		balance, err := accounts.Lookup(tx, "a")
+		balance, err := accounts.LookupTx(tx, "a")
 		if balance.Value == 0 {
 			return errEmpty
 		}
-		return errors.Join(err, accounts.Put(tx, "a", balance.Value-1))
+		return errors.Join(err, accounts.PutTx(tx, "a", balance.Value-1))
 	}
 	if applied, err := f.client.TransactOnce(f.ctx, "{bank}/w1", withdraw); applied || !errors.Is(err, errEmpty) {
 		t.Fatalf("from an empty account: %v, %v", applied, err)
 	}
-	f.ok(accounts.Put(f.now, "a", 2))
+	f.ok(accounts.Put(f.ctx, f.client, "a", 2))
 	var winners atomic.Int32
 	var all errgroup.Group
 	for range 8 {
@@ -149,7 +154,7 @@ func TestTransactOnceAppliesOnceAmongRivalsAndAFailureUsesNoKey(t *testing.T) {
 	}
 	f.ok(all.Wait())
 	f.gives(int32(1))(winners.Load(), nil)
-	f.gives(1)(accounts.Get(f.now, "a"))
+	f.gives(int64(1))(accounts.Get(f.ctx, f.client, "a"))
 	if applied, err := f.client.TransactOnce(f.ctx, "w2", withdraw); applied || !errors.Is(err, keelson.ErrCrossRoute) || !strings.Contains(err.Error(), "{route}/w2") {
 		t.Errorf("with a key of another route: %v, %v", applied, err)
 	}

@@ -37,15 +37,16 @@ type WorkerOptions struct {
 type Worker struct {
 	client  *Client
 	config  worker.Config
+	err     error // what was wrong with the options, which Run reports
 	started atomic.Bool
 }
 
 // NewWorker makes a worker that uses the client's connection and namespace. One that is only for
 // [Worker.Replay] needs no client.
 func NewWorker(client *Client, options ...WorkerOptions) *Worker {
-	opts := lastOf(options)
+	opts, err := optionsOf(options)
 	host, _ := os.Hostname()
-	return &Worker{client: client, config: worker.Config{
+	return &Worker{client: client, err: err, config: worker.Config{
 		Name:     cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
 		Handlers: map[string]worker.Handler{},
 		MaxRuns:  cmp.Or(opts.MaxRuns, 2048),
@@ -76,6 +77,8 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.started.Store(true)
 	config := w.config
 	switch {
+	case w.err != nil:
+		return w.err
 	case w.client == nil:
 		return errors.New("the worker has no client")
 	case len(config.Handlers) == 0:

@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,9 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 // HandleQueue is Handle, and also turns each job of a queue into a run with the job's payload as
 // its input. The pop, the ack and the start are one log entry. [PushOptions.RunID] names the run.
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
-	w.handle(wf.name, jobs.name, lastOf(options).Version, func(main *worker.Branch, input []byte) *api.Finish {
+	opts, err := optionsOf(options)
+	w.err = cmp.Or(w.err, err)
+	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, client: w.client}
 		in, err := decode[In](input)
 		if err != nil {
@@ -91,21 +94,30 @@ type StartOptions struct {
 	FairnessKey string
 }
 
-// Start begins a run, unless one with this id exists, so it is safe to repeat. The result tells
-// whether it did.
-func (wf Workflow[In, Out]) Start(s Scope, id string, input In, options ...StartOptions) Result[bool] {
-	return Result[bool]{s.apply(wf.start(id, input, lastOf(options)))}
+// Start begins a run, unless one with this id exists, so it is safe to repeat. It reports whether it did.
+func (wf Workflow[In, Out]) Start(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (created bool, err error) {
+	result, err := c.write(ctx, wf.start(id, input, options))
+	return result.GetStart().GetCreated(), err
 }
 
-func (wf Workflow[In, Out]) start(id string, input In, opts StartOptions) (*api.Effect, error) {
+// StartTx is [Workflow.Start] in a transaction or an outbox.
+func (wf Workflow[In, Out]) StartTx(w Writer, id string, input In, options ...StartOptions) (Pending[bool], error) {
+	return pendingOf[bool](w, wf.start(id, input, options))
+}
+
+func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) write {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return write{err: err}
+	}
 	data, err := encode(input)
 	start := &api.Start{RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey}
-	return &api.Effect{Kind: &api.Effect_Start{Start: start}}, err
+	return write{effect: &api.Effect{Kind: &api.Effect_Start{Start: start}}, err: err}
 }
 
 // Execute is Start and then Await. Once the run has started, a failure to see its end matches [ErrOutcomeUnknown].
 func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (out Out, err error) {
-	if err := wf.Start(c.With(ctx), id, input, options...).Err(); err != nil {
+	if _, err := wf.Start(ctx, c, id, input, options...); err != nil {
 		return out, err
 	}
 	return wf.Await(ctx, c, id)

@@ -19,10 +19,10 @@ func TestKeelsonsOwnNoEndsACommit(t *testing.T) {
 		code func(*keelson.Tx) error
 		want error
 	}{
-		`no key "count/b"`: {func(tx *keelson.Tx) error { _, err := counts.Get(tx, "b"); return err }, keelson.ErrNotFound},
-		`not as expected`:  {func(tx *keelson.Tx) error { return counts.Create(tx, "a", 5) }, keelson.ErrConflict},
+		`no key "count/b"`: {func(tx *keelson.Tx) error { _, err := counts.GetTx(tx, "b"); return err }, keelson.ErrNotFound},
+		`not as expected`:  {func(tx *keelson.Tx) error { return counts.CreateTx(tx, "a", 5) }, keelson.ErrConflict},
 		`the step "step" touches`: {
-			func(tx *keelson.Tx) error { return errors.Join(counts.Put(tx, "a", 5), counts.Put(tx, "b", 5)) }, keelson.ErrCrossRoute,
+			func(tx *keelson.Tx) error { return errors.Join(counts.PutTx(tx, "a", 5), counts.PutTx(tx, "b", 5)) }, keelson.ErrCrossRoute,
 		},
 	} {
 		t.Run(says, func(t *testing.T) {
@@ -55,7 +55,7 @@ func TestAwaitSaysWhyNothingMoves(t *testing.T) {
 	t.Parallel()
 	env := keelsontest.New(t, keelsontest.Options{})
 	start(t, env, func(run *keelson.Run) (string, error) { return answer.Wait(run, keelson.Forever) })
-	check(t, keelson.NewWorkflow[string, string]("forgotten").Start(env.Client.With(t.Context()), "f", "").Err())
+	check(t, errorOf(keelson.NewWorkflow[string, string]("forgotten").Start(t.Context(), env.Client, "f", "")))
 	var waits sync.WaitGroup
 	for id, says := range map[string]string{"r": `waits for the signal "answer"`, "f": "call Handle", "typo": "has not started"} {
 		waits.Go(func() {

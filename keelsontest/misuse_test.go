@@ -90,7 +90,7 @@ func TestMismatchBlocksTheRunAndAppliesNothing(t *testing.T) {
 func TestVersionKeepsEachRunOnItsOwnPath(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		begin := func(id string) {
-			check(t, flow.Start(env.Client.With(t.Context()), id, "", keelson.StartOptions{}).Err())
+			check(t, errorOf(flow.Start(t.Context(), env.Client, id, "")))
 		}
 		insure := func(version uint32) code {
 			return func(run *keelson.Run) error {

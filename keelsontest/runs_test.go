@@ -22,19 +22,19 @@ func hoursSince(began time.Time) func(*keelson.Run, string) (string, error) {
 
 func TestEveryWayToStartARun(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
-		ctx, direct := t.Context(), env.Client.With(t.Context())
+		ctx := t.Context()
 		flow.HandleQueue(env.Worker, jobs, hoursSince(env.Now()))
 		for i, in := range []string{"first", "second"} {
-			created, err := flow.Start(direct, "twice", in, keelson.StartOptions{}).Get()
+			created, err := flow.Start(t.Context(), env.Client, "twice", in, keelson.StartOptions{})
 			check(t, err)
 			want(t, "created", created, i == 0)
 		}
-		check(t, flow.Start(direct, "delayed", "delayed", keelson.StartOptions{Delay: 2 * time.Hour}).Err())
-		check(t, jobs.Push(direct, "job", keelson.PushOptions{RunID: "queued"}).Err())
-		check(t, jobs.Push(direct, "late job", keelson.PushOptions{RunID: "queued late", Delay: 3 * time.Hour}).Err())
+		check(t, errorOf(flow.Start(t.Context(), env.Client, "delayed", "delayed", keelson.StartOptions{Delay: 2 * time.Hour})))
+		check(t, errorOf(jobs.Push(t.Context(), env.Client, "job", keelson.PushOptions{RunID: "queued"})))
+		check(t, errorOf(jobs.Push(t.Context(), env.Client, "late job", keelson.PushOptions{RunID: "queued late", Delay: 3 * time.Hour})))
 		check(t, env.Client.Transact(ctx, func(tx *keelson.Tx) error {
-			counts.Add(tx, "{tx}", 1)
-			return flow.Start(tx, "{tx}", "tx", keelson.StartOptions{}).Err()
+			counts.AddTx(tx, "{tx}", 1)
+			return errorOf(flow.StartTx(tx, "{tx}", "tx", keelson.StartOptions{}))
 		}))
 		for id, result := range map[string]string{
 			"twice": "first after 0", "{tx}": "tx after 0", "queued": "job after 0", "delayed": "delayed after 2", "queued late": "late job after 3",
@@ -191,7 +191,7 @@ func TestTheClockWaitsForARunThatALimitIsAboutToLetBegin(t *testing.T) {
 	})
 	check(t, flow.SetLimit(ctx, env.Client, keelson.Limit{Concurrency: 1}))
 	for _, id := range []string{"first", "second", "third"} {
-		check(t, flow.Start(env.Client.With(ctx), id, id, keelson.StartOptions{}).Err())
+		check(t, errorOf(flow.Start(ctx, env.Client, id, id, keelson.StartOptions{})))
 	}
 	env.Sleep(24 * time.Hour)
 	got, err := flow.Await(ctx, env.Client, "third")

@@ -18,11 +18,13 @@ import (
 	"keelson.dev/keelson/keelsontest"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 var (
 	flow    = keelson.NewWorkflow[string, string]("flow")
-	counts  = keelson.NewKeys[int]("count/")
+	counts  = keelson.NewCounters("count/")
 	notes   = keelson.NewStreams[string]("notes/")
 	jobs    = keelson.NewQueue[string]("jobs")
 	answer  = keelson.NewSignal[string]("answer")
@@ -47,21 +49,21 @@ func execute(t *testing.T, env *keelsontest.Env, fn func(run *keelson.Run) (stri
 
 func start(t *testing.T, env *keelsontest.Env, fn func(run *keelson.Run) (string, error)) {
 	flow.Handle(env.Worker, func(run *keelson.Run, _ string) (string, error) { return fn(run) })
-	check(t, flow.Start(env.Client.With(t.Context()), "r", "", keelson.StartOptions{}).Err())
+	check(t, errorOf(flow.Start(t.Context(), env.Client, "r", "", keelson.StartOptions{})))
 }
 
 func add(run *keelson.Run, key string, delta int64) error {
-	_, err := keelson.Commit(run, fmt.Sprintf("%s%+d", key, delta), func(tx *keelson.Tx) (keelson.Result[int64], error) {
-		return counts.Add(tx, key, delta), nil
+	_, err := keelson.Commit(run, fmt.Sprintf("%s%+d", key, delta), func(tx *keelson.Tx) (keelson.Pending[int64], error) {
+		return counts.AddTx(tx, key, delta)
 	})
 	return err
 }
 
 func count(t *testing.T, env *keelsontest.Env, key string) int {
 	t.Helper()
-	entry, err := counts.Lookup(env.Client.With(t.Context()), key)
+	entry, err := counts.Lookup(t.Context(), env.Client, key)
 	check(t, err)
-	return entry.Value
+	return int(entry.Value)
 }
 
 func describe(t *testing.T, env *keelsontest.Env, id string) keelson.RunInfo {
@@ -126,19 +128,19 @@ func (s *seen) distinct() []string { return slices.Compact(slices.Sorted(slices.
 
 func TestCommitAppliesItsWritesOnceAndGivesTheirResults(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
-		check(t, jobs.Push(env.Client.With(t.Context()), "cargo", keelson.PushOptions{Route: "a"}).Err())
+		check(t, errorOf(jobs.Push(t.Context(), env.Client, "cargo", keelson.PushOptions{Route: "a"})))
 		got, err := execute(t, env, func(run *keelson.Run) (string, error) {
-			popped, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (keelson.Result[keelson.Job[string]], error) {
-				counts.Add(tx, "{a}", 1)
-				notes.Append(tx, "{a}", "loaded")
-				counts.Add(tx.Outbox(), "elsewhere", 5)
-				return jobs.PopFrom(tx, keelson.PopOptions{}), nil
+			popped, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (keelson.Pending[keelson.Job[string]], error) {
+				counts.AddTx(tx, "{a}", 1)
+				notes.AppendTx(tx, "{a}", "loaded")
+				counts.AddTx(tx.Outbox(), "elsewhere", 5)
+				return jobs.PopTx(tx, keelson.PopOptions{})
 			})
 			job, popErr := popped.Get()
 			if err != nil || popErr != nil {
 				return "", errors.Join(err, popErr)
 			}
-			return keelson.Commit(run, "ack", func(tx *keelson.Tx) (string, error) { return job.Payload, job.Ack(tx) })
+			return keelson.Commit(run, "ack", func(tx *keelson.Tx) (string, error) { return job.Payload, job.AckTx(tx) })
 		})
 		check(t, err)
 		want(t, "result", got, "cargo")
@@ -159,14 +161,14 @@ func TestConflictRunsTheCodeAgainAndLeavesNothing(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		got, err := execute(t, env, func(run *keelson.Run) (string, error) {
 			return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) {
-				rival, err := counts.Lookup(tx, "{a}rival")
+				rival, err := counts.LookupTx(tx, "{a}rival")
 				if rival.Value < 3 {
-					err = errors.Join(err, counts.Add(env.Client.With(tx.Context()), "{a}rival", 1).Err())
+					err = errors.Join(err, errorOf(counts.Add(tx.Context(), env.Client, "{a}rival", 1)))
 				}
 				if rival.Value == 1 {
 					return "", keelson.Permanent(errFull) // rests on a read that no longer holds
 				}
-				counts.Add(tx, "{a}commits", 1)
+				counts.AddTx(tx, "{a}commits", 1)
 				return fmt.Sprint(rival.Value), err
 			}, keelson.StepOptions{MaxAttempts: 1})
 		})
@@ -182,9 +184,9 @@ func TestStepThatKeepsLosingIsPutOffAndSaysWhy(t *testing.T) {
 	var calmed atomic.Bool
 	start(t, env, func(run *keelson.Run) (string, error) {
 		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) {
-			_, err := counts.Lookup(tx, "busy")
+			_, err := counts.LookupTx(tx, "busy")
 			if !calmed.Load() {
-				err = errors.Join(err, counts.Add(env.Client.With(tx.Context()), "busy", 1).Err())
+				err = errors.Join(err, errorOf(counts.Add(tx.Context(), env.Client, "busy", 1)))
 			}
 			return "", err
 		}, keelson.StepOptions{MaxAttempts: 1})
@@ -202,7 +204,7 @@ func TestErrorsMatchTheSameWayInTheRunAndForItsCaller(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		_, err := execute(t, env, func(run *keelson.Run) (string, error) {
 			_, err := keelson.Commit(run, "reserve", func(tx *keelson.Tx) (int, error) {
-				counts.Add(tx, "a", 1)
+				counts.AddTx(tx, "a", 1)
 				return 0, keelson.Permanent(fmt.Errorf("truck 7: %w", errFull))
 			})
 			if !errors.Is(err, errFull) || errors.Is(err, keelson.ErrTimeout) {
@@ -219,16 +221,16 @@ func TestErrorsMatchTheSameWayInTheRunAndForItsCaller(t *testing.T) {
 func TestRefusedStepIsRecordedAndTheRunGoesOn(t *testing.T) {
 	t.Parallel()
 	for reason, fn := range map[error]func(tx *keelson.Tx) (string, error){
-		keelson.ErrOutOfBounds: func(tx *keelson.Tx) (string, error) { return "", counts.AddWithin(tx, "{a}b", -1, 0, 9).Err() },
-		keelson.ErrCrossRoute:  func(tx *keelson.Tx) (string, error) { return "", counts.Put(tx, "b", 1) },
+		keelson.ErrOutOfBounds: func(tx *keelson.Tx) (string, error) { return "", errorOf(counts.AddWithinTx(tx, "{a}b", -1, 0, 9)) },
+		keelson.ErrCrossRoute:  func(tx *keelson.Tx) (string, error) { return "", counts.PutTx(tx, "b", 1) },
 		keelson.ErrTooLarge:    func(*keelson.Tx) (string, error) { return strings.Repeat("x", 1<<20+1), nil },
-		keelson.ErrLeaseLost:   func(tx *keelson.Tx) (string, error) { return "", keelson.Lease("1:1@a").Ack(tx) },
+		keelson.ErrLeaseLost:   func(tx *keelson.Tx) (string, error) { return "", keelson.Lease("1:1@a").AckTx(tx) },
 	} {
 		t.Run(reason.(*keelson.Error).Code, func(t *testing.T) { //nolint:errorlint // the sentinel itself
 			bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 				_, err := execute(t, env, func(run *keelson.Run) (string, error) {
 					_, err := keelson.Commit(run, "try", func(tx *keelson.Tx) (string, error) {
-						counts.Add(tx, "{a}", 1)
+						counts.AddTx(tx, "{a}", 1)
 						return fn(tx)
 					})
 					return "", errors.Join(err, add(run, "after", 1))
@@ -324,7 +326,7 @@ func TestTimeAndRandomnessAreTheSameAtEveryReplay(t *testing.T) {
 func TestSignalsAreKeptDeduplicatedAndRaceTheTimer(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		send := func(payload string, opts keelson.SignalOptions) (bool, error) {
-			return answer.Send(env.Client.With(t.Context()), "r", payload, opts).Get()
+			return answer.Send(t.Context(), env.Client, "r", payload, opts)
 		}
 		_, err := send("lost", keelson.SignalOptions{})
 		wantError(t, err, keelson.ErrNotFound)

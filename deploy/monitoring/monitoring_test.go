@@ -129,21 +129,21 @@ func runErrand(run *keelson.Run, fate string) (string, error) {
 func populate(t *testing.T, cluster *nodetest.Cluster) {
 	client := must(keelson.Connect(t.Context(), keelson.Options{Addr: cluster.Addrs[0], Certs: filepath.Join(cluster.CertsDir, "operator")}))
 	t.Cleanup(func() { client.Close() })
-	now, worker := client.With(t.Context()), keelson.NewWorker(client, keelson.WorkerOptions{})
+	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 	errand.Handle(worker, runErrand)
 	var working sync.WaitGroup
 	working.Go(func() { _ = worker.Run(t.Context()) })
 	t.Cleanup(working.Wait)
 	for i, fate := range []string{"complete", "complete", "fail", "retry", "stick", "wait", "wait"} {
-		must(errand.Start(now, fmt.Sprint("errand-", i), fate, keelson.StartOptions{}).Get())
+		must(errand.Start(t.Context(), client, fmt.Sprint("errand-", i), fate, keelson.StartOptions{}))
 	}
-	must(keelson.NewWorkflow[string, string]("unserved").Start(now, "lonely", "", keelson.StartOptions{}).Get())
+	must(keelson.NewWorkflow[string, string]("unserved").Start(t.Context(), client, "lonely", "", keelson.StartOptions{}))
 	for range 5 {
-		must(mail.Push(now, "", keelson.PushOptions{MaxAttempts: 1}).Get())
+		must(mail.Push(t.Context(), client, "", keelson.PushOptions{MaxAttempts: 1}))
 	}
 	job := must(mail.Pop(t.Context(), client, keelson.PopOptions{}))
-	must(0, job.Release(now, nil))
-	if err := job.Ack(now); !errors.Is(err, keelson.ErrLeaseLost) {
+	must(0, job.Release(t.Context(), client, nil))
+	if err := job.Ack(t.Context(), client); !errors.Is(err, keelson.ErrLeaseLost) {
 		t.Fatal(err)
 	}
 }

@@ -18,11 +18,11 @@ var (
 
 func hello(run *keelson.Run, name string) (string, error) {
 	visits, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (int, error) {
-		before, err := Visits.Lookup(tx, name)
+		before, err := Visits.LookupTx(tx, name)
 		if err != nil {
 			return 0, err
 		}
-		return before.Value + 1, Visits.Put(tx, name, before.Value+1)
+		return before.Value + 1, Visits.PutTx(tx, name, before.Value+1)
 	})
 	if err != nil {
 		return "", err

@@ -49,14 +49,16 @@ func order(run *keelson.Run, b Basket) (string, error) {
 func changeStock(run *keelson.Run, step, item string, change int) error {
 	name, entry := "{"+item+"}", fmt.Sprintf("%+d for %s", change, run.ID())
 	_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (left int, err error) {
-		if left, err = Stock.Get(tx, name); err != nil {
+		if left, err = Stock.GetTx(tx, name); err != nil {
 			return 0, err
 		}
 		if left += change; left < 0 {
 			return 0, keelson.Permanent(errSoldOut)
 		}
-		Ledger.Append(tx, name, entry)
-		return left, Stock.Put(tx, name, left)
+		if _, err := Ledger.AppendTx(tx, name, entry); err != nil {
+			return 0, err
+		}
+		return left, Stock.PutTx(tx, name, left)
 	})
 	return err
 }

@@ -11,8 +11,7 @@ import (
 func TestAnUnpaidOrderGivesItsStockBack(t *testing.T) {
 	env := keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: true})
 	Order.Handle(env.Worker, order)
-	direct := env.Client.With(t.Context())
-	if err := Stock.Put(direct, "{lamps}", 5); err != nil {
+	if err := Stock.Put(t.Context(), env.Client, "{lamps}", 5); err != nil {
 		t.Fatal(err)
 	}
 
@@ -21,7 +20,7 @@ func TestAnUnpaidOrderGivesItsStockBack(t *testing.T) {
 	if !errors.Is(err, keelson.ErrTimeout) {
 		t.Errorf("the order ended with %v", err)
 	}
-	if left, err := Stock.Get(direct, "{lamps}"); left != 5 || err != nil {
+	if left, err := Stock.Get(t.Context(), env.Client, "{lamps}"); left != 5 || err != nil {
 		t.Errorf("%d lamps are left: %v", left, err)
 	}
 }

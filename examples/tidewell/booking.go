@@ -18,7 +18,7 @@ var (
 	Orders   = keelson.NewQueue[Order]("bookings")
 	Booking  = keelson.NewWorkflow[Order, Receipt]("booking")
 	Accepted = keelson.NewSignal[string]("accepted") // carries the carrier's name
-	Capacity = keelson.NewKeys[int64]("free/")       // pallets, by Truck
+	Capacity = keelson.NewCounters("free/")          // pallets, by Truck
 	Events   = keelson.NewStreams[[]byte]("shipper/")
 )
 
@@ -30,12 +30,13 @@ func RunID(truck, order string) string { return Truck(truck) + "/" + order }
 
 // Place asks for a booking. It is safe to repeat.
 func Place(ctx context.Context, c *keelson.Client, o Order) (job string, err error) {
-	return Orders.Push(c.With(ctx).Once(o.ID), o, keelson.PushOptions{RunID: RunID(o.Trucks[0], o.ID)}).Get()
+	return Orders.Push(ctx, c, o, keelson.PushOptions{IdempotencyKey: o.ID, RunID: RunID(o.Trucks[0], o.ID)})
 }
 
 // Accept tells a booking who carries it. It is safe to repeat, and to send before the booking has started.
 func Accept(ctx context.Context, c *keelson.Client, runID, carrier string) error {
-	return Accepted.Send(c.With(ctx), runID, carrier, keelson.SignalOptions{Key: carrier, BeforeStart: true}).Err()
+	_, err := Accepted.Send(ctx, c, runID, carrier, keelson.SignalOptions{Key: carrier, BeforeStart: true})
+	return err
 }
 
 // Service is the booking's code.
@@ -81,7 +82,8 @@ func (s *Service) book(run *keelson.Run, o Order) (r Receipt, err error) {
 	}
 
 	_, err = keelson.Commit(run, "announce", func(tx *keelson.Tx) (struct{}, error) {
-		return struct{}{}, Events.Append(tx, o.Shipper, s.Notices(o)...).Err()
+		_, err := Events.AppendTx(tx, o.Shipper, s.Notices(o)...)
+		return struct{}{}, err
 	})
 	if err != nil {
 		return r, err
@@ -111,17 +113,18 @@ func (s *Service) book(run *keelson.Run, o Order) (r Receipt, err error) {
 func (s *Service) adjust(run *keelson.Run, step, truck string, pallets int64) error {
 	_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (none struct{}, err error) {
 		if s.GuardedAdd {
-			return none, Capacity.AddWithin(tx, Truck(truck), pallets, 0, math.MaxInt64).Err()
+			_, err := Capacity.AddWithinTx(tx, Truck(truck), pallets, 0, math.MaxInt64)
+			return none, err
 		}
 		// If another booking changes the key before this step commits, this function runs again.
-		free, err := Capacity.Get(tx, Truck(truck))
+		free, err := Capacity.GetTx(tx, Truck(truck))
 		if err != nil {
 			return none, err
 		}
 		if free+pallets < 0 {
 			return none, keelson.Permanent(errFull)
 		}
-		return none, Capacity.Put(tx, Truck(truck), free+pallets)
+		return none, Capacity.PutTx(tx, Truck(truck), free+pallets)
 	})
 	return err
 }

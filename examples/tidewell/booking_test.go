@@ -49,13 +49,13 @@ func TestBooking(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			env := keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: true})
-			ctx, client, now, id := t.Context(), env.Client, env.Client.With(t.Context()), RunID("first", "o1")
+			ctx, client, id := t.Context(), env.Client, RunID("first", "o1")
 			service := Service{
 				Gateway: startGateway(t, gateway.Behavior{FailBefore: 0.3, FailAfter: 0.3, Decline: story.decline}),
 				Notices: func(o Order) [][]byte { return [][]byte{o.Manifest} },
 			}
 			service.Register(env.Worker)
-			check(t, Capacity.Put(now, Truck("first"), 5), Capacity.Put(now, Truck("second"), story.second))
+			check(t, Capacity.Put(ctx, client, Truck("first"), 5), Capacity.Put(ctx, client, Truck("second"), story.second))
 
 			if story.carrier != "" {
 				check(t, Accept(ctx, client, id, story.carrier))
@@ -70,9 +70,9 @@ func TestBooking(t *testing.T) {
 				t.Errorf("got %+v, %v; want %+v", got, err, story.want)
 			}
 
-			first, err1 := Capacity.Get(now, Truck("first"))
-			second, err2 := Capacity.Get(now, Truck("second"))
-			events, err3 := Events.End(now, "acme")
+			first, err1 := Capacity.Get(ctx, client, Truck("first"))
+			second, err2 := Capacity.Get(ctx, client, Truck("second"))
+			events, err3 := Events.End(ctx, client, "acme")
 			charges := 0
 			check(t, err1, err2, err3, service.Gateway.Ledger(ctx, func(e gateway.Entry) {
 				if e.Outcome == gateway.Charged {

@@ -54,12 +54,12 @@ func shop(ctx context.Context, addr string, spans io.Writer) error {
 
 	id, tracer := fmt.Sprint("order-", rand.Uint32()), provider.Tracer("shop")
 	checkout, span := tracer.Start(ctx, "checkout")
-	err = Order.Start(client.With(checkout), id, "anchor").Err()
+	_, err = Order.Start(checkout, client, id, "anchor")
 	span.End()
 	if err == nil {
 		time.Sleep(200 * time.Millisecond)
 		dispatch, span := tracer.Start(ctx, "dispatch")
-		err = Shipped.Send(client.With(dispatch), id, "truck-7").Err()
+		_, err = Shipped.Send(dispatch, client, id, "truck-7")
 		span.End()
 	}
 	if err == nil {

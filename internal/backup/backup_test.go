@@ -33,6 +33,8 @@ import (
 	"keelson.dev/keelson/internal/trust"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 const (
 	unpaced = 1 << 40
 	// Together, these are more than a chunk for each of two partitions.
@@ -82,7 +84,7 @@ func (s site) putParcels() site {
 	s.Helper()
 	c := s.connect()
 	for i := range parcels {
-		s.check(blobs.Put(c.With(s.Context()), fmt.Sprint("parcel", i), parcel(i)))
+		s.check(blobs.Put(s.Context(), c, fmt.Sprint("parcel", i), parcel(i)))
 	}
 	return s
 }
@@ -91,7 +93,7 @@ func (s site) requireParcels() {
 	s.Helper()
 	c := s.connect()
 	for i := range parcels {
-		if got, err := blobs.Get(c.With(s.Context()), fmt.Sprint("parcel", i)); !bytes.Equal(got, parcel(i)) {
+		if got, err := blobs.Get(s.Context(), c, fmt.Sprint("parcel", i)); !bytes.Equal(got, parcel(i)) {
 			s.Fatalf("parcel %d is not as it was put: %v", i, err)
 		}
 	}
@@ -184,7 +186,7 @@ func TestARestoredClusterHasTheOldStateAndANewIdentityOnAnyNumberOfNodes(t *test
 	dir := old.take()
 	old.awaitNoCopies()
 	old.Await("the time of the backup", func() bool { return old.Node(2).Layout().BackedUpMs != 0 })
-	lost, err := blobs.Swap(old.connect().With(ctx), "late", 0, nil).Get()
+	lost, err := blobs.Swap(ctx, old.connect(), "late", 0, nil)
 	old.check(err)
 	session := old.askStale("new")
 
@@ -195,7 +197,7 @@ func TestARestoredClusterHasTheOldStateAndANewIdentityOnAnyNumberOfNodes(t *test
 		if layout.ClusterId == old.Layout.ClusterId || layout.Replicas != replicas || layout.Settings.WatchWindowMs != 123_000 || len(layout.DataPartitions()) != 3 {
 			t.Fatalf("the layout is %v", layout)
 		}
-		if version, err := blobs.Swap(restored.connect().With(ctx), "late", 0, nil).Get(); err != nil || version <= lost {
+		if version, err := blobs.Swap(ctx, restored.connect(), "late", 0, nil); err != nil || version <= lost {
 			t.Fatalf("a key that had version %d after the backup gets %d: %v", lost, version, err)
 		}
 		var limits []keelson.LimitInfo
@@ -255,7 +257,7 @@ func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 			return conn, err
 		}
 	}})
-	counters, name := keelson.NewKeys[int64](""), func(writer, key int) string { return fmt.Sprint(writer, "/", key) }
+	counters, name := keelson.NewCounters(""), func(writer, key int) string { return fmt.Sprint(writer, "/", key) }
 	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: old.Addrs[1]})
 	old.check(err)
 	defer client.Close()
@@ -266,7 +268,7 @@ func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 	defer stop()
 	for writer := range writers {
 		all.Go(func() {
-			for n := 0; counters.Add(client.With(writing), name(writer, n%keys), 1).Err() == nil; n++ {
+			for n := 0; errorOf(counters.Add(writing, client, name(writer, n%keys), 1)) == nil; n++ {
 				acked[writer].Add(1)
 			}
 		})
@@ -288,7 +290,7 @@ func TestBackupsAtTheSameTimeEachHoldAPrefixOfWhatAClientDid(t *testing.T) {
 			var counts [keys]int64
 			var sum int64
 			for key := range keys {
-				counts[key], err = counters.Get(restored.With(t.Context()), name(writer, key))
+				counts[key], err = counters.Get(t.Context(), restored, name(writer, key))
 				old.check(err)
 				sum += counts[key]
 			}

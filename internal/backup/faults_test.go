@@ -249,14 +249,14 @@ func TestARestoreThatIsInterruptedAtAnyCallCanBeRepeated(t *testing.T) {
 	}
 	empty.requireParcels()
 
-	empty.check(blobs.Delete(empty.connect().With(t.Context()), "parcel0"))
+	empty.check(blobs.Delete(t.Context(), empty.connect(), "parcel0"))
 	if again, err := empty.job(dir).Restore(t.Context(), nil, 0); !again.GetRepeated() || err != nil {
 		t.Fatalf("one more restore gives %v, %v", again, err)
 	}
 	if _, err := empty.job(empty.take()).Restore(t.Context(), nil, 0); err == nil || !strings.Contains(err.Error(), "already belongs") {
 		t.Fatalf("the restore of another backup gives %v", err)
 	}
-	if _, err := blobs.Get(empty.connect().With(t.Context()), "parcel0"); !errors.Is(err, keelson.ErrNotFound) {
+	if _, err := blobs.Get(t.Context(), empty.connect(), "parcel0"); !errors.Is(err, keelson.ErrNotFound) {
 		t.Fatalf("the running cluster has gone back: %v", err)
 	}
 }

@@ -17,6 +17,8 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"keelson": func() { os.Exit(Main()) }})
 }
@@ -59,8 +61,8 @@ func TestScripts(t *testing.T) {
 
 func greet(run *keelson.Run, name string) (string, error) {
 	_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (bool, error) {
-		keelson.NewKeys[int]("greeted/").Add(tx.Outbox(), name, 1)
-		return true, keelson.NewKeys[int]("visits/").Add(tx, name, 1).Err()
+		keelson.NewCounters("greeted/").AddTx(tx.Outbox(), name, 1)
+		return true, errorOf(keelson.NewCounters("visits/").AddTx(tx, name, 1))
 	})
 	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)
 	return greeting + ", " + name, errors.Join(err, waited)

@@ -23,12 +23,13 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 // scene is a real cluster, a client of it, and a browser for its first node.
 type scene struct {
 	*browser
 	cluster *nodetest.Cluster
 	client  *keelson.Client
-	now     keelson.Direct
 }
 
 func newScene(t *testing.T, opts nodetest.Options) *scene {
@@ -40,7 +41,7 @@ func newScene(t *testing.T, opts nodetest.Options) *scene {
 	}
 	s.client = must(keelson.Connect(t.Context(), connect))(t)
 	t.Cleanup(func() { s.client.Close() })
-	s.now, s.browser = s.client.With(t.Context()), newBrowser(t, scheme+connect.Addr)
+	s.browser = newBrowser(t, scheme+connect.Addr)
 	return s
 }
 
@@ -96,7 +97,7 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 		order := tidewell.Order{
 			ID: fmt.Sprint("order-", i), Shipper: "acme", Trucks: []string{fmt.Sprint("truck-", i)}, Pallets: 2, Deadline: time.Now().Add(time.Hour),
 		}
-		s.check(tidewell.Capacity.Put(s.now, tidewell.Truck(order.Trucks[0]), 10))
+		s.check(tidewell.Capacity.Put(t.Context(), s.client, tidewell.Truck(order.Trucks[0]), 10))
 		must(tidewell.Place(t.Context(), s.client, order))(t)
 	}
 	s.do(chromedp.Navigate(s.site)) // which leads to the console
@@ -168,12 +169,12 @@ func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {
 		})
 	})
 	for _, what := range []string{"panic", "fail", "child", "call", "long"} {
-		s.check(flow.Start(s.now, what, what, keelson.StartOptions{}).Err())
+		s.check(errorOf(flow.Start(t.Context(), s.client, what, what, keelson.StartOptions{})))
 	}
-	s.check(flow.Start(s.now, "later", "", keelson.StartOptions{Delay: time.Hour}).Err(), unserved.Start(s.now, "lonely", "", keelson.StartOptions{}).Err())
+	s.check(errorOf(flow.Start(t.Context(), s.client, "later", "", keelson.StartOptions{Delay: time.Hour})), errorOf(unserved.Start(t.Context(), s.client, "lonely", "", keelson.StartOptions{})))
 	limited := keelson.NewWorkflow[string, string]("limited")
 	s.check(limited.SetLimit(t.Context(), s.client, keelson.Limit{Concurrency: 1}))
-	s.check(limited.Start(s.now, "first", "", keelson.StartOptions{}).Err(), limited.Start(s.now, "second", "", keelson.StartOptions{}).Err())
+	s.check(errorOf(limited.Start(t.Context(), s.client, "first", "", keelson.StartOptions{})), errorOf(limited.Start(t.Context(), s.client, "second", "", keelson.StartOptions{})))
 	for id, sentence := range map[string][]string{
 		"panic":     {"Its code crashed with", "out of cheese", "The whole error", "console_test.go"},
 		"fail":      {"Failed", ": no such truck."},
@@ -215,12 +216,12 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	emails := keelson.NewQueue[string]("emails")
 	s.check(emails.SetLimit(t.Context(), s.client, keelson.Limit{Key: "acme", Concurrency: 1}))
 	for range 3 {
-		s.check(emails.Push(s.now, "hello", keelson.PushOptions{FairnessKey: "acme"}).Err())
+		s.check(errorOf(emails.Push(t.Context(), s.client, "hello", keelson.PushOptions{FairnessKey: "acme"})))
 	}
 	s.see("Held by a limit 2", "acme 1 at once 1 2")
 
 	events := keelson.NewStreams[string]("")
-	s.check(events.Append(s.now, "events", "one", "two", "three").Err())
+	s.check(errorOf(events.Append(t.Context(), s.client, "events", []string{"one", "two", "three"})))
 	streams := apiconnect.NewStreamsClient(s.cluster.Client.At(s.cluster.Addrs[0]))
 	sync := &api.SyncGroup{Group: "billing", Member: "m1", AddStreams: []string{"events"}, LeaseMs: time.Hour.Milliseconds()}
 	must(streams.SyncGroup(t.Context(), sync))(t)
@@ -229,7 +230,7 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.press("Streams")
 	s.press("events")
 	s.see("billing m1 1 2", "three")
-	s.check(events.Append(s.now, "events", "four").Err())
+	s.check(errorOf(events.Append(t.Context(), s.client, "events", []string{"four"})))
 	s.see("four")
 	s.press("billing")
 	s.see("events m1 1 4 3")
@@ -237,7 +238,7 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.see("Records from offset 2", "three", "four", "no:two")
 
 	for i := range 60 {
-		s.check(keelson.NewKeys[int]("k").Put(s.now, fmt.Sprint(100+i), i))
+		s.check(keelson.NewKeys[int]("k").Put(t.Context(), s.client, fmt.Sprint(100+i), i))
 	}
 	s.press("Keys")
 	s.see("k149 49", "no:k150")
@@ -266,7 +267,7 @@ func TestThePlotsShowWhatTheClusterDoes(t *testing.T) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for keelson.NewKeys[int]("").Put(s.now, "busy", 1) == nil {
+		for keelson.NewKeys[int]("").Put(t.Context(), s.client, "busy", 1) == nil {
 		}
 	}()
 	t.Cleanup(func() { <-stopped })

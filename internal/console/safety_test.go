@@ -23,13 +23,13 @@ func TestUsersDataIsOnlyEverText(t *testing.T) {
 	s.work(func(w *keelson.Worker) {
 		flow.Handle(w, func(run *keelson.Run, input string) (string, error) {
 			_, _ = keelson.Commit(run, hostile, func(tx *keelson.Tx) (string, error) {
-				return hostile, errors.Join(values.Put(tx, hostile, []byte(hostile)), events.Append(tx, hostile, hostile).Err())
+				return hostile, errors.Join(values.PutTx(tx, hostile, []byte(hostile)), errorOf(events.AppendTx(tx, hostile, hostile)))
 			})
 			return keelson.Call(run, hostile+"!", func(context.Context, string) (string, error) { return "", errors.New(hostile) },
 				keelson.StepOptions{FirstDelay: time.Hour, MaxDelay: time.Hour})
 		})
 	})
-	s.check(flow.Start(s.now, hostile, hostile, keelson.StartOptions{}).Err())
+	s.check(errorOf(flow.Start(t.Context(), s.client, hostile, hostile, keelson.StartOptions{})))
 	s.kill(hostile, []byte(hostile), hostile)
 	streams := apiconnect.NewStreamsClient(s.cluster.Client.At(s.cluster.Addrs[0]))
 	must(streams.SyncGroup(t.Context(), &api.SyncGroup{Group: hostile, Member: hostile, AddStreams: []string{hostile}}))(t)
@@ -83,7 +83,7 @@ func TestValuesOfAnyKindAndSizeCanBeRead(t *testing.T) {
 		"deep":   {[]byte(strings.Repeat("[", 20_000) + strings.Repeat("]", 20_000)), "the first 768 B of 39.1 KiB"},
 		"huge":   {append([]byte("x"), bytes.Repeat([]byte("ü"), api.MaxValueBytes/2-1)...), "üü… the first 768 B of 1024.0 KiB"},
 	} {
-		s.check(keelson.NewKeys[[]byte]("").Put(s.now, name, c.value))
+		s.check(keelson.NewKeys[[]byte]("").Put(t.Context(), s.client, name, c.value))
 		s.open("key", "name", name)
 		s.see(c.shown)
 		if strings.Contains(c.shown, "the first") {
@@ -99,7 +99,7 @@ func TestTheConsoleCanDoOnlyWhatItsTokenCan(t *testing.T) {
 	s := newScene(t, nodetest.Options{Secure: true})
 	tokens := apiconnect.NewTokensClient(s.cluster.Client.At(s.cluster.Addrs[0]))
 	secret := must(tokens.Create(t.Context(), &api.CreateToken{Name: "night shift", Right: api.Right_RIGHT_READ, Namespace: "default"}))(t).Secret
-	s.check(keelson.NewWorkflow[string, string]("flow").Start(s.now, "r1", "", keelson.StartOptions{}).Err())
+	s.check(errorOf(keelson.NewWorkflow[string, string]("flow").Start(t.Context(), s.client, "r1", "", keelson.StartOptions{})))
 
 	s.open("run", "name", "r1")
 	s.submit("Token", "a guess")

@@ -109,12 +109,12 @@ func booking(who string, pass func(point string)) func(*keelson.Run, string) (st
 			return err
 		}
 		add := func(key string) func(*keelson.Tx) error {
-			return func(tx *keelson.Tx) error { return counts.Add(tx, key, 1).Err() }
+			return func(tx *keelson.Tx) error { return errorOf(counts.AddTx(tx, key, 1)) }
 		}
 		step("reserve", func(name string) error { return commit(run, name, add(names[0])) })
 		step("announce", func(name string) error {
 			return commit(run, name, func(tx *keelson.Tx) error {
-				return errors.Join(notes.Append(tx, names[1], who).Err(), counts.Add(tx.Outbox(), "sent", 1).Err())
+				return errors.Join(errorOf(notes.AppendTx(tx, names[1], who)), errorOf(counts.AddTx(tx.Outbox(), "sent", 1)))
 			})
 		})
 		step("nap", func(name string) error { return keelson.Sleep(run, name, 300*time.Millisecond) })
@@ -154,7 +154,7 @@ type trial struct {
 func (s site) newTrial(t *testing.T, namespace string) *trial {
 	s = s.in(t, namespace)
 	tr := &trial{site: s, id: s.name("run", 0), names: []string{s.name("truck", 0), s.name("shipper", 1), s.name("leg", 2)}}
-	check(t, jobs.Push(s.client.With(t.Context()), strings.Join(tr.names, " "), keelson.PushOptions{RunID: tr.id}).Err())
+	check(t, errorOf(jobs.Push(t.Context(), s.client, strings.Join(tr.names, " "), keelson.PushOptions{RunID: tr.id})))
 	return tr
 }
 
@@ -178,7 +178,7 @@ func (tr *trial) survive() {
 }
 
 func (tr *trial) signal() {
-	check(tr.t, answer.Send(tr.client.With(tr.t.Context()), tr.id, "", keelson.SignalOptions{BeforeStart: true}).Err())
+	check(tr.t, errorOf(answer.Send(tr.t.Context(), tr.client, tr.id, "", keelson.SignalOptions{BeforeStart: true})))
 }
 
 func (tr *trial) audit(victimPassed []string) {
@@ -186,7 +186,7 @@ func (tr *trial) audit(victimPassed []string) {
 	for tr.count("sent") == 0 { // It arrives some time after its step.
 		time.Sleep(time.Millisecond)
 	}
-	events, err := notes.End(tr.client.With(tr.t.Context()), tr.names[1])
+	events, err := notes.End(tr.t.Context(), tr.client, tr.names[1])
 	check(tr.t, err)
 	want(tr.t, "pallets, events, legs, children, sent",
 		fmt.Sprint(tr.count(tr.names[0]), events, tr.count(tr.names[2]), tr.count("children"), tr.count("sent")), "1 1 2 1 1")

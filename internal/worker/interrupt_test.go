@@ -39,20 +39,20 @@ func TestStepThatIsInterruptedPassesOnItsTurnOnABusyKey(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	const key = "{r}/n"
-	check(t, counts.Put(s.client.With(t.Context()), key, 0))
+	check(t, counts.Put(t.Context(), s.client, key, 0))
 	var attempts atomic.Int32
 	hasTurn, interrupted := make(chan struct{}), make(chan struct{})
 	code := func(run *keelson.Run, _ string) (string, error) {
 		if attempts.Load() > 0 {
 			return keelson.Commit(run, "swap", func(tx *keelson.Tx) (string, error) {
-				_, err := counts.Get(tx, key)
+				_, err := counts.GetTx(tx, key)
 				return "done", err
 			}, keelson.StepOptions{Timeout: time.Second, MaxAttempts: 10, MaxDelay: time.Millisecond})
 		}
 		return keelson.Commit(run, "swap", func(tx *keelson.Tx) (string, error) {
-			_, err := counts.Get(tx, key)
+			_, err := counts.GetTx(tx, key)
 			if attempts.Add(1) == 1 {
-				return "", errors.Join(err, counts.Add(s.client.With(tx.Context()), key, 1).Err())
+				return "", errors.Join(err, errorOf(counts.Add(tx.Context(), s.client, key, 1)))
 			}
 			close(hasTurn)
 			<-tx.Context().Done()

@@ -26,12 +26,12 @@ func (s site) melee(run *keelson.Run, plan string) (string, error) {
 			_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (int, error) {
 				switch n / meleeSites {
 				case 1:
-					notes.Append(tx, route, strings.Repeat("x", 8<<10))
+					notes.AppendTx(tx, route, strings.Repeat("x", 8<<10))
 				case 2:
-					busy, _ := counts.Get(tx, route+"busy") // absent at first
-					_ = counts.Put(tx, route+"busy", busy+1)
+					busy, _ := counts.GetTx(tx, route+"busy") // absent at first
+					_ = counts.PutTx(tx, route+"busy", busy+1)
 				}
-				return 0, counts.Add(tx, route+run.ID(), 1).Err()
+				return 0, errorOf(counts.AddTx(tx, route+run.ID(), 1))
 			})
 			if err == nil && n%2 == 0 {
 				_, err = charge(run, new(atomic.Int32), "")
@@ -48,7 +48,7 @@ func (s site) melee(run *keelson.Run, plan string) (string, error) {
 // brawl starts a run, disturbs it, and holds its effects against its history.
 func (s site) brawl(ctx context.Context, id string) error {
 	c, plan := s.client, fmt.Sprintf("%d%d%d", rand.N(9), rand.N(9), rand.N(9))
-	if err := flow.Start(c.With(ctx), id, plan, keelson.StartOptions{}).Err(); err != nil {
+	if _, err := flow.Start(ctx, c, id, plan, keelson.StartOptions{}); err != nil {
 		return err
 	}
 	time.Sleep(rand.N(100 * time.Millisecond))
@@ -77,8 +77,8 @@ func (s site) brawl(ctx context.Context, id string) error {
 		}
 	}
 	for p := range meleeSites {
-		entry, err := counts.Lookup(c.With(ctx), "{"+s.name("site", p)+"}"+id)
-		applied += entry.Value
+		entry, err := counts.Lookup(ctx, c, "{"+s.name("site", p)+"}"+id)
+		applied += int(entry.Value)
 		if err != nil {
 			return err
 		}

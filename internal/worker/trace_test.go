@@ -171,14 +171,14 @@ func TestATraceFollowsARunPastItsWorkersDeath(t *testing.T) {
 
 	id := s.name("errand", 0)
 	s.within("order", func(ctx context.Context) error {
-		return jobs.Push(s.client.With(ctx), s.name("key", 1), keelson.PushOptions{RunID: id}).Err()
+		return errorOf(jobs.Push(ctx, s.client, s.name("key", 1), keelson.PushOptions{RunID: id}))
 	})
 	s.Await("the wait for an answer", func() bool {
 		info, _ := s.client.DescribeRun(t.Context(), id)
 		return len(info.OpenSteps) == 1 && info.OpenSteps[0].Name == "answer"
 	})
 	s.within("accept", func(ctx context.Context) error {
-		return answer.Send(s.client.With(ctx), id, "yes", keelson.SignalOptions{}).Err()
+		return errorOf(answer.Send(ctx, s.client, id, "yes", keelson.SignalOptions{}))
 	})
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		var ended span
@@ -217,7 +217,7 @@ func TestATraceReachesARunHoweverItIsStarted(t *testing.T) {
 			_, err = flow.StartChild(run, "start", id, "", keelson.StartOptions{})
 		case "step", "outbox":
 			_, err = keelson.Commit(run, "start", func(tx *keelson.Tx) (string, error) {
-				return "", jobs.Push(map[string]keelson.Scope{"step": tx, "outbox": tx.Outbox()}[how], "", keelson.PushOptions{RunID: id}).Err()
+				return "", errorOf(jobs.PushTx(map[string]keelson.Writer{"step": tx, "outbox": tx.Outbox()}[how], "", keelson.PushOptions{RunID: id}))
 			})
 		case "again":
 			err = flow.ContinueAsNew("")
@@ -239,7 +239,7 @@ func TestATraceReachesARunHoweverItIsStarted(t *testing.T) {
 				s.serve(keelson.WorkerOptions{}, starter)
 				s.within("start", func(ctx context.Context) error {
 					return s.client.Transact(ctx, func(tx *keelson.Tx) error {
-						return flow.Start(tx, s.name("first", 0), input+" "+s.name("second", where), keelson.StartOptions{}).Err()
+						return errorOf(flow.StartTx(tx, s.name("first", 0), input+" "+s.name("second", where), keelson.StartOptions{}))
 					})
 				})
 				s.wantPaths(2, paths...)

@@ -21,9 +21,9 @@ func TestLargeAndSmallStepsInEveryPartitionApplyOnceAndInOrder(t *testing.T) {
 	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
 		for i := range steps {
 			route := "{" + s.name("site", i%3) + "}"
-			sum, err := keelson.Commit(run, "add", func(tx *keelson.Tx) (keelson.Result[int64], error) {
-				notes.Append(tx, route, large[:i%2*len(large)])
-				return counts.AddWithin(tx, route, 1, 0, steps/3-1), nil
+			sum, err := keelson.Commit(run, "add", func(tx *keelson.Tx) (keelson.Pending[int64], error) {
+				notes.AppendTx(tx, route, large[:i%2*len(large)])
+				return counts.AddWithinTx(tx, route, 1, 0, steps/3-1)
 			})
 			got, _ := sum.Get()
 			if refused := i >= steps-3; errors.Is(err, keelson.ErrOutOfBounds) != refused || !refused && got != int64(i/3+1) {
@@ -36,7 +36,7 @@ func TestLargeAndSmallStepsInEveryPartitionApplyOnceAndInOrder(t *testing.T) {
 	s.start(id, "")
 	s.await(id)
 	for p := range 3 {
-		end, err := notes.End(s.client.With(t.Context()), "{"+s.name("site", p)+"}")
+		end, err := notes.End(t.Context(), s.client, "{"+s.name("site", p)+"}")
 		check(t, err)
 		if end != steps/3-1 {
 			t.Errorf("the stream in partition %d has %d records", p, end)
@@ -58,7 +58,7 @@ func TestVisitsAtTheSameTimeLeaveRoomForCompensations(t *testing.T) {
 				close(together)
 			}
 			<-together
-			return large, notes.Append(tx, stream, large[:8<<10]).Err()
+			return large, errorOf(notes.AppendTx(tx, stream, large[:8<<10]))
 		})
 		return err
 	}

@@ -17,9 +17,11 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 var (
 	flow   = keelson.NewWorkflow[string, string]("flow")
-	counts = keelson.NewKeys[int]("")
+	counts = keelson.NewCounters("")
 	notes  = keelson.NewStreams[string]("")
 	jobs   = keelson.NewQueue[string]("jobs")
 	answer = keelson.NewSignal[string]("answer")
@@ -72,7 +74,7 @@ func (s site) name(prefix string, partition int) string {
 
 func (s site) start(id, input string) {
 	s.t.Helper()
-	check(s.t, flow.Start(s.client.With(s.t.Context()), id, input, keelson.StartOptions{}).Err())
+	check(s.t, errorOf(flow.Start(s.t.Context(), s.client, id, input, keelson.StartOptions{})))
 }
 
 func (s site) await(id string) string {
@@ -97,9 +99,9 @@ func (s site) until(id string, wanted func(keelson.RunInfo) bool) keelson.RunInf
 
 func (s site) count(key string) int {
 	s.t.Helper()
-	entry, err := counts.Lookup(s.client.With(s.t.Context()), key)
+	entry, err := counts.Lookup(s.t.Context(), s.client, key)
 	check(s.t, err)
-	return entry.Value
+	return int(entry.Value)
 }
 
 func check(t testing.TB, err error) {
@@ -119,11 +121,11 @@ func want[T comparable](t testing.TB, what string, got, want T) {
 // swap adds to a key by reading it first, so that it can conflict.
 func swap(run *keelson.Run, name, key string, delta int) error {
 	_, err := keelson.Commit(run, name, func(tx *keelson.Tx) (int, error) {
-		entry, err := counts.Lookup(tx, key)
+		entry, err := counts.LookupTx(tx, key)
 		if err != nil {
 			return 0, err
 		}
-		return entry.Value, counts.Put(tx, key, entry.Value+delta)
+		return int(entry.Value), counts.PutTx(tx, key, entry.Value+int64(delta))
 	})
 	return err
 }
@@ -154,7 +156,7 @@ func TestWaitingRunLeavesTheWorkersMemory(t *testing.T) {
 	}
 	unwound.Wait()
 	for i := range runs {
-		check(t, answer.Send(s.client.With(t.Context()), fmt.Sprint(i), "yes", keelson.SignalOptions{}).Err())
+		check(t, errorOf(answer.Send(t.Context(), s.client, fmt.Sprint(i), "yes", keelson.SignalOptions{})))
 		want(t, "result", s.await(fmt.Sprint(i)), "yes")
 	}
 }
@@ -277,7 +279,7 @@ func TestEachEffectAppliesOnceWhileNodesAndWorkersRestart(t *testing.T) {
 		shippers.Go(func() {
 			for i := 0; !done.Load(); i++ {
 				id := fmt.Sprint(shipper, "-", i)
-				err := jobs.Push(s.client.With(t.Context()), fmt.Sprint("truck", shipper%trucks), keelson.PushOptions{RunID: id}).Err()
+				_, err := jobs.Push(t.Context(), s.client, fmt.Sprint("truck", shipper%trucks), keelson.PushOptions{RunID: id})
 				if _, awaitErr := flow.Await(t.Context(), s.client, id); err != nil || awaitErr != nil {
 					t.Error(err, awaitErr)
 				}
@@ -321,7 +323,7 @@ func TestControlsRaceAStepInAnotherPartition(t *testing.T) {
 			if started, first := starting.LoadAndDelete(run.ID()); first {
 				close(started.(chan struct{}))
 			}
-			return 0, counts.Add(tx, truck, 1).Err()
+			return 0, errorOf(counts.AddTx(tx, truck, 1))
 		}); err != nil {
 			return "", err
 		}
@@ -344,7 +346,7 @@ func TestControlsRaceAStepInAnotherPartition(t *testing.T) {
 			case keelson.RunTerminated:
 				check(t, c.TerminateRun(ctx, id, ""))
 			default:
-				check(t, errors.Join(c.PauseRun(ctx, id, ""), answer.Send(c.With(ctx), id, "", keelson.SignalOptions{}).Err(), c.ResumeRun(ctx, id)))
+				check(t, errors.Join(c.PauseRun(ctx, id, ""), errorOf(answer.Send(ctx, c, id, "", keelson.SignalOptions{})), c.ResumeRun(ctx, id)))
 			}
 			_, _ = flow.Await(ctx, c, id)
 			history, err := c.RunHistory(ctx, id)
@@ -402,7 +404,7 @@ func TestARunThatRousesADozingLeaseStaysWithItsWorker(t *testing.T) {
 		})
 		// The run comes after the lease's own end, and its call outlasts what a claim leaves of a doze.
 		for id, delay := range map[string]time.Duration{"late": 4 * time.Second, "clock": 6 * time.Second} {
-			check(t, flow.Start(s.client.With(t.Context()), s.name(id, 1), id, keelson.StartOptions{Delay: delay}).Err())
+			check(t, errorOf(flow.Start(t.Context(), s.client, s.name(id, 1), id, keelson.StartOptions{Delay: delay})))
 		}
 		s.await(s.name("late", 1))
 		if activations.Load() == 1 {

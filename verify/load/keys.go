@@ -70,7 +70,7 @@ func useARegister(a *actor) {
 func takeOrGiveASeat(a *actor) {
 	delta := 2*a.Int64N(2) - 1
 	a.try(record.Op{Kind: record.Guarded, Name: record.Guard, Value: fmt.Sprint(delta)}, a.patience(), func(ctx context.Context, op *record.Op) (err error) {
-		op.Number, err = numbers.AddWithin(a.sdk.With(ctx), op.Name, delta, 0, record.Seats).Get()
+		op.Number, err = numbers.AddWithin(ctx, a.sdk, op.Name, delta, 0, record.Seats)
 		return err
 	})
 }

@@ -25,7 +25,10 @@ func (l *Load) startReceipts(context.Context) error {
 func transactOnce(a *actor) {
 	op := record.Op{Kind: record.Once, Name: record.Receipts, Value: record.Receipts + sharedKey()}
 	a.try(op, a.patience(), func(ctx context.Context, op *record.Op) error {
-		applied, err := a.sdk.TransactOnce(ctx, op.Value, func(tx *keelson.Tx) error { return streams.Append(tx, op.Name, op.Value).Err() })
+		applied, err := a.sdk.TransactOnce(ctx, op.Value, func(tx *keelson.Tx) error {
+			_, err := streams.AppendTx(tx, op.Name, op.Value)
+			return err
+		})
 		op.Number = oneIf(applied)
 		return err
 	})
@@ -43,8 +46,10 @@ func ackInATransaction(a *actor) {
 	}
 	a.try(under(job, record.Ack), a.patience(), func(ctx context.Context, op *record.Op) error {
 		return a.sdk.Transact(ctx, func(tx *keelson.Tx) error {
-			streams.Append(tx, record.Receipts, op.Value)
-			return keelson.Lease(op.Key).Ack(tx)
+			if _, err := streams.AppendTx(tx, record.Receipts, op.Value); err != nil {
+				return err
+			}
+			return keelson.Lease(op.Key).AckTx(tx)
 		})
 	})
 }

@@ -46,7 +46,8 @@ func placeAnOrder(a *actor) {
 	}
 	if a.IntN(3) == 0 {
 		a.try(start, a.patience(), func(ctx context.Context, op *record.Op) error {
-			return orders.Push(a.sdk.With(ctx), op.Value, keelson.PushOptions{RunID: op.Name}).Err()
+			_, err := orders.Push(ctx, a.sdk, op.Value, keelson.PushOptions{RunID: op.Name})
+			return err
 		})
 	} else {
 		a.do(start)

@@ -11,7 +11,7 @@ import (
 
 var (
 	keys    = keelson.NewKeys[string]("")
-	numbers = keelson.NewKeys[int64]("")
+	numbers = keelson.NewCounters("")
 	streams = keelson.NewStreams[string]("")
 )
 
@@ -27,23 +27,20 @@ func attempts(queue string) int {
 type sdkDoor struct{ *keelson.Client }
 
 func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
-	direct := d.With(ctx)
 	switch op.Kind {
 	case record.Get, record.StaleGet:
-		if op.Kind == record.StaleGet {
-			direct = direct.Stale()
-		}
-		entry, err := keys.Lookup(direct, op.Name)
+		entry, err := keys.Lookup(ctx, d.Client, op.Name, keelson.GetOptions{Stale: op.Kind == record.StaleGet})
 		op.Value, op.Number = entry.Value, int64(entry.Version)
 		return err
 	case record.Put:
-		return keys.WithTTL(op.Span).Put(direct, op.Name, op.Value)
+		return keys.WithTTL(op.Span).Put(ctx, d.Client, op.Name, op.Value)
 	case record.Swap:
-		return keys.SwapValue(direct, op.Name, op.Key, op.Value).Err()
+		_, err := keys.SwapValue(ctx, d.Client, op.Name, op.Key, op.Value)
+		return err
 	case record.Delete:
-		return keys.Delete(direct, op.Name)
+		return keys.Delete(ctx, d.Client, op.Name)
 	case record.Add:
-		op.Number, err = numbers.Add(direct.Once(op.Key), op.Name, 1).Get()
+		op.Number, err = numbers.Add(ctx, d.Client, op.Name, 1, keelson.WriteOptions{IdempotencyKey: op.Key})
 		return err
 	case record.Scan:
 		return d.scan(ctx, op)
@@ -52,17 +49,17 @@ func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
 		for _, item := range op.Items {
 			values = append(values, item.Value)
 		}
-		first, err := streams.Append(direct, op.Name, values...).Get()
+		first, err := streams.Append(ctx, d.Client, op.Name, values)
 		op.Number = int64(first)
 		return err
 	case record.Read:
 		return d.read(ctx, op)
 	case record.Start:
-		created, err := keelson.NewWorkflow[string, string](op.Key).Start(direct, op.Name, op.Value, keelson.StartOptions{}).Get()
+		created, err := keelson.NewWorkflow[string, string](op.Key).Start(ctx, d.Client, op.Name, op.Value, keelson.StartOptions{})
 		op.Number = oneIf(created)
 		return err
 	case record.Signal:
-		accepted, err := answer.Send(direct, op.Name, op.Value, keelson.SignalOptions{Key: op.Value, BeforeStart: true}).Get()
+		accepted, err := answer.Send(ctx, d.Client, op.Name, op.Value, keelson.SignalOptions{Key: op.Value, BeforeStart: true})
 		op.Number = oneIf(accepted)
 		return err
 	}
@@ -80,17 +77,18 @@ func (d sdkDoor) sendToQueue(ctx context.Context, op *record.Op) error {
 		case record.ReceiptQueue:
 			opts.Route = receiptRoute
 		}
-		return queue.Push(d.With(ctx), op.Value, opts).Err()
+		_, err := queue.Push(ctx, d.Client, op.Value, opts)
+		return err
 	case record.Pop:
 		job, err := queue.Pop(ctx, d.Client, keelson.PopOptions{Lease: op.Span})
 		op.Value, op.Key, op.Number = job.Payload, string(job.Lease), int64(job.FencingToken)
 		return err
 	case record.Ack:
-		return lease.Ack(d.With(ctx))
+		return lease.Ack(ctx, d.Client)
 	case record.Extend:
-		return lease.Extend(d.With(ctx), op.Span)
+		return lease.Extend(ctx, d.Client, op.Span)
 	case record.Release:
-		return lease.ReleaseAfter(d.With(ctx), nil, 0)
+		return lease.ReleaseAfter(ctx, d.Client, nil, 0)
 	}
 	panic(fmt.Sprintf("the SDK's door has no %s", op.Kind))
 }

@@ -58,15 +58,15 @@ func useABank(a *actor) {
 
 func (a *actor) transact(ctx context.Context, op *record.Op) error {
 	return a.sdk.Transact(ctx, func(tx *keelson.Tx) error {
-		from, err := numbers.Lookup(tx, op.Name+"from")
+		from, err := numbers.LookupTx(tx, op.Name+"from")
 		if err != nil {
 			return err
 		}
-		to, err := numbers.Lookup(tx, op.Name+"to")
+		to, err := numbers.LookupTx(tx, op.Name+"to")
 		if err != nil {
 			return err
 		}
-		end, err := streams.End(tx, op.Name)
+		end, err := streams.EndTx(tx, op.Name)
 		if err != nil {
 			return err
 		} else if op.Kind == record.Balance {
@@ -74,11 +74,13 @@ func (a *actor) transact(ctx context.Context, op *record.Op) error {
 			return nil
 		}
 		op.Number = int64(end)
-		streams.Append(tx, op.Name, op.Items[0].Value)
-		if err := numbers.Put(tx, op.Name+"from", from.Value-1); err != nil {
+		if _, err := streams.AppendTx(tx, op.Name, op.Items[0].Value); err != nil {
 			return err
 		}
-		return numbers.Put(tx, op.Name+"to", to.Value+1)
+		if err := numbers.PutTx(tx, op.Name+"from", from.Value-1); err != nil {
+			return err
+		}
+		return numbers.PutTx(tx, op.Name+"to", to.Value+1)
 	})
 }
 
@@ -107,7 +109,7 @@ func (l *Load) startFollower(stream string, stale bool) {
 		}
 	})
 	l.behind = append(l.behind, func(ctx context.Context) error {
-		end, err := streams.End(a.sdk.With(ctx), stream)
+		end, err := streams.End(ctx, a.sdk, stream)
 		if err == nil && next.Load() != end {
 			err = fmt.Errorf("the follower %s is at %d of %d in %s", a.name, next.Load(), end, stream)
 		}
@@ -130,7 +132,7 @@ func joinTheGroup(a *actor) {
 func (l *Load) groupIsBehind(ctx context.Context) error {
 	places, err := streams.DescribeGroup(ctx, l.auditor.sdk, group)
 	for _, place := range places {
-		if end, err := streams.End(l.auditor.sdk.With(ctx), place.Stream); err != nil {
+		if end, err := streams.End(ctx, l.auditor.sdk, place.Stream); err != nil {
 			return err
 		} else if place.Next != end {
 			return fmt.Errorf("the group is at %d of %d in %s", place.Next, end, place.Stream)

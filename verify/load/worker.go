@@ -117,15 +117,19 @@ func (w worker) commit(run *keelson.Run, step, undoes string) (string, error) {
 		stream := effects[hash%len(effects)]
 		if step == record.Home {
 			stream = run.ID()[:strings.Index(run.ID(), "}")+1]
-			streams.Append(tx.Outbox(), sent[hash%len(sent)], result)
+			if _, err := streams.AppendTx(tx.Outbox(), sent[hash%len(sent)], result); err != nil {
+				return "", err
+			}
 		}
-		streams.Append(tx, stream, result)
+		if _, err := streams.AppendTx(tx, stream, result); err != nil {
+			return "", err
+		}
 		// Reading and writing a shared key makes steps conflict, and take turns.
-		count, err := numbers.Get(tx, stream+"count")
+		count, err := numbers.GetTx(tx, stream+"count")
 		if err != nil && !errors.Is(err, keelson.ErrNotFound) {
 			return "", err
 		}
-		return result, numbers.Put(tx, stream+"count", count+1)
+		return result, numbers.PutTx(tx, stream+"count", count+1)
 	})
 }
 
@@ -148,11 +152,11 @@ func (w worker) round(run *keelson.Run, marks string) (string, error) {
 		return func(run *keelson.Run) error {
 			_, err := keelson.Commit(run, record.Count+name+marks, func(tx *keelson.Tx) (int64, error) {
 				w.executed(run, record.Count+name+marks, "")
-				count, err := numbers.Lookup(tx, run.ID()+name)
+				count, err := numbers.LookupTx(tx, run.ID()+name)
 				if err != nil {
 					return 0, err
 				}
-				return count.Value + 1, numbers.Put(tx, run.ID()+name, count.Value+1)
+				return count.Value + 1, numbers.PutTx(tx, run.ID()+name, count.Value+1)
 			})
 			return errors.Join(err, w.charge(run, record.Charge+name+marks))
 		}
@@ -169,11 +173,11 @@ func (w worker) round(run *keelson.Run, marks string) (string, error) {
 func passTheGate(run *keelson.Run, _ string) (string, error) {
 	count := func(step string, delta int64) error {
 		_, err := keelson.Commit(run, step, func(tx *keelson.Tx) (string, error) {
-			inside, err := numbers.Lookup(tx, "gate")
+			inside, err := numbers.LookupTx(tx, "gate")
 			if err != nil {
 				return "", err
 			}
-			return fmt.Sprint(inside.Value + delta), numbers.Put(tx, "gate", inside.Value+delta)
+			return fmt.Sprint(inside.Value + delta), numbers.PutTx(tx, "gate", inside.Value+delta)
 		})
 		return err
 	}
@@ -183,6 +187,7 @@ func passTheGate(run *keelson.Run, _ string) (string, error) {
 func (w worker) tick(run *keelson.Run, _ string) (string, error) {
 	return keelson.Commit(run, record.Tick, func(tx *keelson.Tx) (string, error) {
 		w.executed(run, record.Tick, "")
-		return "", streams.Append(tx, record.Ticks, run.ID()).Err()
+		_, err := streams.AppendTx(tx, record.Ticks, run.ID())
+		return "", err
 	})
 }

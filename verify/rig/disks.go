@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -166,10 +165,10 @@ func trap(h *hand, op *record.Op) error {
 	}, &knowing.process)
 }
 
-var bait = keelson.NewKeys[string]("")
+var bait = keelson.NewCounters("")
 
 // withClient makes a new one each time, so that no session keeps a stale read from being old.
-func (h *hand) withClient(addr string, patience time.Duration, use func(keelson.Direct) error) error {
+func (h *hand) withClient(addr string, patience time.Duration, use func(context.Context, *keelson.Client) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	client, err := keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: baitNamespace, CA: h.CA, Token: h.Token})
@@ -177,13 +176,13 @@ func (h *hand) withClient(addr string, patience time.Duration, use func(keelson.
 		return err
 	}
 	defer client.Close()
-	return use(client.With(ctx))
+	return use(ctx, client)
 }
 
 func (h *hand) raiseBait() (number int64, err error) {
 	for _, addr := range h.Addrs {
-		if err = h.withClient(addr, 5*time.Second, func(d keelson.Direct) (err error) {
-			number, err = bait.Add(d, baitKey, 1).Get()
+		if err = h.withClient(addr, 5*time.Second, func(ctx context.Context, c *keelson.Client) (err error) {
+			number, err = bait.Add(ctx, c, baitKey, 1)
 			return err
 		}); err == nil {
 			break
@@ -196,12 +195,9 @@ func (h *hand) raiseBait() (number int64, err error) {
 func (h *hand) probe(addr string, stale bool, least int64) {
 	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		op := record.Op{Kind: record.Probe, Node: addr, Value: fmt.Sprint("stale: ", stale), Start: record.Now(), Outcome: record.OK, Items: []record.Item{{Number: least}}}
-		if err := h.withClient(addr, 300*time.Millisecond, func(d keelson.Direct) error {
-			if stale {
-				d = d.Stale()
-			}
-			entry, err := bait.Lookup(d, baitKey)
-			op.Number, _ = strconv.ParseInt(entry.Value, 10, 64) // an absent key counts as 0
+		if err := h.withClient(addr, 300*time.Millisecond, func(ctx context.Context, c *keelson.Client) error {
+			entry, err := bait.Lookup(ctx, c, baitKey, keelson.GetOptions{Stale: stale})
+			op.Number = entry.Value // an absent key counts as 0
 			return err
 		}); err != nil {
 			op.Outcome, op.Error = record.NotApplied, err.Error()

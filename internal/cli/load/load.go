@@ -72,7 +72,6 @@ type Run struct {
 type Caller struct {
 	ctx    context.Context
 	client *keelson.Client
-	scope  keelson.Scope
 	id     int
 	// done counts its requests, and so is the number of the next.
 	done          uint64
@@ -138,7 +137,7 @@ func together(ctx context.Context, callers []*Caller, fn func(*Caller) error) er
 			// Thousands of goroutines that wait on one context would queue up for its lock.
 			own, cancel := context.WithCancel(ctx)
 			defer cancel()
-			c.ctx, c.scope = own, c.client.With(own)
+			c.ctx = own
 			return fn(c)
 		})
 	}

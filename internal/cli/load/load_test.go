@@ -10,6 +10,8 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 func TestARunWithAWrongAnswerHasNoReport(t *testing.T) {
 	addrs := nodetest.Start(t, nodetest.Options{Partitions: 2}).Addrs
 	for name, test := range map[string]struct {
@@ -18,10 +20,12 @@ func TestARunWithAWrongAnswerHasNoReport(t *testing.T) {
 		spoil func(*Run, *Caller) error
 		want  string
 	}{
-		"a lost put":      {Put, func(r *Run, c *Caller) error { return keys.Put(c.scope, r.key(c, c.done), c.value(c.done-1)) }, "wrong answer"},
-		"a doubled write": {Append, func(_ *Run, c *Caller) error { return streams.Append(c.scope, c.stream(), c.value(c.done)).Err() }, "wrong answer"},
+		"a lost put": {Put, func(r *Run, c *Caller) error { return keys.Put(c.ctx, c.client, r.key(c, c.done), c.value(c.done-1)) }, "wrong answer"},
+		"a doubled write": {Append, func(_ *Run, c *Caller) error {
+			return errorOf(streams.Append(c.ctx, c.client, c.stream(), [][]byte{c.value(c.done)}))
+		}, "wrong answer"},
 		"a doubled job": {Jobs, func(_ *Run, c *Caller) error {
-			return queue.Push(c.scope, c.value(c.done), keelson.PushOptions{}).Err()
+			return errorOf(queue.Push(c.ctx, c.client, c.value(c.done), keelson.PushOptions{}))
 		}, "second copy"},
 	} {
 		spoiled := func(ctx context.Context, r *Run) (_, _ func(*Caller) error) {

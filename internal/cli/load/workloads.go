@@ -29,14 +29,14 @@ func (r *Run) key(c *Caller, n uint64) string {
 // auditKeys demands that each of a caller's keys holds the last value written to it.
 func (r *Run) auditKeys(c *Caller) error {
 	for n := c.done - min(c.done, r.keysEach()); n < c.done; n++ {
-		value, err := keys.Get(c.scope, r.key(c, n))
+		value, err := keys.Get(c.ctx, c.client, r.key(c, n))
 		if err != nil {
 			return err
 		}
 		if !bytes.Equal(value, c.value(n)) {
 			return fmt.Errorf("wrong answer: %s does not hold the value that was last written to it", r.key(c, n))
 		}
-		if err := keys.Delete(c.scope, r.key(c, n)); err != nil {
+		if err := keys.Delete(c.ctx, c.client, r.key(c, n)); err != nil {
 			return err
 		}
 	}
@@ -45,7 +45,7 @@ func (r *Run) auditKeys(c *Caller) error {
 
 // Put overwrites keys.
 func Put(_ context.Context, r *Run) (request, audit func(*Caller) error) {
-	return func(c *Caller) error { return keys.Put(c.scope, r.key(c, c.done), c.value(c.done)) }, r.auditKeys
+	return func(c *Caller) error { return keys.Put(c.ctx, c.client, r.key(c, c.done), c.value(c.done)) }, r.auditKeys
 }
 
 // Swap overwrites keys on the version that the last swap gave, so a lost or doubled write is a conflict.
@@ -53,7 +53,7 @@ func Swap(_ context.Context, r *Run) (request, audit func(*Caller) error) {
 	versions := make([]uint64, uint64(r.Callers)*r.keysEach())
 	return func(c *Caller) error {
 		version := &versions[uint64(c.id)*r.keysEach()+c.done%r.keysEach()]
-		next, err := keys.Swap(c.scope, r.key(c, c.done), *version, c.value(c.done)).Get()
+		next, err := keys.Swap(c.ctx, c.client, r.key(c, c.done), *version, c.value(c.done))
 		if err == nil && next <= *version {
 			err = fmt.Errorf("wrong answer: the version of %s went from %d to %d", r.key(c, c.done), *version, next)
 		}
@@ -84,7 +84,7 @@ func Append(_ context.Context, r *Run) (request, audit func(*Caller) error) {
 		if err != nil {
 			return err
 		}
-		offset, err := streams.Append(c.scope, c.stream(), c.value(c.done)).Get()
+		offset, err := streams.Append(c.ctx, c.client, c.stream(), [][]byte{c.value(c.done)})
 		if err == nil && offset != c.done {
 			err = fmt.Errorf("wrong answer: record %d of %s got the offset %d", c.done, c.stream(), offset)
 		}
@@ -145,7 +145,7 @@ func Jobs(ctx context.Context, r *Run) (request, audit func(*Caller) error) {
 		})
 	}
 	return func(c *Caller) error {
-		if err := queue.Push(c.scope, c.value(c.done), keelson.PushOptions{}).Err(); err != nil {
+		if _, err := queue.Push(c.ctx, c.client, c.value(c.done), keelson.PushOptions{}); err != nil {
 			return err
 		}
 		select {

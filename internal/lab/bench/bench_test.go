@@ -22,6 +22,8 @@ import (
 	"keelson.dev/keelson/workloads"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 // small is a workload without its closing brace.
 const small = `{"shippers": 20, "trucks": 20, "truck_pallets": 30, "second_leg_share": 0.3, "duplicate_share": 0.2,
 	"signal_after_s": [0, 1], "timeout_s": [0.2, 1], "stream_readers": 2, "stale_reads_per_s": 20, "workers": 2,
@@ -196,7 +198,7 @@ func TestTheAuditFindsWhatIsPlanted(t *testing.T) {
 		paid++
 	}
 	b, client := r.schedule.Booking(paid), r.source.Client
-	check(tidewell.Capacity.Add(client.With(ctx), tidewell.Truck(workload.TruckName(b.Trucks()[0])), -b.Pallets).Err())
+	check(errorOf(tidewell.Capacity.Add(ctx, client, tidewell.Truck(workload.TruckName(b.Trucks()[0])), -b.Pallets)))
 	expect("each truck's capacity")
 
 	for r.source.Gateway.Charge(ctx, "another-key", workload.BookingName(paid)) != nil {

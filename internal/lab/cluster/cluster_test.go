@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 )
 
-var counter = keelson.NewKeys[int64]("counter")
+var counter = keelson.NewCounters("counter")
 
 // lab is a cluster with one partition, and a counter that tells whether a write was lost or doubled.
 type lab struct {
@@ -51,7 +51,7 @@ func (l *lab) check(errs ...error) {
 
 func (l *lab) add() {
 	l.t.Helper()
-	got, err := counter.Add(l.client.With(l.ctx), "", 1).Get()
+	got, err := counter.Add(l.ctx, l.client, "", 1)
 	l.count++
 	if err != nil || got != l.count {
 		l.t.Fatalf("the counter is %d, want %d: %v", got, l.count, err)
@@ -169,7 +169,7 @@ func dropReplies(l *lab) {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
 	defer cancel()
-	if err := counter.Put(l.client.With(ctx), "other", 1); !errors.Is(err, keelson.ErrUnavailable) {
+	if err := counter.Put(ctx, l.client, "other", 1); !errors.Is(err, keelson.ErrUnavailable) {
 		t.Errorf("got %v, want no answer", err)
 	}
 	missed := 0

@@ -69,7 +69,7 @@ func TestPartitionsServeAndLayoutsSpreadWhileTheDirectoryIsDown(t *testing.T) {
 		client, err := keelson.Connect(l.ctx, keelson.Options{Addr: n.Addr})
 		l.check(err)
 		defer client.Close()
-		got, err := keelson.NewKeys[int64]("").Add(client.With(l.ctx), fmt.Sprint(name), 1).Get()
+		got, err := keelson.NewCounters("").Add(l.ctx, client, fmt.Sprint(name), 1)
 		l.count++
 		if err != nil || got != l.count {
 			t.Fatalf("the counter is %d, want %d: %v", got, l.count, err)

@@ -143,7 +143,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	t.check(err)
 	client, payments := t.connect(t.Nodes[0]), t.startGateway(gateway.Behavior{Decline: 0.2})
 	for truck := range w.Trucks {
-		t.check(tidewell.Capacity.Create(client.With(t.ctx), tidewell.Truck(workload.TruckName(truck)), w.TruckPallets))
+		t.check(tidewell.Capacity.Create(t.ctx, client, tidewell.Truck(workload.TruckName(truck)), w.TruckPallets))
 	}
 	t.keelson("help") // It may have to be built, and the bookings will not wait for that.
 	b := &business{trial: t, Schedule: w.Schedule(), start: time.Now().Truncate(time.Millisecond)}

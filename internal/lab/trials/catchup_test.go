@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/lab/cluster"
 )
 
@@ -13,12 +14,12 @@ func TestAFollowerCatchesUpAfterTheLogWasTruncated(tt *testing.T) {
 	t := newTrial(tt)
 	leader, follower, _ := t.roles()
 	client := t.connect(leader)
-	t.check(follower.Kill(), texts.Put(client.With(t.ctx), "missed", "by the follower"))
+	t.check(follower.Kill(), texts.Put(t.ctx, client, "missed", "by the follower"))
 	missed, filler := t.replica(leader).GetCommitIndex(), 0
 	t.await("no log has the write any more", func() bool {
 		for range 16 {
 			filler++
-			t.check(texts.Put(client.With(t.ctx), fmt.Sprint("filler-", filler%100), strings.Repeat("x", 64<<10)))
+			t.check(texts.Put(t.ctx, client, fmt.Sprint("filler-", filler%100), strings.Repeat("x", 64<<10)))
 		}
 		replicas := t.Replicas(t.ctx, 1)
 		for _, r := range replicas {
@@ -40,21 +41,21 @@ func TestASessionNeverGoesBackOnALaggingFollower(tt *testing.T) {
 	t := newTrial(tt)
 	leader, lagging, other := t.roles()
 	session := t.connect(leader)
-	t.check(texts.Put(session.With(t.ctx), "key", "old"))
+	t.check(texts.Put(t.ctx, session, "key", "old"))
 	t.await("the follower has the old value", func() bool { return t.ask(lagging, "key", true) == "old" })
 	heal := t.isolate(lagging)
-	t.check(texts.Put(session.With(t.ctx), "key", "new"), leader.Kill(), other.Kill())
+	t.check(texts.Put(t.ctx, session, "key", "new"), leader.Kill(), other.Kill())
 
-	if got, err := texts.Get(t.connect(lagging).With(t.ctx).Stale(), "key"); got != "old" {
+	if got, err := texts.Get(t.ctx, t.connect(lagging), "key", keelson.GetOptions{Stale: true}); got != "old" {
 		t.Fatalf("the follower does not lag, or does not serve: a new session read %q, %v", got, err)
 	}
 	brief, cancel := context.WithTimeout(t.ctx, chance)
 	defer cancel()
-	if got, err := texts.Get(session.With(brief).Stale(), "key"); err == nil {
+	if got, err := texts.Get(brief, session, "key", keelson.GetOptions{Stale: true}); err == nil {
 		t.Fatalf("with only the lagging follower left, the session read %q", got)
 	}
 	t.check(heal(t.ctx), other.Start(t.ctx))
-	if got, err := texts.Get(session.With(t.ctx).Stale(), "key"); got != "new" {
+	if got, err := texts.Get(t.ctx, session, "key", keelson.GetOptions{Stale: true}); got != "new" {
 		t.Errorf("the session read %q, %v", got, err)
 	}
 }
@@ -76,12 +77,12 @@ func TestALostDiskWaitsForTheOnlyPeerWithTheNewestWrites(t *testing.T) {
 			t := newTrial(tt)
 			witness, loser, behind := t.roles()
 			client := t.connect(witness)
-			t.check(texts.Put(client.With(t.ctx), "key", "only on the old disk"))
+			t.check(texts.Put(t.ctx, client, "key", "only on the old disk"))
 			backup, err := loser.Backup()
-			t.check(err, texts.Put(client.With(t.ctx), "key", "old"))
+			t.check(err, texts.Put(t.ctx, client, "key", "old"))
 			t.await("the third node has the old value", func() bool { return t.ask(behind, "key", true) == "old" })
 			heal := t.isolate(behind)
-			t.check(texts.Put(client.With(t.ctx), "key", "new"))
+			t.check(texts.Put(t.ctx, client, "key", "new"))
 			t.check(witness.Kill(), loser.Kill(), lose(loser, backup), heal(t.ctx), loser.Start(t.ctx))
 
 			t.await("status says why the node waits", func() bool { return t.replica(loser).GetProblem() != "" })
@@ -101,7 +102,7 @@ func TestALostDiskWaitsForTheOnlyPeerWithTheNewestWrites(t *testing.T) {
 				}
 			}
 			t.check(witness.Start(t.ctx), t.AwaitHealthy(t.ctx), witness.Kill())
-			if got, err := texts.Get(client.With(t.ctx), "key"); got != "new" {
+			if got, err := texts.Get(t.ctx, client, "key"); got != "new" {
 				t.Errorf("once all had met, the two read %q, %v", got, err)
 			}
 		})

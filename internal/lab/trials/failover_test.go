@@ -56,7 +56,7 @@ func TestAMinorityRefusesWritesWhileTheMajorityGoesOn(tt *testing.T) {
 func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 	t := newTrial(tt)
 	const adds = 100
-	counter := keelson.NewKeys[int64]("")
+	counter := keelson.NewCounters("")
 	leader, _, _ := t.roles()
 	client := t.connect(leader)
 	var heals []cluster.Heal
@@ -69,7 +69,7 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 	failures := make([]error, adds)
 	var adders sync.WaitGroup
 	for i := range sums {
-		adders.Go(func() { sums[i], failures[i] = counter.Add(client.With(t.ctx), "count", 1).Get() })
+		adders.Go(func() { sums[i], failures[i] = counter.Add(t.ctx, client, "count", 1) })
 	}
 	t.await("adds have applied without an answer", func() bool {
 		leader, _, _ = t.roles()
@@ -86,7 +86,7 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 		}
 	}
 	adders.Wait()
-	total, err := counter.Get(client.With(t.ctx), "count")
+	total, err := counter.Get(t.ctx, client, "count")
 	t.check(append(failures, err)...)
 	slices.Sort(sums)
 	if missed == len(heals) || total != adds || sums[adds-1] != adds || len(slices.Compact(sums)) != adds {

@@ -35,7 +35,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2, Faulty: true})
 	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, clients.Outboxes, t.startWorker())
 	second, first, survivor := t.roles()
-	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "old"), first.Kill())
+	t.check(texts.Put(t.ctx, t.connect(survivor), "k", "old"), first.Kill())
 	t.progress(load)
 	t.requireSays(t.command("recover", first.ID(), "--force"), "nothing to recover")
 
@@ -50,7 +50,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 	}
 	t.recoverWithout(first, second)
 	t.progress(load)
-	t.check(texts.Put(t.connect(survivor).With(t.ctx), "k", "new"))
+	t.check(texts.Put(t.ctx, t.connect(survivor), "k", "new"))
 
 	// The two are a majority of every old group, and their machines vouch for their disks.
 	answers := make(chan string, 2)
@@ -83,20 +83,19 @@ func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	load := t.startLoad(clients.Workflows, clients.Outboxes, t.startWorker())
 	hosts, key := t.Hosts(2), clients.KeyIn(t.Layout.Partition(2), "k")
 	client := t.connect(t.Hosts(1)[0])
-	direct := client.With(t.ctx)
-	t.check(texts.Put(direct, key, "kept"), t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
+	t.check(texts.Put(t.ctx, client, key, "kept"), t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
 	t.progress(load)
-	t.check(texts.Put(direct, key, "lost"))
-	lost, err := texts.Lookup(direct, key)
+	t.check(texts.Put(t.ctx, client, key, "lost"))
+	lost, err := texts.Lookup(t.ctx, client, key)
 	t.check(err, hosts[1].Kill(), hosts[2].Kill(), hosts[0].Start(t.ctx))
 	t.recoverWithout(hosts[1], hosts[2])
 
 	// This client has seen an index, and a version, that the heir never reached.
-	if text, err := texts.Get(direct.Stale(), key); text != "kept" {
+	if text, err := texts.Get(t.ctx, client, key, keelson.GetOptions{Stale: true}); text != "kept" {
 		t.Fatalf("the key holds %q: %v", text, err)
 	}
-	t.check(texts.Put(direct, key, "new"))
-	if now, err := texts.Lookup(direct, key); now.Version <= lost.Version {
+	t.check(texts.Put(t.ctx, client, key, "new"))
+	if now, err := texts.Lookup(t.ctx, client, key); now.Version <= lost.Version {
 		t.Fatalf("version %d comes after %d: %v", now.Version, lost.Version, err)
 	}
 	t.progress(load)
@@ -116,7 +115,7 @@ func (t *trial) resumeAll(client *keelson.Client) (open int) {
 			t.check(client.ResumeRun(t.ctx, run.ID))
 		}
 		if slices.ContainsFunc(run.OpenSteps, func(step keelson.OpenStep) bool { return step.Signal == "nudge" }) {
-			_ = keelson.NewSignal[string]("nudge").Send(client.With(t.ctx), run.ID, "", keelson.SignalOptions{}) // it may have ended since
+			_, _ = keelson.NewSignal[string]("nudge").Send(t.ctx, client, run.ID, "", keelson.SignalOptions{}) // it may have ended since
 		}
 		if run.EndedAt.IsZero() {
 			open++
@@ -131,9 +130,8 @@ func TestAPartitionIsRecoveredAtEachStageOfASplit(tt *testing.T) {
 		tt.Run(name, func(tt *testing.T) {
 			t := newTrialOf(tt, cluster.Options{})
 			leader, follower, survivor := t.roles()
-			direct := t.connect(survivor).With(t.ctx)
 			for i := range 50 {
-				t.check(texts.Put(direct, fmt.Sprint("k", i), "kept"))
+				t.check(texts.Put(t.ctx, t.connect(survivor), fmt.Sprint("k", i), "kept"))
 			}
 			t.check(t.AwaitCaughtUp(t.ctx))
 			t.operate("split 1 --no-wait")
@@ -147,7 +145,7 @@ func TestAPartitionIsRecoveredAtEachStageOfASplit(tt *testing.T) {
 			t.awaitNoOperation()
 			t.requireShape(3, 2)
 			for i := range 50 {
-				if text, err := texts.Get(direct, fmt.Sprint("k", i)); text != "kept" {
+				if text, err := texts.Get(t.ctx, t.connect(survivor), fmt.Sprint("k", i)); text != "kept" {
 					t.Fatalf("key %d holds %q: %v", i, text, err)
 				}
 			}

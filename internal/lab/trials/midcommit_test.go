@@ -42,7 +42,7 @@ func TestALeaderDiesWithFortyThousandStepsUnanswered(tt *testing.T) {
 	leader, follower, _ := t.roles()
 	observer := t.connect(follower)
 	committed := func() uint64 {
-		end, err := keelson.NewStreams[string]("").End(observer.With(t.ctx), events)
+		end, err := keelson.NewStreams[string]("").End(t.ctx, observer, events)
 		t.check(err)
 		return end
 	}
@@ -130,7 +130,7 @@ func (t *trial) checkReservations(client *keelson.Client, holds []*api.Hold, rep
 		t.check(err)
 		appended = append(appended, record.Value)
 	}
-	free, err := keelson.NewKeys[int]("").Get(client.With(t.ctx), capacity)
+	free, err := keelson.NewKeys[int]("").Get(t.ctx, client, capacity)
 	t.check(err)
 	queue, err := keelson.NewQueue[string](slots).Describe(t.ctx, client)
 	t.check(err)

@@ -89,10 +89,10 @@ func TestACommandThatKillsItsReplicasIsRefusedAndNothingElseIsLost(tt *testing.T
 	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
 	client, poison := t.connect(t.Nodes[0]), t.keyIn(1, "poison")
 	answer := make(chan error, 1)
-	go func() { answer <- texts.Put(client.With(t.ctx), poison, "x") }()
+	go func() { answer <- texts.Put(t.ctx, client, poison, "x") }()
 
 	index := t.awaitQuarantine()
-	t.check(texts.Put(client.With(t.ctx), t.keyIn(2, "other"), "the other partition serves"))
+	t.check(texts.Put(t.ctx, client, t.keyIn(2, "other"), "the other partition serves"))
 	t.requireSays(t.command("status"), fmt.Sprintf("entry %d has killed this node twice, in command", index))
 	for _, n := range t.Nodes {
 		t.await("every node is ready for a load balancer", func() bool { return !strings.Contains(t.page(n, "/readyz"), "not ready") })
@@ -136,7 +136,7 @@ func TestAStepThatKillsAnotherPartitionFailsInItsRun(tt *testing.T) {
 	flow := keelson.NewWorkflow[string, string]("poisoner")
 	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 	flow.Handle(worker, func(run *keelson.Run, key string) (string, error) {
-		_, err := keelson.Commit(run, "put", func(tx *keelson.Tx) (bool, error) { return true, texts.Put(tx, key, "x") })
+		_, err := keelson.Commit(run, "put", func(tx *keelson.Tx) (bool, error) { return true, texts.PutTx(tx, key, "x") })
 		return fmt.Sprint(err), nil
 	})
 	ctx, stop := context.WithCancel(t.ctx)
@@ -144,7 +144,7 @@ func TestAStepThatKillsAnotherPartitionFailsInItsRun(tt *testing.T) {
 	go func() { stopped <- worker.Run(ctx) }()
 	defer func() { stop(); <-stopped }()
 	id := t.keyIn(2, "run")
-	flow.Start(client.With(t.ctx), id, poison)
+	flow.Start(t.ctx, client, id, poison)
 
 	index := t.awaitQuarantine()
 	t.requireSays(t.command("refuse", 1, index), "refuses another partition's request")
@@ -158,7 +158,7 @@ func TestAnEntryThatAReplicaHasAppliedCannotBeRefused(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{})
 	weak, poison := t.Nodes[2], t.keyIn(1, "poison")
 	weak.Program = t.build(plantedBug)
-	t.check(weak.Terminate(), texts.Put(t.connect(t.Nodes[0]).With(t.ctx), poison, "acknowledged"))
+	t.check(weak.Terminate(), texts.Put(t.ctx, t.connect(t.Nodes[0]), poison, "acknowledged"))
 	_ = weak.Start(t.ctx) // It may die before it answers.
 	t.restartCrashed("the node with the bug is quarantined", func() bool { return t.replica(weak).GetQuarantine() != nil })
 

@@ -66,7 +66,7 @@ func TestARollingUpgradeUnderLoadCanBeTakenBackUntilTheFormatIsRaised(tt *testin
 	t := newTrialOf(tt, cluster.Options{Partitions: 2})
 	next := t.build(nextRelease)
 	load := t.startLoad(clients.Keys, clients.Counters, clients.Streams, clients.Queues, clients.Workflows, t.startWorker())
-	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.connect(t.Nodes[0]).With(t.ctx), "k", "v") }
+	useNewField := func() error { return texts.WithTTL(time.Hour).Put(t.ctx, t.connect(t.Nodes[0]), "k", "v") }
 
 	t.restartAs(next, t.Nodes[:2]...)
 	t.progress(load)

@@ -32,6 +32,8 @@ import (
 	"keelson.dev/keelson/internal/trust"
 )
 
+func errorOf[T any](_ T, err error) error { return err }
+
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 type cluster struct {
@@ -97,7 +99,7 @@ func (c cluster) want(what string, got, want any) {
 const accepted, unauthenticated = api.Code_CODE_UNSPECIFIED, api.Code_CODE_UNAUTHENTICATED
 
 var (
-	counters = keelson.NewKeys[int]("")
+	counters = keelson.NewCounters("")
 	jobs     = keelson.NewQueue[int]("jobs")
 	events   = keelson.NewStreams[int]("")
 	counting = keelson.NewWorkflow[string, int]("counting")
@@ -111,7 +113,7 @@ func countingWorker(client *keelson.Client, between func()) *keelson.Worker {
 				if i == 1 {
 					between()
 				}
-				return i + 1, counters.Add(tx, key, 1).Err()
+				return i + 1, errorOf(counters.AddTx(tx, key, 1))
 			})
 		}
 		return sum, err
@@ -152,13 +154,13 @@ func TestRevokingEndsAllThatATokenHasOpenOnEveryNode(t *testing.T) {
 			return events.Consume(c.ctx, client, "group", keelson.GroupOptions{Streams: []string{"s"}}, nil)
 		})
 	}
-	c.must(counters.Put(other.With(c.ctx), "before", 1))
+	c.must(counters.Put(c.ctx, other, "before", 1))
 	c.want("nodes that did not confirm", len(c.revoke("app")), 0)
 	for i := range c.Addrs {
 		c.want("the token, right after", c.judged(holder, i), unauthenticated)
 	}
 	open.Wait()
-	c.must(counters.Put(other.With(c.ctx), "after", 1))
+	c.must(counters.Put(c.ctx, other, "after", 1))
 }
 
 func drain[T any](stream *connect.ServerStreamForClient[T]) error {
@@ -219,7 +221,7 @@ func TestAWriteWhoseAnswerIsLostBeforeItsTokenIsRevokedHasAnUnknownOutcome(t *te
 	deaf.Store(true)
 	go func() {
 		defer close(revoked)
-		c.Await("the add", func() bool { n, _ := counters.Get(observer.With(c.ctx), "n"); return n == 1 })
+		c.Await("the add", func() bool { n, _ := counters.Get(c.ctx, observer, "n"); return n == 1 })
 		c.revoke("app")
 	}()
 	first, second := add(), add()
@@ -230,7 +232,7 @@ func TestAWriteWhoseAnswerIsLostBeforeItsTokenIsRevokedHasAnUnknownOutcome(t *te
 func TestARunGoesOnExactlyOnceUnderTheNextToken(t *testing.T) {
 	c := start(t, nodetest.Options{Partitions: 2})
 	old, next := c.sdk(c.token("old", api.Right_RIGHT_WORKER), 0), c.sdk(c.token("next", api.Right_RIGHT_WORKER), 0)
-	c.must(counting.Start(old.With(c.ctx), "run", "n", keelson.StartOptions{}).Err())
+	c.must(errorOf(counting.Start(c.ctx, old, "run", "n", keelson.StartOptions{})))
 	err := countingWorker(old, func() { c.revoke("old") }).Run(c.ctx)
 	c.want("the old worker is told", errors.Is(err, keelson.ErrUnauthenticated), true)
 
@@ -240,9 +242,9 @@ func TestARunGoesOnExactlyOnceUnderTheNextToken(t *testing.T) {
 	defer stop()
 	worker.Go(func() { _ = countingWorker(next, func() {}).Run(working) })
 	steps, err := counting.Await(c.ctx, next, "run")
-	sum, read := counters.Get(next.With(c.ctx), "n")
+	sum, read := counters.Get(c.ctx, next, "n")
 	c.must(errors.Join(err, read))
-	c.want("steps, and their sum", [2]int{steps, sum}, [2]int{3, 3})
+	c.want("steps, and their sum", [2]int{steps, int(sum)}, [2]int{3, 3})
 }
 
 func TestTooLowARightIsNotRetried(t *testing.T) {
@@ -251,7 +253,7 @@ func TestTooLowARightIsNotRetried(t *testing.T) {
 	_, popped := jobs.Pop(c.ctx, reader, keelson.PopOptions{})
 	limited := jobs.SetLimit(c.ctx, writer, keelson.Limit{Concurrency: 1})
 	for what, err := range map[string]error{
-		"a put":                counters.Put(reader.With(c.ctx), "k", 1),
+		"a put":                counters.Put(c.ctx, reader, "k", 1),
 		"a pop, without a job": popped,
 		"a worker":             countingWorker(writer, nil).Run(c.ctx),
 		"a limit":              limited,
@@ -273,7 +275,7 @@ func TestTokensAreCheckedWithoutTheDirectoryEvenAfterARestart(t *testing.T) {
 	c.want("nodes that did not confirm", len(c.revoke("revoked")), 0)
 	c.Stop(keeper)
 	c.Restart(other)
-	c.must(counters.Put(c.sdk(good, other).With(c.ctx), key, 1))
+	c.must(counters.Put(c.ctx, c.sdk(good, other), key, 1))
 	c.want("the revoked token", c.judged(revoked, other), unauthenticated)
 }
 
@@ -459,7 +461,7 @@ func TestASecretIsInNoLogNoErrorAndNoFile(t *testing.T) {
 	holder := c.token("app", api.Right_RIGHT_WRITE)
 	random := holder.Token[strings.LastIndex(holder.Token, "_")+1:]
 	client := c.sdk(holder, 1)
-	c.must(counters.Put(client.With(c.ctx), "k", 1))
+	c.must(counters.Put(c.ctx, client, "k", 1))
 
 	fail := func(_ any, err error) {
 		t.Helper()
@@ -469,7 +471,7 @@ func TestASecretIsInNoLogNoErrorAndNoFile(t *testing.T) {
 	fail(apiconnect.NewClusterClient(holder.At(c.Addrs[0])).Status(c.ctx, &api.Empty{}))
 	fail(apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(c.ctx, &api.RevokeToken{Name: holder.Token}))
 	c.revoke("app")
-	fail(nil, counters.Put(client.With(c.ctx), "k", 2))
+	fail(nil, counters.Put(c.ctx, client, "k", 2))
 	for _, token := range []string{holder.Token, holder.Token + "X", random, "keelson_99999_" + random} {
 		wrong := trust.Client{Certs: holder.Certs, Token: token}
 		fail(driver.Connect(c.ctx, driver.Options{Addrs: c.Addrs, Client: wrong}))

@@ -14,7 +14,7 @@ import (
 
 var (
 	texts   = keelson.NewKeys[string]("")
-	numbers = keelson.NewKeys[int64]("")
+	numbers = keelson.NewCounters("")
 	streams = keelson.NewStreams[string]("")
 	jobs    = keelson.NewQueue[string]("jobs")
 	nudge   = keelson.NewSignal[string]("nudge")
@@ -120,90 +120,150 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "schedules":
 		return collect(c.Schedules(ctx), 0, func(s keelson.ScheduleInfo) any { return s.Name + " " + s.Cron })
 	}
-	scope := c.With(ctx).Once(r.Once)
-	if r.Stale {
-		scope = scope.Stale()
+	return direct(ctx, c, r)
+}
+
+// direct does the ops that could also be part of a transaction, each as a request of its own.
+func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
+	once, stale := keelson.WriteOptions{IdempotencyKey: r.Once}, keelson.GetOptions{Stale: r.Stale}
+	switch r.Op {
+	case "get":
+		return showEntry(texts.Lookup(ctx, c, r.Key, stale))
+	case "put":
+		if r.IfVersion != nil {
+			return texts.Swap(ctx, c, r.Key, *r.IfVersion, r.Value, once)
+		} else if r.IfValue != nil {
+			return texts.SwapValue(ctx, c, r.Key, *r.IfValue, r.Value, once)
+		}
+		return nil, texts.WithTTL(r.Ms.duration()).Put(ctx, c, r.Key, r.Value, once)
+	case "delete":
+		if r.IfVersion != nil {
+			return nil, texts.DeleteVersion(ctx, c, r.Key, *r.IfVersion, once)
+		}
+		return nil, texts.Delete(ctx, c, r.Key, once)
+	case "add":
+		if r.Min == nil && r.Max == nil {
+			return numbers.WithTTL(r.Ms.duration()).Add(ctx, c, r.Key, r.By, once)
+		}
+		least, most := r.bounds()
+		return numbers.WithTTL(r.Ms.duration()).AddWithin(ctx, c, r.Key, r.By, least, most, once)
+	case "append":
+		if r.IfEnd != nil {
+			return streams.AppendAt(ctx, c, r.Name, *r.IfEnd, r.Values, once)
+		}
+		return streams.Append(ctx, c, r.Name, r.Values, once)
+	case "end":
+		return streams.End(ctx, c, r.Name, stale)
+	case "push":
+		return jobs.Push(ctx, c, r.Value, r.pushOptions())
+	case "ack":
+		return nil, keelson.Lease(r.Lease).Ack(ctx, c)
+	case "extend":
+		return nil, keelson.Lease(r.Lease).Extend(ctx, c, r.Ms.duration())
+	case "release":
+		return nil, keelson.Lease(r.Lease).ReleaseAfter(ctx, c, errBoom, r.Ms.duration())
+	case "start":
+		return script.Start(ctx, c, r.Run, r.Steps)
+	case "order":
+		return orders.Push(ctx, c, r.Steps, keelson.PushOptions{RunID: r.Run})
+	case "signal":
+		return nudge.Send(ctx, c, r.Run, r.Value, r.signalOptions())
 	}
-	answer, err := apply(scope, r)
-	if err != nil {
+	return nil, fmt.Errorf("there is no op %q", r.Op)
+}
+
+func (r request) bounds() (least, most int64) {
+	return *cmp.Or(r.Min, new(int64(math.MinInt64))), *cmp.Or(r.Max, new(int64(math.MaxInt64)))
+}
+
+func (r request) pushOptions() keelson.PushOptions {
+	return keelson.PushOptions{Route: r.Route, Delay: r.Ms.duration(), Priority: uint8(r.Priority),
+		OrderKey: r.OrderKey, FairnessKey: r.FairnessKey, MaxAttempts: r.MaxAttempts, IdempotencyKey: r.Once}
+}
+
+func (r request) signalOptions() keelson.SignalOptions {
+	return keelson.SignalOptions{Key: r.Key, BeforeStart: r.Early}
+}
+
+func showEntry(entry keelson.Entry[string], err error) (any, error) {
+	if entry.Version == 0 {
 		return nil, err
 	}
-	return answer()
+	return entry.Value, err
 }
 
 // answer may be called only after the commit.
 type answer func() (any, error)
 
-func later[T any](result keelson.Result[T]) (answer, error) {
-	return func() (any, error) { return result.Get() }, result.Err()
+func later[T any](pending keelson.Pending[T], err error) (answer, error) {
+	return func() (any, error) { return pending.Get() }, err
 }
 
 func now(value any, err error) (answer, error) {
 	return func() (any, error) { return value, nil }, err
 }
 
-// apply does the ops that can be part of a transaction.
-func apply(s keelson.Scope, r request) (answer, error) {
-	switch r.Op {
-	case "get":
-		entry, err := texts.Lookup(s, r.Key)
-		if entry.Version == 0 {
-			return now(nil, err)
-		}
-		return now(entry.Value, err)
-	case "put":
-		if r.IfVersion != nil {
-			return later(texts.Swap(s, r.Key, *r.IfVersion, r.Value))
-		} else if r.IfValue != nil {
-			return later(texts.SwapValue(s, r.Key, *r.IfValue, r.Value))
-		}
-		return now(nil, texts.WithTTL(r.Ms.duration()).Put(s, r.Key, r.Value))
-	case "delete":
-		if r.IfVersion != nil {
-			return now(nil, texts.DeleteVersion(s, r.Key, *r.IfVersion))
-		}
-		return now(nil, texts.Delete(s, r.Key))
-	case "add":
-		return later(add(s, r))
-	case "swap":
-		before, err := numbers.Get(s, r.Key)
+// apply does an op in a transaction.
+func apply(tx *keelson.Tx, r request) (answer, error) {
+	switch {
+	case r.Op == "get":
+		return now(showEntry(texts.LookupTx(tx, r.Key)))
+	case r.Op == "put" && r.IfVersion != nil:
+		return later(texts.SwapTx(tx, r.Key, *r.IfVersion, r.Value))
+	case r.Op == "put" && r.IfValue != nil:
+		return later(texts.SwapValueTx(tx, r.Key, *r.IfValue, r.Value))
+	case r.Op == "delete" && r.IfVersion != nil:
+		return now(nil, texts.DeleteVersionTx(tx, r.Key, *r.IfVersion))
+	case r.Op == "add":
+		return later(add(tx, r))
+	case r.Op == "swap":
+		before, err := numbers.GetTx(tx, r.Key)
 		if err != nil && !errors.Is(err, keelson.ErrNotFound) {
 			return nil, err
 		}
-		return now(before+1, numbers.Put(s, r.Key, before+1))
-	case "append":
-		if r.IfEnd != nil {
-			return later(streams.AppendAt(s, r.Name, *r.IfEnd, r.Values...))
-		}
-		return later(streams.Append(s, r.Name, r.Values...))
-	case "end":
-		return now(streams.End(s, r.Name))
-	case "push":
-		return later(jobs.Push(s, r.Value, keelson.PushOptions{Route: r.Route, Delay: r.Ms.duration(), Priority: uint8(r.Priority),
-			OrderKey: r.OrderKey, FairnessKey: r.FairnessKey, MaxAttempts: r.MaxAttempts}))
-	case "ack":
-		return now(nil, keelson.Lease(r.Lease).Ack(s))
-	case "extend":
-		return now(nil, keelson.Lease(r.Lease).Extend(s, r.Ms.duration()))
-	case "release":
-		return now(nil, keelson.Lease(r.Lease).ReleaseAfter(s, errBoom, r.Ms.duration()))
-	case "start":
-		return later(script.Start(s, r.Run, r.Steps, keelson.StartOptions{}))
-	case "order":
-		return later(orders.Push(s, r.Steps, keelson.PushOptions{RunID: r.Run}))
-	case "signal":
-		return later(nudge.Send(s, r.Run, r.Value, keelson.SignalOptions{Key: r.Key, BeforeStart: r.Early}))
-	case "fail":
+		return now(before+1, numbers.PutTx(tx, r.Key, before+1))
+	case r.Op == "append" && r.IfEnd != nil:
+		return later(streams.AppendAtTx(tx, r.Name, *r.IfEnd, r.Values...))
+	case r.Op == "end":
+		return now(streams.EndTx(tx, r.Name))
+	case r.Op == "ack":
+		return now(nil, keelson.Lease(r.Lease).AckTx(tx))
+	case r.Op == "extend":
+		return now(nil, keelson.Lease(r.Lease).ExtendTx(tx, r.Ms.duration()))
+	case r.Op == "release":
+		return now(nil, keelson.Lease(r.Lease).ReleaseAfterTx(tx, errBoom, r.Ms.duration()))
+	case r.Op == "fail":
 		return nil, fmt.Errorf("it went %w", errBoom)
+	}
+	return send(tx, r)
+}
+
+// send does the ops that an outbox takes as well.
+func send(w keelson.Writer, r request) (answer, error) {
+	switch r.Op {
+	case "put":
+		return now(nil, texts.WithTTL(r.Ms.duration()).PutTx(w, r.Key, r.Value))
+	case "delete":
+		return now(nil, texts.DeleteTx(w, r.Key))
+	case "add":
+		return later(numbers.WithTTL(r.Ms.duration()).AddTx(w, r.Key, r.By))
+	case "append":
+		return later(streams.AppendTx(w, r.Name, r.Values...))
+	case "push":
+		return later(jobs.PushTx(w, r.Value, r.pushOptions()))
+	case "start":
+		return later(script.StartTx(w, r.Run, r.Steps))
+	case "order":
+		return later(orders.PushTx(w, r.Steps, keelson.PushOptions{RunID: r.Run}))
+	case "signal":
+		return later(nudge.SendTx(w, r.Run, r.Value, r.signalOptions()))
 	}
 	return nil, fmt.Errorf("there is no op %q", r.Op)
 }
 
-func add(s keelson.Scope, r request) keelson.Result[int64] {
-	if r.Min == nil && r.Max == nil {
-		return numbers.Add(s, r.Key, r.By)
-	}
-	return numbers.AddWithin(s, r.Key, r.By, *cmp.Or(r.Min, new(int64(math.MinInt64))), *cmp.Or(r.Max, new(int64(math.MaxInt64))))
+func add(tx *keelson.Tx, r request) (keelson.Pending[int64], error) {
+	least, most := r.bounds()
+	return numbers.WithTTL(r.Ms.duration()).AddWithinTx(tx, r.Key, r.By, least, most)
 }
 
 // transact answers with a list of its steps' answers, or with whether it applied if it has a key.

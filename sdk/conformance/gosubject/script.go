@@ -80,7 +80,7 @@ func (w *worker) play(run *keelson.Run, steps []request) (string, error) {
 func (w *worker) take(run *keelson.Run, step request) (string, error) {
 	switch step.Op {
 	case "add":
-		result, err := keelson.Commit(run, step.Name, func(tx *keelson.Tx) (keelson.Result[int64], error) { return add(tx, step), nil })
+		result, err := keelson.Commit(run, step.Name, func(tx *keelson.Tx) (keelson.Pending[int64], error) { return add(tx, step) })
 		if err != nil {
 			return "", err
 		}
@@ -148,7 +148,7 @@ func commit(tx *keelson.Tx, step request) (sums string, err error) {
 		}
 	}
 	for _, branch := range step.Branches {
-		if _, err := apply(tx.Outbox(), branch[0]); err != nil {
+		if _, err := send(tx.Outbox(), branch[0]); err != nil {
 			return "", err
 		}
 	}

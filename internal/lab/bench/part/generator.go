@@ -62,7 +62,7 @@ func (g *generator) prepare(ctx context.Context) error {
 	}
 	slices.Sort(g.signals)
 	err := parallel.Count(g.Trucks, setUpWidth, func(truck int) error {
-		return tidewell.Capacity.Create(g.shippers.With(ctx), tidewell.Truck(workload.TruckName(truck)), g.TruckPallets)
+		return tidewell.Capacity.Create(ctx, g.shippers, tidewell.Truck(workload.TruckName(truck)), g.TruckPallets)
 	})
 	if err != nil {
 		return fmt.Errorf("set up the trucks: %w", err)
@@ -152,7 +152,7 @@ func (g *generator) signalAll(ctx context.Context) {
 		}
 		g.observe(timeline.Signaled, booking)
 		if b.RepeatSignal {
-			accepted, err := tidewell.Accepted.Send(g.carriers.With(ctx), run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true}).Get()
+			accepted, err := tidewell.Accepted.Send(ctx, g.carriers, run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true})
 			if g.answered(ctx, err, "the repeated signal", booking) && accepted {
 				g.reportWrong("booking %d accepted the same signal twice", booking)
 			}

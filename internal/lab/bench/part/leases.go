@@ -19,7 +19,8 @@ var LeasedJobs = keelson.NewQueue[int]("leased")
 
 func (g *generator) pushLeasedJobs(ctx context.Context) error {
 	return parallel.Count(g.LeasedJobs.Count, setUpWidth, func(job int) error {
-		return LeasedJobs.Push(g.shippers.With(ctx), job, keelson.PushOptions{}).Err()
+		_, err := LeasedJobs.Push(ctx, g.shippers, job, keelson.PushOptions{})
+		return err
 	})
 }
 
@@ -42,7 +43,7 @@ func (g *generator) leaseJobs(ctx context.Context) {
 		err = LeasedJobs.Consume(ctx, g.readers, keelson.ConsumeOptions{Concurrency: consumerWidth}, func(_ context.Context, job keelson.Job[int]) error {
 			g.observe(timeline.JobPopped, job.Payload)
 			// An outage may outlast this lease too. The job then comes again.
-			err := job.Ack(g.readers.With(ctx))
+			err := job.Ack(ctx, g.readers)
 			if !errors.Is(err, keelson.ErrLeaseLost) && g.answered(ctx, err, "the ack", job.Payload) {
 				g.observe(timeline.JobAcked, job.Payload)
 			}

@@ -41,7 +41,7 @@ func (g *generator) follow(ctx context.Context, r *reader) {
 
 // reportReading waits for the reader to reach its stream's end. The audit fails one that does not.
 func (g *generator) reportReading(ctx context.Context, r *reader) error {
-	end, err := tidewell.Events.End(g.readers.With(ctx), workload.ShipperName(r.soFar().Shipper))
+	end, err := tidewell.Events.End(ctx, g.readers, workload.ShipperName(r.soFar().Shipper))
 	for began := time.Now(); r.soFar().Next < end && time.Since(began) < catchUpTime; {
 		time.Sleep(reportEvery)
 	}
@@ -60,7 +60,7 @@ func (g *generator) readStale(ctx context.Context) {
 		mu.Lock()
 		least := newest[truck]
 		mu.Unlock()
-		entry, err := tidewell.Capacity.Lookup(g.bystanders.With(ctx).Stale(), tidewell.Truck(workload.TruckName(truck)))
+		entry, err := tidewell.Capacity.Lookup(ctx, g.bystanders, tidewell.Truck(workload.TruckName(truck)), keelson.GetOptions{Stale: true})
 		if !g.answered(ctx, err, "a follower read", truck) {
 			return
 		}

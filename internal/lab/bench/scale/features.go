@@ -35,7 +35,7 @@ func (r *run) useAll(ctx context.Context) (err error) {
 	began := time.Now()
 	worker := keelson.NewWorker(r.client, keelson.WorkerOptions{})
 	echo.Handle(worker, func(run *keelson.Run, route string) (string, error) {
-		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) { return keys.Get(tx, nameIn(route)) })
+		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) { return keys.GetTx(tx, nameIn(route)) })
 	})
 	working, stop := context.WithCancel(ctx)
 	stopped := make(chan struct{})
@@ -82,11 +82,11 @@ func (r *run) eachPartition(do func(route string) error) error {
 
 // use pushes two jobs and takes one, so that the other is there to be found.
 func (r *run) use(ctx context.Context, route string) error {
-	direct, routed := r.client.With(ctx), keelson.PushOptions{Route: route}
+	routed := keelson.PushOptions{Route: route}
 	err := errors.Join(
-		keys.Put(direct, nameIn(route), route), streams.Append(direct, nameIn(route), 0).Err(),
-		jobs.Push(direct, "first", routed).Err(), jobs.Push(direct, "second", routed).Err(),
-		echo.Start(direct, nameIn(route), route, keelson.StartOptions{}).Err(),
+		keys.Put(ctx, r.client, nameIn(route), route), errorOf(streams.Append(ctx, r.client, nameIn(route), []int{0})),
+		errorOf(jobs.Push(ctx, r.client, "first", routed)), errorOf(jobs.Push(ctx, r.client, "second", routed)),
+		errorOf(echo.Start(ctx, r.client, nameIn(route), route, keelson.StartOptions{})),
 	)
 	if err != nil {
 		return err
@@ -96,8 +96,7 @@ func (r *run) use(ctx context.Context, route string) error {
 
 // verify expects the key, the run's result, records that count up from 0, and a job, which it acknowledges.
 func (r *run) verify(ctx context.Context, route string, records int, payload string) error {
-	direct := r.client.With(ctx)
-	if value, err := keys.Get(direct, nameIn(route)); err != nil || value != route {
+	if value, err := keys.Get(ctx, r.client, nameIn(route)); err != nil || value != route {
 		return errors.Join(fmt.Errorf("the key holds %q", value), err)
 	}
 	if result, err := echo.Await(ctx, r.client, nameIn(route)); err != nil || result != route {
@@ -120,5 +119,7 @@ func (r *run) verify(ctx context.Context, route string, records int, payload str
 	if err != nil || job.Payload != payload {
 		return errors.Join(fmt.Errorf("the queue gave %q in place of %q", job.Payload, payload), err)
 	}
-	return job.Ack(direct)
+	return job.Ack(ctx, r.client)
 }
+
+func errorOf[T any](_ T, err error) error { return err }

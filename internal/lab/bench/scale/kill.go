@@ -73,7 +73,7 @@ func (r *run) killLeaders(ctx context.Context) error {
 func (r *run) writeThrough(ctx context.Context, route string, struck *atomic.Bool) (records int, err error) {
 	for records = 1; err == nil; err = sleep(ctx, writeEvery) {
 		last := struck.Load()
-		err = streams.Append(r.client.With(ctx), nameIn(route), records).Err()
+		_, err = streams.Append(ctx, r.client, nameIn(route), []int{records})
 		records++
 		if last || err != nil {
 			break

@@ -58,7 +58,7 @@ func (r *run) timeFirstRuns(ctx context.Context) error {
 	var times []time.Duration
 	for _, route := range r.routes {
 		id, began := nameIn(route)+"/first", time.Now()
-		if err := nothing.Start(r.client.With(ctx), id, "", keelson.StartOptions{}).Err(); err != nil {
+		if _, err := nothing.Start(ctx, r.client, id, "", keelson.StartOptions{}); err != nil {
 			return fmt.Errorf("start %s: %w", id, err)
 		}
 		if _, err := nothing.Await(ctx, r.client, id); err != nil {

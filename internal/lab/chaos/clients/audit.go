@@ -61,7 +61,7 @@ func (l *Load) awaitMail(ctx context.Context, mailboxes []string) (err error) {
 	}
 	for _, mailbox := range mailboxes {
 		err = errors.Join(err, wait.Until(ctx, func() error {
-			arrived, err := streams.End(l.sessions[0].With(ctx), mailbox)
+			arrived, err := streams.End(ctx, l.sessions[0], mailbox)
 			if err == nil && arrived < sent[mailbox] {
 				err = fmt.Errorf("of %d effects sent to %s, %d arrived", sent[mailbox], mailbox, arrived)
 			}

@@ -20,7 +20,7 @@ func truckName(i int) string { return fmt.Sprint("truck-", i) }
 func Bookings(payments *gateway.Client) Workload {
 	return func(ctx context.Context, l *Load) (Finish, error) {
 		for i, pallets := range fleet {
-			if err := tidewell.Capacity.Put(l.sessions[0].With(ctx), tidewell.Truck(truckName(i)), pallets); err != nil {
+			if err := tidewell.Capacity.Put(ctx, l.sessions[0], tidewell.Truck(truckName(i)), pallets); err != nil {
 				return nil, err
 			}
 		}
@@ -83,7 +83,7 @@ func (a *actor) auditBooking(ctx context.Context, o tidewell.Order) error {
 
 func (l *Load) auditTrucks(ctx context.Context) error {
 	for i, pallets := range fleet {
-		free, err := tidewell.Capacity.Get(l.sessions[0].With(ctx), tidewell.Truck(truckName(i)))
+		free, err := tidewell.Capacity.Get(ctx, l.sessions[0], tidewell.Truck(truckName(i)))
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,8 @@ func Continuations(_ context.Context, l *Load) (Finish, error) {
 	l.write(4, 300*time.Millisecond, func(a *actor) {
 		t := tour{Token: a.token(), Stops: []string{a.pick(stops), a.pick(stops), a.pick(stops)}}
 		a.insist(func(ctx context.Context) error {
-			return rounds.Start(a.client.With(ctx), t.Token, t, keelson.StartOptions{}).Err()
+			_, err := rounds.Start(ctx, a.client, t.Token, t, keelson.StartOptions{})
+			return err
 		})
 		tours.add(t)
 	})

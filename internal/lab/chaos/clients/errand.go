@@ -76,7 +76,8 @@ func commitTally(run *keelson.Run, name, stream, token string) (effect, error) {
 func mailStep(run *keelson.Run, p plan) error {
 	_, err := keelson.Commit(run, "mail", func(tx *keelson.Tx) (effect, error) {
 		letter := effect{Stream: p.Mailbox, Value: p.Token + "/mail"}
-		return letter, streams.Append(tx.Outbox(), letter.Stream, letter.Value).Err()
+		_, err := streams.AppendTx(tx.Outbox(), letter.Stream, letter.Value)
+		return letter, err
 	})
 	return err
 }

@@ -29,7 +29,7 @@ const (
 
 var (
 	registers = keelson.NewKeys[string](registerPrefix)
-	counters  = keelson.NewKeys[int64]("counter/")
+	counters  = keelson.NewCounters("counter/")
 	loans     = keelson.NewKeys[string]("loan/")
 )
 
@@ -86,34 +86,30 @@ func (a *actor) useKey(key string) {
 }
 
 func (a *actor) lookup(ctx context.Context, op *history.Op) error {
-	scope := a.client.With(ctx)
-	if op.Kind == history.StaleGet {
-		scope = scope.Stale()
-	}
-	entry, err := registers.Lookup(scope, op.Name)
+	entry, err := registers.Lookup(ctx, a.client, op.Name, keelson.GetOptions{Stale: op.Kind == history.StaleGet})
 	op.Value, op.Number = entry.Value, entry.Version
 	return err
 }
 
 func (a *actor) put(ctx context.Context, op *history.Op) error {
 	if op.Value == "" {
-		return registers.Delete(a.client.With(ctx), op.Name)
+		return registers.Delete(ctx, a.client, op.Name)
 	}
-	return registers.Put(a.client.With(ctx), op.Name, op.Value)
+	return registers.Put(ctx, a.client, op.Name, op.Value)
 }
 
 // swap uses each of the ways to write a key only if it is as it was read.
 func (a *actor) swap(version uint64) request {
 	return func(ctx context.Context, op *history.Op) (err error) {
-		switch scope := a.client.With(ctx); {
+		switch {
 		case op.Value == "":
-			err = registers.DeleteVersion(scope, op.Name, version)
+			err = registers.DeleteVersion(ctx, a.client, op.Name, version)
 		case op.Expect == "":
-			err = registers.Create(scope, op.Name, op.Value)
+			err = registers.Create(ctx, a.client, op.Name, op.Value)
 		case a.oneIn(2):
-			op.Number, err = registers.SwapValue(scope, op.Name, op.Expect, op.Value).Get()
+			op.Number, err = registers.SwapValue(ctx, a.client, op.Name, op.Expect, op.Value)
 		default:
-			op.Number, err = registers.Swap(scope, op.Name, version, op.Value).Get()
+			op.Number, err = registers.Swap(ctx, a.client, op.Name, version, op.Value)
 		}
 		return err
 	}
@@ -158,7 +154,7 @@ func Counters(_ context.Context, l *Load) (Finish, error) {
 		}
 		add := history.Op{Kind: history.Add, Name: names[n%int64(len(names))], Value: fmt.Sprint("add-", n)}
 		a.try(add, func(ctx context.Context, op *history.Op) error {
-			sum, err := counters.Add(a.client.With(ctx).Once(op.Value), op.Name, 1).Get()
+			sum, err := counters.Add(ctx, a.client, op.Name, 1, keelson.WriteOptions{IdempotencyKey: op.Value})
 			op.Number = uint64(sum)
 			return err
 		})
@@ -167,7 +163,7 @@ func Counters(_ context.Context, l *Load) (Finish, error) {
 		return parallel.Each(names, func(name string) error {
 			a := l.newActor()
 			return a.must(ctx, history.Op{Kind: history.Sum, Name: name}, func(ctx context.Context, op *history.Op) error {
-				entry, err := counters.Lookup(a.client.With(ctx), name)
+				entry, err := counters.Lookup(ctx, a.client, name)
 				op.Number = uint64(entry.Value)
 				return err
 			})
@@ -181,13 +177,13 @@ func Expiries(_ context.Context, l *Load) (Finish, error) {
 	l.write(8, 20*time.Millisecond, func(a *actor) {
 		lend := history.Op{Kind: history.PutWithTTL, Name: a.token(), Span: time.Millisecond + a.upTo(3*time.Second)}
 		lend = a.try(lend, func(ctx context.Context, op *history.Op) error {
-			return loans.WithTTL(op.Span).Put(a.client.With(ctx), op.Name, op.Name)
+			return loans.WithTTL(op.Span).Put(ctx, a.client, op.Name, op.Name)
 		})
 		if lend.Outcome != history.Done {
 			return
 		}
 		err := wait.Until(a.ctx, func() error {
-			if _, err := loans.Get(a.client.With(a.ctx), lend.Name); !errors.Is(err, keelson.ErrNotFound) {
+			if _, err := loans.Get(a.ctx, a.client, lend.Name); !errors.Is(err, keelson.ErrNotFound) {
 				return errors.Join(err, fmt.Errorf("a key outlived its TTL: %v", lend))
 			}
 			a.note(history.Op{Kind: history.Expiry, Name: lend.Name})
@@ -211,7 +207,7 @@ func Ballast(_ context.Context, l *Load) (Finish, error) {
 	l.write(2, 50*time.Millisecond, func(a *actor) {
 		value := make([]byte, a.IntN(64<<10))
 		rand.Read(value)
-		_ = plainKeys.Put(a.client.With(a.ctx), fmt.Sprint("ballast/", a.IntN(512)), string(value))
+		_ = plainKeys.Put(a.ctx, a.client, fmt.Sprint("ballast/", a.IntN(512)), string(value))
 	})
 	return nothingToFinish, nil
 }

@@ -43,7 +43,7 @@ func runCourier(run *keelson.Run, d delivery) (letters []effect, err error) {
 			value := fmt.Sprint(d.Token, "/", n)
 			offset, err := tally(tx, d.Post, value)
 			if err == nil {
-				err = streams.Append(tx.Outbox(), inboxOf(d.Post), value).Err()
+				_, err = streams.AppendTx(tx.Outbox(), inboxOf(d.Post), value)
 			}
 			return effect{d.Post, value, strconv.FormatUint(offset, 10)}, err
 		})
@@ -63,7 +63,8 @@ func Outboxes(_ context.Context, l *Load) (Finish, error) {
 	l.write(6, 200*time.Millisecond, func(a *actor) {
 		d := delivery{Token: a.token(), Post: a.pick(posts), Nap: a.upTo(8 * time.Second), Waits: a.oneIn(8)}
 		a.insist(func(ctx context.Context) error {
-			return courier.Start(a.client.With(ctx), d.id(), d, keelson.StartOptions{}).Err()
+			_, err := courier.Start(ctx, a.client, d.id(), d, keelson.StartOptions{})
+			return err
 		})
 		deliveries.add(d)
 	})
@@ -87,7 +88,7 @@ func (d delivery) id() string { return d.Post + "/" + d.Token }
 
 func (a *actor) auditDelivery(ctx context.Context, d delivery) error {
 	if d.Waits {
-		if err := nudge.Send(a.client.With(ctx), d.id(), d.Token, keelson.SignalOptions{}).Err(); err != nil {
+		if _, err := nudge.Send(ctx, a.client, d.id(), d.Token, keelson.SignalOptions{}); err != nil {
 			return err
 		}
 	}

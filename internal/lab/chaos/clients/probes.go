@@ -39,7 +39,7 @@ func (l *Load) PlantCanaries(ctx context.Context, layout *api.Layout, patience t
 	planted := make([]string, len(partitions))
 	_ = parallel.Each(partitions, func(p *api.Partition) error {
 		key := KeyIn(p, "canary/"+l.token()+"/")
-		if plainKeys.Put(l.newActor().client.With(ctx), key, key) == nil {
+		if plainKeys.Put(ctx, l.newActor().client, key, key) == nil {
 			planted[slices.Index(partitions, p)] = key
 		}
 		return nil

@@ -73,7 +73,8 @@ func (a *actor) push(route string) {
 	}
 	op.Span, op.Value = opts.Delay, opts.OrderKey
 	a.try(op, func(ctx context.Context, op *history.Op) error {
-		return tasks.Push(a.client.With(ctx), task{op.Name, route}, opts).Err()
+		_, err := tasks.Push(ctx, a.client, task{op.Name, route}, opts)
+		return err
 	})
 }
 
@@ -101,7 +102,7 @@ func (a *actor) hold(job keelson.Job[task], pop history.Op) {
 	if a.oneIn(8) {
 		extend := held(history.Extend)
 		extend.Span = 2 * pop.Span
-		a.try(extend, func(ctx context.Context, op *history.Op) error { return job.Extend(a.client.With(ctx), op.Span) })
+		a.try(extend, func(ctx context.Context, op *history.Op) error { return job.Extend(ctx, a.client, op.Span) })
 	}
 	if a.oneIn(16) {
 		a.rest(2 * pop.Span) // as often as not, past the end of the lease
@@ -110,23 +111,26 @@ func (a *actor) hold(job keelson.Job[task], pop history.Op) {
 	case 0: // abandoned
 	case 1, 2:
 		a.try(held(history.Release), func(ctx context.Context, _ *history.Op) error {
-			return job.ReleaseAfter(a.client.With(ctx), nil, a.upTo(50*time.Millisecond))
+			return job.ReleaseAfter(ctx, a.client, nil, a.upTo(50*time.Millisecond))
 		})
 	case 3, 4, 5, 6, 7, 8:
 		a.ackWithReceipt(held(history.Ack), job)
 	default:
-		a.try(held(history.Ack), func(ctx context.Context, _ *history.Op) error { return job.Ack(a.client.With(ctx)) })
+		a.try(held(history.Ack), func(ctx context.Context, _ *history.Op) error { return job.Ack(ctx, a.client) })
 	}
 }
 
 // ackWithReceipt acks and appends in one transaction, which goes into the record as both.
 func (a *actor) ackWithReceipt(ack history.Op, job keelson.Job[task]) {
 	ack.Value = a.token()
-	var offset keelson.Result[uint64]
+	var offset keelson.Pending[uint64]
 	ack = a.try(ack, func(ctx context.Context, _ *history.Op) error {
 		return a.client.Transact(ctx, func(tx *keelson.Tx) error {
-			offset = streams.Append(tx, job.Payload.Route, ack.Value)
-			return job.Ack(tx)
+			var err error
+			if offset, err = streams.AppendTx(tx, job.Payload.Route, ack.Value); err != nil {
+				return err
+			}
+			return job.AckTx(tx)
 		})
 	})
 	receipt := ack
@@ -140,10 +144,10 @@ func QueueCounts(ctx context.Context, l *Load) (Finish, error) {
 	const kept = 32
 	var leased []keelson.Job[string]
 	for _, route := range routed("stock", kept) {
-		scope, route := l.sessions[0].With(ctx), routeOf(route)
-		err := errors.Join(
-			stock.Push(scope, route, keelson.PushOptions{Route: route, Delay: 24 * time.Hour}).Err(),
-			stock.Push(scope, route, keelson.PushOptions{Route: route}).Err())
+		route := routeOf(route)
+		_, delayed := stock.Push(ctx, l.sessions[0], route, keelson.PushOptions{Route: route, Delay: 24 * time.Hour})
+		_, ready := stock.Push(ctx, l.sessions[0], route, keelson.PushOptions{Route: route})
+		err := errors.Join(delayed, ready)
 		if err != nil {
 			return nil, err
 		}
@@ -162,13 +166,14 @@ func QueueCounts(ctx context.Context, l *Load) (Finish, error) {
 	}
 	l.write(2, 40*time.Millisecond, func(a *actor) {
 		a.try(history.Op{Kind: history.PushIdle, Name: "stock"}, func(ctx context.Context, _ *history.Op) error {
-			return stock.Push(a.client.With(ctx), "", keelson.PushOptions{Route: a.token()}).Err()
+			_, err := stock.Push(ctx, a.client, "", keelson.PushOptions{Route: a.token()})
+			return err
 		})
 	})
 	l.write(3, 40*time.Millisecond, func(a *actor) { a.try(count(a, kept)) })
 	return func(ctx context.Context) error {
 		for _, job := range leased {
-			if err := job.Ack(l.sessions[0].With(ctx)); err != nil {
+			if err := job.Ack(ctx, l.sessions[0]); err != nil {
 				return fmt.Errorf("a lease of a day did not last: %w", err)
 			}
 		}

@@ -22,11 +22,11 @@ func Scans(_ context.Context, l *Load) (Finish, error) {
 	l.write(4, 80*time.Millisecond, func(a *actor) {
 		op := history.Op{Kind: history.PutOnce, Name: roll(puts.Add(1))}
 		op.Value = op.Name + a.token()
-		put := a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Put(a.client.With(ctx), op.Value, "") })
+		put := a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Put(ctx, a.client, op.Value, "") })
 		op.Kind = history.DeleteOnce
 		if put.Outcome == history.Done && a.oneIn(4) {
 			a.rest(300 * time.Millisecond)
-			a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Delete(a.client.With(ctx), op.Value) })
+			a.try(op, func(ctx context.Context, op *history.Op) error { return rolls.Delete(ctx, a.client, op.Value) })
 		}
 	})
 	l.write(4, 200*time.Millisecond, func(a *actor) {

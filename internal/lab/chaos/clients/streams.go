@@ -60,20 +60,20 @@ func (a *actor) useStream(name string) {
 		return
 	}
 	end := a.try(history.Op{Kind: history.End, Name: name}, func(ctx context.Context, op *history.Op) (err error) {
-		op.Number, err = streams.End(a.client.With(ctx), name)
+		op.Number, err = streams.End(ctx, a.client, name)
 		return err
 	})
 	if end.Outcome == history.Done {
 		write.Expect = strconv.FormatUint(end.Number, 10)
 		a.try(write, func(ctx context.Context, op *history.Op) (err error) {
-			op.Number, err = streams.AppendAt(a.client.With(ctx), name, end.Number, op.Values...).Get()
+			op.Number, err = streams.AppendAt(ctx, a.client, name, end.Number, op.Values)
 			return err
 		})
 	}
 }
 
 func (a *actor) append(ctx context.Context, op *history.Op) (err error) {
-	op.Number, err = streams.Append(a.client.With(ctx), op.Name, op.Values...).Get()
+	op.Number, err = streams.Append(ctx, a.client, op.Name, op.Values)
 	return err
 }
 

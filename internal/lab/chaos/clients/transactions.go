@@ -15,14 +15,15 @@ var counts = keelson.NewKeys[uint64]("count/")
 // tally reads a stream's count, raises it, and appends a record. Its result is the count that it read,
 // which is the record's offset only if every tally was atomic, applied once, and read the latest count.
 func tally(tx *keelson.Tx, stream, value string) (uint64, error) {
-	count, err := counts.Lookup(tx, stream)
+	count, err := counts.LookupTx(tx, stream)
 	if err == nil {
-		err = counts.Put(tx, stream, count.Value+1)
+		err = counts.PutTx(tx, stream, count.Value+1)
 	}
 	if err != nil {
 		return 0, err
 	}
-	return count.Value, streams.Append(tx, stream, value).Err()
+	_, err = streams.AppendTx(tx, stream, value)
+	return count.Value, err
 }
 
 // Transactions contend to tally a few streams, and compare each with its count.
@@ -47,10 +48,10 @@ func Transactions(_ context.Context, l *Load) (Finish, error) {
 
 func (a *actor) compareTally(ctx context.Context, op *history.Op) error {
 	return a.client.Transact(ctx, func(tx *keelson.Tx) error {
-		count, err := counts.Lookup(tx, op.Name)
+		count, err := counts.LookupTx(tx, op.Name)
 		op.Expect = strconv.FormatUint(count.Value, 10)
 		if err == nil {
-			op.Number, err = streams.End(tx, op.Name)
+			op.Number, err = streams.EndTx(tx, op.Name)
 		}
 		return err
 	})

@@ -44,10 +44,11 @@ func Workflows(_ context.Context, l *Load) (Finish, error) {
 // runErrand tells whether the run exists.
 func (a *actor) runErrand(t *trip) bool {
 	signal := func(ctx context.Context) error {
-		return nudge.Send(a.client.With(ctx), t.id, t.Token, keelson.SignalOptions{Key: "only", BeforeStart: true}).Err()
+		_, err := nudge.Send(ctx, a.client, t.id, t.Token, keelson.SignalOptions{Key: "only", BeforeStart: true})
+		return err
 	}
 	start := func(ctx context.Context, op *history.Op) error {
-		began, err := errand.Start(a.client.With(ctx), t.id, t.plan, keelson.StartOptions{}).Get()
+		began, err := errand.Start(ctx, a.client, t.id, t.plan, keelson.StartOptions{})
 		if began {
 			op.Number = 1
 		}

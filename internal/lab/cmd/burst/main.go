@@ -156,7 +156,8 @@ func push(ctx context.Context, c *keelson.Client, o order) error {
 	if *fair {
 		opts.FairnessKey = o.Shipper
 	}
-	return orders.Push(c.With(ctx), o, opts).Err()
+	_, err := orders.Push(ctx, c, o, opts)
+	return err
 }
 
 func pushBurst(ctx context.Context, c *keelson.Client) error {
