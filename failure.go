@@ -30,6 +30,8 @@ var (
 	ErrPanic = errors.New("the workflow's code panicked")
 	// ErrMismatch means that the code does not fit the run's input or history, or has too low a version.
 	ErrMismatch = errors.New("the code does not match the run's history")
+	// ErrCrashed means that workers die soon after they begin the run's code. It is tried in isolation, and then paused.
+	ErrCrashed = errors.New("the run crashes its workers")
 )
 
 // Permanent marks an error from a step's code as final: it is recorded as the step's outcome, where
@@ -122,6 +124,7 @@ var failureKinds = map[api.Failure_Kind]error{
 	api.Failure_KIND_REFUSED:    ErrRefused,
 	api.Failure_KIND_PANIC:      ErrPanic,
 	api.Failure_KIND_MISMATCH:   ErrMismatch,
+	api.Failure_KIND_CRASHED:    ErrCrashed,
 }
 
 // decodeFailure ignores details that it cannot read, which another SDK may have written.

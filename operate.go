@@ -52,6 +52,8 @@ type RunInfo struct {
 	// Steps counts those recorded since it last continued as new, which it has done Generation times.
 	Steps, Generation int
 	CancelRequested   bool
+	// LostLeases counts the workers that have died or frozen while they held it, since it last got on.
+	LostLeases int
 	// Worker is the name of the one that holds it.
 	Worker string
 	// Served tells whether any live worker handles its workflow.
@@ -88,6 +90,7 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		Version: r.Version, NeedsVersion: r.NeedsVersion,
+		LostLeases: int(r.LostLeases),
 	}
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))

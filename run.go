@@ -100,24 +100,39 @@ func (r *Run) compensate(cause error) error {
 // Parallel runs the branches at the same time, each with a Run of its own, and returns once all
 // have returned. Their errors are joined, and their compensations registered, in the order of the
 // arguments. Branches must share nothing that they change: give each its own variable for a result.
+//
+// If a branch returns a [Workflow.ContinueAsNew], so does Parallel, unless another has failed: then it returns the
+// failures alone. Only one branch may continue as new.
+//
+// A run may have 256 branches open, nested ones included. If these would be more, none begins, and the error is [ErrTooLarge].
 func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
-	if len(branches) > api.MaxBranches {
-		return publicError(api.Errorf(api.Code_CODE_TOO_LARGE,
-			"the parallel step %q has %d branches, and the limit is %d: do them in batches", name, len(branches), api.MaxBranches))
-	}
 	arms := make([]Run, len(branches))
 	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
 		arms[i] = Run{branch: arm, client: run.client}
 		errs[i] = branches[i](&arms[i])
 	})
-	if join.Failure != nil { // the Run was misused, and no branch has run
+	if join.Failure != nil { // No branch has run.
 		return decodeFailure(join.Failure)
 	}
 	for _, arm := range arms {
 		run.undo = append(run.undo, arm.undo...)
 	}
-	return errors.Join(errs...)
+	var failures, continuations []error
+	for _, err := range errs {
+		if _, again := continuationOf(err); again {
+			continuations = append(continuations, err)
+		} else if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 {
+		return errors.Join(failures...)
+	}
+	if len(continuations) > 1 {
+		panic(fmt.Sprintf("%d branches of %q continue as new, and only one may", len(continuations), name))
+	}
+	return errors.Join(continuations...)
 }
 
 // Sleep is a step that ends after d, by the cluster's clock. It fails only with [ErrCanceled].

@@ -15,10 +15,12 @@ import (
 // StepOptions say how a [Commit] or a [Call] is tried. By default an error leads to another
 // attempt, without end, and the run shows the last error meanwhile. [Permanent] says which errors don't.
 type StepOptions struct {
-	// Timeout ends the context of each attempt. The default is 30 seconds.
+	// Timeout ends the context of each attempt. The default is 30 seconds. If the code has not returned a
+	// second after that, the attempt has failed: the code is left running, and its result is dropped.
 	Timeout time.Duration
 	// MaxAttempts makes the error of that attempt the step's outcome. Attempts that were cut short by
-	// a crash or a conflict are not counted.
+	// a conflict or by the death of a worker are not counted, since most deaths have nothing to do with the
+	// step. If the last attempt kills a worker that ran nothing else, the run is paused with [ErrCrashed].
 	MaxAttempts int
 	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
 	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.

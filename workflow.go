@@ -50,7 +50,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 }
 
 func (r *Run) finish(result []byte, err error) *api.Finish {
-	next, again := errors.AsType[continuation](err)
+	next, again := continuationOf(err)
 	if again {
 		result, err = next.input, nil
 	}
@@ -85,6 +85,22 @@ func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 type continuation struct{ input []byte }
 
 func (continuation) Error() string { return "the run continues as new" }
+
+// continuationOf tells whether an error asks to continue as new, and says nothing else. One that is joined with a
+// failure does not, or that failure would be lost, and its compensations with it.
+func continuationOf(err error) (next continuation, ok bool) {
+	switch e := err.(type) { //nolint:errorlint // this is the walk along the chain
+	case continuation:
+		return e, true
+	case interface{ Unwrap() error }:
+		return continuationOf(e.Unwrap())
+	case interface{ Unwrap() []error }:
+		if joined := e.Unwrap(); len(joined) == 1 {
+			return continuationOf(joined[0])
+		}
+	}
+	return next, false
+}
 
 // StartOptions say when a run may begin. The zero value is at once.
 type StartOptions struct {

@@ -19,7 +19,7 @@ func (e *Effect) Needs() Right {
 		*Effect_Push, *Effect_Pop, *Effect_Ack, *Effect_Extend, *Effect_Release,
 		*Effect_Start, *Effect_Signal, *Effect_Schedule:
 		return Right_RIGHT_WRITE
-	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish:
+	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish, *Effect_Probation:
 		return Right_RIGHT_WORKER
 	case *Effect_Retain, *Effect_Redrive, *Effect_EndLease, *Effect_Fork, *Effect_SetLimit:
 		return Right_RIGHT_ADMIN

@@ -35,6 +35,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "yield", k.Yield.GetHold().GetRunId()
 	case *Effect_Finish:
 		return "finish", k.Finish.GetHold().GetRunId()
+	case *Effect_Probation:
+		return "probation", k.Probation.GetHold().GetRunId()
 	case *Effect_Retain:
 		return "retain", k.Retain.GetStream()
 	case *Effect_SyncGroup:

@@ -91,6 +91,10 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Finish:
 		k.name("run id", kind.Finish.Hold.GetRunId())
 		k.finish(kind.Finish)
+	case *Effect_Probation:
+		k.name("run id", kind.Probation.Hold.GetRunId())
+		k.require(kind.Probation.Stage != nil, "the probation names no stage")
+		k.optionalName("step's name", kind.Probation.GetAttempt().GetStep())
 	case *Effect_Retain:
 		k.name("stream", kind.Retain.Stream)
 		k.duration("age", kind.Retain.MaxAgeMs)

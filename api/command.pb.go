@@ -457,6 +457,7 @@ type Effect struct {
 	//	*Effect_Renew
 	//	*Effect_Yield
 	//	*Effect_Finish
+	//	*Effect_Probation
 	//	*Effect_Retain
 	//	*Effect_SyncGroup
 	//	*Effect_Redrive
@@ -642,6 +643,15 @@ func (x *Effect) GetFinish() *Finish {
 	return nil
 }
 
+func (x *Effect) GetProbation() *Probation {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_Probation); ok {
+			return x.Probation
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetRetain() *Retain {
 	if x != nil {
 		if x, ok := x.Kind.(*Effect_Retain); ok {
@@ -779,6 +789,10 @@ type Effect_Finish struct {
 	Finish *Finish `protobuf:"bytes,15,opt,name=finish,proto3,oneof"`
 }
 
+type Effect_Probation struct {
+	Probation *Probation `protobuf:"bytes,30,opt,name=probation,proto3,oneof"`
+}
+
 type Effect_Retain struct {
 	Retain *Retain `protobuf:"bytes,16,opt,name=retain,proto3,oneof"`
 }
@@ -842,6 +856,8 @@ func (*Effect_Yield) isEffect_Kind() {}
 
 func (*Effect_Finish) isEffect_Kind() {}
 
+func (*Effect_Probation) isEffect_Kind() {}
+
 func (*Effect_Retain) isEffect_Kind() {}
 
 func (*Effect_SyncGroup) isEffect_Kind() {}
@@ -873,6 +889,7 @@ type Result struct {
 	//	*Result_Signal
 	//	*Result_Claim
 	//	*Result_Renew
+	//	*Result_Probation
 	//	*Result_SyncGroup
 	//	*Result_Redrive
 	//	*Result_SetLimit
@@ -1008,6 +1025,15 @@ func (x *Result) GetRenew() *RenewResult {
 	return nil
 }
 
+func (x *Result) GetProbation() *ProbationResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Result_Probation); ok {
+			return x.Probation
+		}
+	}
+	return nil
+}
+
 func (x *Result) GetSyncGroup() *SyncGroupResult {
 	if x != nil {
 		if x, ok := x.Kind.(*Result_SyncGroup); ok {
@@ -1079,6 +1105,10 @@ type Result_Renew struct {
 	Renew *RenewResult `protobuf:"bytes,13,opt,name=renew,proto3,oneof"`
 }
 
+type Result_Probation struct {
+	Probation *ProbationResult `protobuf:"bytes,30,opt,name=probation,proto3,oneof"`
+}
+
 type Result_SyncGroup struct {
 	SyncGroup *SyncGroupResult `protobuf:"bytes,17,opt,name=sync_group,json=syncGroup,proto3,oneof"`
 }
@@ -1110,6 +1140,8 @@ func (*Result_Signal) isResult_Kind() {}
 func (*Result_Claim) isResult_Kind() {}
 
 func (*Result_Renew) isResult_Kind() {}
+
+func (*Result_Probation) isResult_Kind() {}
 
 func (*Result_SyncGroup) isResult_Kind() {}
 
@@ -2399,7 +2431,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\x9a\b\n" +
+	"\x04kind\"\xd1\b\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2416,7 +2448,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05claim\x18\f \x01(\v2\x11.keelson.v1.ClaimH\x00R\x05claim\x12)\n" +
 	"\x05renew\x18\r \x01(\v2\x11.keelson.v1.RenewH\x00R\x05renew\x12)\n" +
 	"\x05yield\x18\x0e \x01(\v2\x11.keelson.v1.YieldH\x00R\x05yield\x12,\n" +
-	"\x06finish\x18\x0f \x01(\v2\x12.keelson.v1.FinishH\x00R\x06finish\x12,\n" +
+	"\x06finish\x18\x0f \x01(\v2\x12.keelson.v1.FinishH\x00R\x06finish\x125\n" +
+	"\tprobation\x18\x1e \x01(\v2\x15.keelson.v1.ProbationH\x00R\tprobation\x12,\n" +
 	"\x06retain\x18\x10 \x01(\v2\x12.keelson.v1.RetainH\x00R\x06retain\x126\n" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x15.keelson.v1.SyncGroupH\x00R\tsyncGroup\x12/\n" +
@@ -2426,7 +2459,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04fork\x18\x14 \x01(\v2\x10.keelson.v1.ForkH\x00R\x04fork\x122\n" +
 	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bschedule\x120\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x11.keelson.v1.LimitH\x00R\bsetLimitB\x06\n" +
-	"\x04kind\"\x9e\x05\n" +
+	"\x04kind\"\xdb\x05\n" +
 	"\x06Result\x12)\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.keelson.v1.PutResultH\x00R\x03put\x122\n" +
 	"\x06delete\x18\x02 \x01(\v2\x18.keelson.v1.DeleteResultH\x00R\x06delete\x12)\n" +
@@ -2438,7 +2471,8 @@ const file_api_command_proto_rawDesc = "" +
 	" \x01(\v2\x17.keelson.v1.StartResultH\x00R\x05start\x122\n" +
 	"\x06signal\x18\v \x01(\v2\x18.keelson.v1.SignalResultH\x00R\x06signal\x12/\n" +
 	"\x05claim\x18\f \x01(\v2\x17.keelson.v1.ClaimResultH\x00R\x05claim\x12/\n" +
-	"\x05renew\x18\r \x01(\v2\x17.keelson.v1.RenewResultH\x00R\x05renew\x12<\n" +
+	"\x05renew\x18\r \x01(\v2\x17.keelson.v1.RenewResultH\x00R\x05renew\x12;\n" +
+	"\tprobation\x18\x1e \x01(\v2\x1b.keelson.v1.ProbationResultH\x00R\tprobation\x12<\n" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
@@ -2608,178 +2642,182 @@ var file_api_command_proto_goTypes = []any{
 	(*Renew)(nil),               // 28: keelson.v1.Renew
 	(*Yield)(nil),               // 29: keelson.v1.Yield
 	(*Finish)(nil),              // 30: keelson.v1.Finish
-	(*Retain)(nil),              // 31: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 32: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 33: keelson.v1.Redrive
-	(*EndLease)(nil),            // 34: keelson.v1.EndLease
-	(*Control)(nil),             // 35: keelson.v1.Control
-	(*Fork)(nil),                // 36: keelson.v1.Fork
-	(*Schedule)(nil),            // 37: keelson.v1.Schedule
-	(*Limit)(nil),               // 38: keelson.v1.Limit
-	(*PutResult)(nil),           // 39: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 40: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 41: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 42: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 43: keelson.v1.PushResult
-	(*PopResult)(nil),           // 44: keelson.v1.PopResult
-	(*StartResult)(nil),         // 45: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 46: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 47: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 48: keelson.v1.RenewResult
-	(*SyncGroupResult)(nil),     // 49: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 50: keelson.v1.RedriveResult
-	(*SetLimitResult)(nil),      // 51: keelson.v1.SetLimitResult
-	(*Hold)(nil),                // 52: keelson.v1.Hold
-	(*Place)(nil),               // 53: keelson.v1.Place
-	(StepKind)(0),               // 54: keelson.v1.StepKind
-	(*Failure)(nil),             // 55: keelson.v1.Failure
-	(*Wait)(nil),                // 56: keelson.v1.Wait
-	(*Retry)(nil),               // 57: keelson.v1.Retry
-	(*Get)(nil),                 // 58: keelson.v1.Get
-	(*Scan)(nil),                // 59: keelson.v1.Scan
-	(*Changes)(nil),             // 60: keelson.v1.Changes
-	(*Read)(nil),                // 61: keelson.v1.Read
-	(*AwaitStep)(nil),           // 62: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 63: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 64: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 65: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 66: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 67: keelson.v1.ListDead
-	(*History)(nil),             // 68: keelson.v1.History
-	(*ListRuns)(nil),            // 69: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 70: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 71: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 72: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 73: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 74: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 75: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 76: keelson.v1.ListUsage
-	(*Error)(nil),               // 77: keelson.v1.Error
-	(*StepOutcome)(nil),         // 78: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 79: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 80: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 81: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 82: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 83: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 84: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 85: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 86: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 87: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 88: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 89: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 90: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 91: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 92: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 93: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 94: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 95: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 96: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 97: keelson.v1.Grant
-	(*Layout)(nil),              // 98: keelson.v1.Layout
+	(*Probation)(nil),           // 31: keelson.v1.Probation
+	(*Retain)(nil),              // 32: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 33: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 34: keelson.v1.Redrive
+	(*EndLease)(nil),            // 35: keelson.v1.EndLease
+	(*Control)(nil),             // 36: keelson.v1.Control
+	(*Fork)(nil),                // 37: keelson.v1.Fork
+	(*Schedule)(nil),            // 38: keelson.v1.Schedule
+	(*Limit)(nil),               // 39: keelson.v1.Limit
+	(*PutResult)(nil),           // 40: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 41: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 42: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 43: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 44: keelson.v1.PushResult
+	(*PopResult)(nil),           // 45: keelson.v1.PopResult
+	(*StartResult)(nil),         // 46: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 47: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 48: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 49: keelson.v1.RenewResult
+	(*ProbationResult)(nil),     // 50: keelson.v1.ProbationResult
+	(*SyncGroupResult)(nil),     // 51: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 52: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 53: keelson.v1.SetLimitResult
+	(*Hold)(nil),                // 54: keelson.v1.Hold
+	(*Place)(nil),               // 55: keelson.v1.Place
+	(StepKind)(0),               // 56: keelson.v1.StepKind
+	(*Failure)(nil),             // 57: keelson.v1.Failure
+	(*Wait)(nil),                // 58: keelson.v1.Wait
+	(*Retry)(nil),               // 59: keelson.v1.Retry
+	(*Get)(nil),                 // 60: keelson.v1.Get
+	(*Scan)(nil),                // 61: keelson.v1.Scan
+	(*Changes)(nil),             // 62: keelson.v1.Changes
+	(*Read)(nil),                // 63: keelson.v1.Read
+	(*AwaitStep)(nil),           // 64: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 65: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 66: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 67: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 68: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 69: keelson.v1.ListDead
+	(*History)(nil),             // 70: keelson.v1.History
+	(*ListRuns)(nil),            // 71: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 72: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 73: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 74: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 75: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 76: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 77: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 78: keelson.v1.ListUsage
+	(*Error)(nil),               // 79: keelson.v1.Error
+	(*StepOutcome)(nil),         // 80: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 81: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 82: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 83: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 84: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 85: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 86: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 87: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 88: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 89: keelson.v1.ListDeadResult
+	(*HistoryResult)(nil),       // 90: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 91: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 92: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 93: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 94: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 95: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 96: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 97: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 98: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 99: keelson.v1.Grant
+	(*Layout)(nil),              // 100: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
-	3,  // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
-	4,  // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
-	5,  // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
-	7,  // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
-	12, // 4: keelson.v1.Command.trace:type_name -> keelson.v1.Trace
-	13, // 5: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
-	14, // 6: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
-	15, // 7: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
-	16, // 8: keelson.v1.Effect.put:type_name -> keelson.v1.Put
-	17, // 9: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
-	18, // 10: keelson.v1.Effect.add:type_name -> keelson.v1.Add
-	19, // 11: keelson.v1.Effect.append:type_name -> keelson.v1.Append
-	20, // 12: keelson.v1.Effect.push:type_name -> keelson.v1.Push
-	21, // 13: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
-	22, // 14: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
-	23, // 15: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
-	24, // 16: keelson.v1.Effect.release:type_name -> keelson.v1.Release
-	25, // 17: keelson.v1.Effect.start:type_name -> keelson.v1.Start
-	26, // 18: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	27, // 19: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	28, // 20: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	29, // 21: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	30, // 22: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	31, // 23: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	32, // 24: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	33, // 25: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	34, // 26: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
-	35, // 27: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	36, // 28: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	37, // 29: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	38, // 30: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
-	39, // 31: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	40, // 32: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	41, // 33: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	42, // 34: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	43, // 35: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	44, // 36: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	45, // 37: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	46, // 38: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	47, // 39: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	48, // 40: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	49, // 41: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	50, // 42: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	51, // 43: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
-	52, // 44: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	53, // 45: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	54, // 46: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	55, // 47: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,  // 48: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	56, // 49: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	57, // 50: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30, // 51: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,  // 52: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,  // 53: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	58, // 54: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	59, // 55: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	60, // 56: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	61, // 57: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	62, // 58: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	63, // 59: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	64, // 60: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	65, // 61: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	66, // 62: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	67, // 63: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	68, // 64: keelson.v1.Query.history:type_name -> keelson.v1.History
-	69, // 65: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	70, // 66: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	71, // 67: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	72, // 68: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	73, // 69: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	74, // 70: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	75, // 71: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	76, // 72: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	77, // 73: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,  // 74: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	78, // 75: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	79, // 76: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	80, // 77: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	81, // 78: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	82, // 79: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	83, // 80: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	84, // 81: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	85, // 82: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	86, // 83: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	87, // 84: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	88, // 85: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	89, // 86: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	90, // 87: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	91, // 88: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	92, // 89: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	93, // 90: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	94, // 91: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	95, // 92: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	96, // 93: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	97, // 94: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	98, // 95: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	97, // 96: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	3,   // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
+	4,   // 1: keelson.v1.Command.conditions:type_name -> keelson.v1.Condition
+	5,   // 2: keelson.v1.Command.effects:type_name -> keelson.v1.Effect
+	7,   // 3: keelson.v1.Command.step:type_name -> keelson.v1.Step
+	12,  // 4: keelson.v1.Command.trace:type_name -> keelson.v1.Trace
+	13,  // 5: keelson.v1.Condition.key:type_name -> keelson.v1.KeyCondition
+	14,  // 6: keelson.v1.Condition.stream:type_name -> keelson.v1.StreamCondition
+	15,  // 7: keelson.v1.Condition.lease:type_name -> keelson.v1.LeaseCondition
+	16,  // 8: keelson.v1.Effect.put:type_name -> keelson.v1.Put
+	17,  // 9: keelson.v1.Effect.delete:type_name -> keelson.v1.Delete
+	18,  // 10: keelson.v1.Effect.add:type_name -> keelson.v1.Add
+	19,  // 11: keelson.v1.Effect.append:type_name -> keelson.v1.Append
+	20,  // 12: keelson.v1.Effect.push:type_name -> keelson.v1.Push
+	21,  // 13: keelson.v1.Effect.pop:type_name -> keelson.v1.Pop
+	22,  // 14: keelson.v1.Effect.ack:type_name -> keelson.v1.Ack
+	23,  // 15: keelson.v1.Effect.extend:type_name -> keelson.v1.Extend
+	24,  // 16: keelson.v1.Effect.release:type_name -> keelson.v1.Release
+	25,  // 17: keelson.v1.Effect.start:type_name -> keelson.v1.Start
+	26,  // 18: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
+	27,  // 19: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	28,  // 20: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	29,  // 21: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	30,  // 22: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	31,  // 23: keelson.v1.Effect.probation:type_name -> keelson.v1.Probation
+	32,  // 24: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	33,  // 25: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	34,  // 26: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	35,  // 27: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
+	36,  // 28: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	37,  // 29: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	38,  // 30: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	39,  // 31: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	40,  // 32: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	41,  // 33: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	42,  // 34: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	43,  // 35: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	44,  // 36: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	45,  // 37: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	46,  // 38: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	47,  // 39: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	48,  // 40: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	49,  // 41: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	50,  // 42: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
+	51,  // 43: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	52,  // 44: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	53,  // 45: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	54,  // 46: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	55,  // 47: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	56,  // 48: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	57,  // 49: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,   // 50: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	58,  // 51: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	59,  // 52: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	30,  // 53: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,   // 54: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,   // 55: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	60,  // 56: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	61,  // 57: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	62,  // 58: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	63,  // 59: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	64,  // 60: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	65,  // 61: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	66,  // 62: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	67,  // 63: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	68,  // 64: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	69,  // 65: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	70,  // 66: keelson.v1.Query.history:type_name -> keelson.v1.History
+	71,  // 67: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	72,  // 68: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	73,  // 69: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	74,  // 70: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	75,  // 71: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	76,  // 72: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	77,  // 73: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	78,  // 74: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	79,  // 75: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 76: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	80,  // 77: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	81,  // 78: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	82,  // 79: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	83,  // 80: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	84,  // 81: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	85,  // 82: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	86,  // 83: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	87,  // 84: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	88,  // 85: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	89,  // 86: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	90,  // 87: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	91,  // 88: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	92,  // 89: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	93,  // 90: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	94,  // 91: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	95,  // 92: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	96,  // 93: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	97,  // 94: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	98,  // 95: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	99,  // 96: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	100, // 97: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	99,  // 98: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	99,  // [99:99] is the sub-list for method output_type
+	99,  // [99:99] is the sub-list for method input_type
+	99,  // [99:99] is the sub-list for extension type_name
+	99,  // [99:99] is the sub-list for extension extendee
+	0,   // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2817,6 +2855,7 @@ func file_api_command_proto_init() {
 		(*Effect_Renew)(nil),
 		(*Effect_Yield)(nil),
 		(*Effect_Finish)(nil),
+		(*Effect_Probation)(nil),
 		(*Effect_Retain)(nil),
 		(*Effect_SyncGroup)(nil),
 		(*Effect_Redrive)(nil),
@@ -2837,6 +2876,7 @@ func file_api_command_proto_init() {
 		(*Result_Signal)(nil),
 		(*Result_Claim)(nil),
 		(*Result_Renew)(nil),
+		(*Result_Probation)(nil),
 		(*Result_SyncGroup)(nil),
 		(*Result_Redrive)(nil),
 		(*Result_SetLimit)(nil),

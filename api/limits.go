@@ -70,6 +70,10 @@ const (
 	ReserveHistoryBytes = 1 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
+	// ProbationsAtOnce bounds the runs that one worker begins together when each is suspected of crashing workers.
+	ProbationsAtOnce = 16
+	// MaxAbandonedAttempts bounds the attempts that a worker has given up at their time-outs, and whose code has not returned.
+	MaxAbandonedAttempts = 512
 	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.
 	MaxUnreadSignals     = 1000
 	MaxUnreadSignalBytes = 2 << 20

@@ -171,18 +171,21 @@ const (
 	Failure_KIND_PANIC   Failure_Kind = 5
 	// The code does not match the history, or is too old for it.
 	Failure_KIND_MISMATCH Failure_Kind = 6
+	// Workers die soon after they begin the run's code. It is tried in isolation, and then paused.
+	Failure_KIND_CRASHED Failure_Kind = 10
 )
 
 // Enum value maps for Failure_Kind.
 var (
 	Failure_Kind_name = map[int32]string{
-		0: "KIND_APPLICATION",
-		1: "KIND_TIMEOUT",
-		2: "KIND_CANCELED",
-		3: "KIND_TERMINATED",
-		4: "KIND_REFUSED",
-		5: "KIND_PANIC",
-		6: "KIND_MISMATCH",
+		0:  "KIND_APPLICATION",
+		1:  "KIND_TIMEOUT",
+		2:  "KIND_CANCELED",
+		3:  "KIND_TERMINATED",
+		4:  "KIND_REFUSED",
+		5:  "KIND_PANIC",
+		6:  "KIND_MISMATCH",
+		10: "KIND_CRASHED",
 	}
 	Failure_Kind_value = map[string]int32{
 		"KIND_APPLICATION": 0,
@@ -192,6 +195,7 @@ var (
 		"KIND_REFUSED":     4,
 		"KIND_PANIC":       5,
 		"KIND_MISMATCH":    6,
+		"KIND_CRASHED":     10,
 	}
 )
 
@@ -1142,8 +1146,10 @@ type RunInfo struct {
 	// The names of the first few signals that it has been sent and has not waited for. Lists leave them out.
 	UnreadSignals []string `protobuf:"bytes,18,rep,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
 	// The version of its workflow's code that it last ran under, and the lowest that can continue it.
-	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
-	NeedsVersion  uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	Version      uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// How many workers have lost their leases while they held it, since it last got on.
+	LostLeases    uint32 `protobuf:"varint,60,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1327,13 @@ func (x *RunInfo) GetVersion() uint32 {
 func (x *RunInfo) GetNeedsVersion() uint32 {
 	if x != nil {
 		return x.NeedsVersion
+	}
+	return 0
+}
+
+func (x *RunInfo) GetLostLeases() uint32 {
+	if x != nil {
+		return x.LostLeases
 	}
 	return 0
 }
@@ -1831,11 +1844,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"keelson.v1\x1a\x12api/fairness.proto\"7\n" +
 	"\x05Place\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xf9\x01\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\x8b\x02\n" +
 	"\aFailure\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
-	"\adetails\x18\x03 \x01(\fR\adetails\"\x8b\x01\n" +
+	"\adetails\x18\x03 \x01(\fR\adetails\"\x9d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_APPLICATION\x10\x00\x12\x10\n" +
 	"\fKIND_TIMEOUT\x10\x01\x12\x11\n" +
@@ -1844,7 +1857,9 @@ const file_api_runs_proto_rawDesc = "" +
 	"\fKIND_REFUSED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"KIND_PANIC\x10\x05\x12\x11\n" +
-	"\rKIND_MISMATCH\x10\x06\"I\n" +
+	"\rKIND_MISMATCH\x10\x06\x12\x10\n" +
+	"\fKIND_CRASHED\x10\n" +
+	"\"I\n" +
 	"\x05Trace\x12 \n" +
 	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
@@ -1909,7 +1924,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
-	"\aversion\x18F \x01(\rR\aversion\"\xdc\x05\n" +
+	"\aversion\x18F \x01(\rR\aversion\"\xfd\x05\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1936,7 +1951,9 @@ const file_api_runs_proto_rawDesc = "" +
 	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\x12%\n" +
 	"\x0eunread_signals\x18\x12 \x03(\tR\runreadSignals\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
-	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"$\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12\x1f\n" +
+	"\vlost_leases\x18< \x01(\rR\n" +
+	"lostLeases\"$\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xa6\x02\n" +
 	"\bListRuns\x12\x1a\n" +

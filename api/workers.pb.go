@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ProbationTerms_Isolation int32
+
+const (
+	// It runs like any other.
+	ProbationTerms_ISOLATION_NONE ProbationTerms_Isolation = 0
+	// The worker has at most ProbationsAtOnce such runs on probation at a time.
+	ProbationTerms_ISOLATION_FEW ProbationTerms_Isolation = 1
+	// The worker runs no code of any other run meanwhile.
+	ProbationTerms_ISOLATION_ALONE ProbationTerms_Isolation = 2
+)
+
+// Enum value maps for ProbationTerms_Isolation.
+var (
+	ProbationTerms_Isolation_name = map[int32]string{
+		0: "ISOLATION_NONE",
+		1: "ISOLATION_FEW",
+		2: "ISOLATION_ALONE",
+	}
+	ProbationTerms_Isolation_value = map[string]int32{
+		"ISOLATION_NONE":  0,
+		"ISOLATION_FEW":   1,
+		"ISOLATION_ALONE": 2,
+	}
+)
+
+func (x ProbationTerms_Isolation) Enum() *ProbationTerms_Isolation {
+	p := new(ProbationTerms_Isolation)
+	*p = x
+	return p
+}
+
+func (x ProbationTerms_Isolation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProbationTerms_Isolation) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_workers_proto_enumTypes[0].Descriptor()
+}
+
+func (ProbationTerms_Isolation) Type() protoreflect.EnumType {
+	return &file_api_workers_proto_enumTypes[0]
+}
+
+func (x ProbationTerms_Isolation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProbationTerms_Isolation.Descriptor instead.
+func (ProbationTerms_Isolation) EnumDescriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // Renew opens, renews or gives up a worker's one lease on a partition. When a lease ends, every
 // run that is held under it becomes ready for other workers.
 type Renew struct {
@@ -382,6 +434,8 @@ type Activation struct {
 	History         []*Event    `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
 	OpenSteps       []*OpenStep `protobuf:"bytes,6,rep,name=open_steps,json=openSteps,proto3" json:"open_steps,omitempty"`
 	CancelRequested bool        `protobuf:"varint,7,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
+	// Set if the run has lost a lease since it last got on. The worker must then send a Probation before it runs any of its code.
+	Probation *ProbationTerms `protobuf:"bytes,60,opt,name=probation,proto3" json:"probation,omitempty"`
 	// Rises whenever something happens to the run that its holder did not do. See Yield.
 	News        uint64 `protobuf:"varint,8,opt,name=news,proto3" json:"news,omitempty"`
 	CreatedAtMs int64  `protobuf:"varint,10,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
@@ -481,6 +535,13 @@ func (x *Activation) GetCancelRequested() bool {
 	return false
 }
 
+func (x *Activation) GetProbation() *ProbationTerms {
+	if x != nil {
+		return x.Probation
+	}
+	return nil
+}
+
 func (x *Activation) GetNews() uint64 {
 	if x != nil {
 		return x.News
@@ -537,6 +598,215 @@ func (x *Activation) GetNeedsVersion() uint32 {
 	return 0
 }
 
+// ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
+type ProbationTerms struct {
+	state     protoimpl.MessageState   `protogen:"open.v1"`
+	Isolation ProbationTerms_Isolation `protobuf:"varint,1,opt,name=isolation,proto3,enum=keelson.v1.ProbationTerms_Isolation" json:"isolation,omitempty"`
+	// The probation lasts this long, or until home has taken a step of the main line that is not postponed, or the worker lets go of the run.
+	LengthMs      int64 `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbationTerms) Reset() {
+	*x = ProbationTerms{}
+	mi := &file_api_workers_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbationTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbationTerms) ProtoMessage() {}
+
+func (x *ProbationTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbationTerms.ProtoReflect.Descriptor instead.
+func (*ProbationTerms) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProbationTerms) GetIsolation() ProbationTerms_Isolation {
+	if x != nil {
+		return x.Isolation
+	}
+	return ProbationTerms_ISOLATION_NONE
+}
+
+func (x *ProbationTerms) GetLengthMs() int64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
+// Probation tells a run's home how the probation that an activation asked for is going. If the
+// worker's lease expires between its beginning and its end, that counts as a crash of this run.
+type Probation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hold  *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Types that are valid to be assigned to Stage:
+	//
+	//	*Probation_Begin
+	//	*Probation_Attempt_
+	//	*Probation_Survived
+	Stage         isProbation_Stage `protobuf_oneof:"stage"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probation) Reset() {
+	*x = Probation{}
+	mi := &file_api_workers_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probation) ProtoMessage() {}
+
+func (x *Probation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probation.ProtoReflect.Descriptor instead.
+func (*Probation) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Probation) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *Probation) GetStage() isProbation_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+func (x *Probation) GetBegin() bool {
+	if x != nil {
+		if x, ok := x.Stage.(*Probation_Begin); ok {
+			return x.Begin
+		}
+	}
+	return false
+}
+
+func (x *Probation) GetAttempt() *Probation_Attempt {
+	if x != nil {
+		if x, ok := x.Stage.(*Probation_Attempt_); ok {
+			return x.Attempt
+		}
+	}
+	return nil
+}
+
+func (x *Probation) GetSurvived() bool {
+	if x != nil {
+		if x, ok := x.Stage.(*Probation_Survived); ok {
+			return x.Survived
+		}
+	}
+	return false
+}
+
+type isProbation_Stage interface {
+	isProbation_Stage()
+}
+
+type Probation_Begin struct {
+	// The run's code is about to begin.
+	Begin bool `protobuf:"varint,2,opt,name=begin,proto3,oneof"`
+}
+
+type Probation_Attempt_ struct {
+	Attempt *Probation_Attempt `protobuf:"bytes,3,opt,name=attempt,proto3,oneof"`
+}
+
+type Probation_Survived struct {
+	// The worker has lived for length_ms since the run's code began.
+	Survived bool `protobuf:"varint,4,opt,name=survived,proto3,oneof"`
+}
+
+func (*Probation_Begin) isProbation_Stage() {}
+
+func (*Probation_Attempt_) isProbation_Stage() {}
+
+func (*Probation_Survived) isProbation_Stage() {}
+
+type ProbationResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run may have been canceled while it waited for its probation.
+	CancelRequested bool `protobuf:"varint,1,opt,name=cancel_requested,json=cancelRequested,proto3" json:"cancel_requested,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ProbationResult) Reset() {
+	*x = ProbationResult{}
+	mi := &file_api_workers_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbationResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbationResult) ProtoMessage() {}
+
+func (x *ProbationResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbationResult.ProtoReflect.Descriptor instead.
+func (*ProbationResult) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProbationResult) GetCancelRequested() bool {
+	if x != nil {
+		return x.CancelRequested
+	}
+	return false
+}
+
 // Event is one recorded step.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +831,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_workers_proto_msgTypes[6]
+	mi := &file_api_workers_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +843,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[6]
+	mi := &file_api_workers_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +856,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{6}
+	return file_api_workers_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetPlace() *Place {
@@ -687,7 +957,7 @@ type EffectRecord struct {
 
 func (x *EffectRecord) Reset() {
 	*x = EffectRecord{}
-	mi := &file_api_workers_proto_msgTypes[7]
+	mi := &file_api_workers_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +969,7 @@ func (x *EffectRecord) String() string {
 func (*EffectRecord) ProtoMessage() {}
 
 func (x *EffectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[7]
+	mi := &file_api_workers_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +982,7 @@ func (x *EffectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectRecord.ProtoReflect.Descriptor instead.
 func (*EffectRecord) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{7}
+	return file_api_workers_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EffectRecord) GetKind() string {
@@ -771,7 +1041,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_workers_proto_msgTypes[8]
+	mi := &file_api_workers_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +1053,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[8]
+	mi := &file_api_workers_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +1066,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{8}
+	return file_api_workers_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Wait) GetSignal() string {
@@ -841,7 +1111,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_api_workers_proto_msgTypes[9]
+	mi := &file_api_workers_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1123,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[9]
+	mi := &file_api_workers_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1136,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{9}
+	return file_api_workers_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Retry) GetError() string {
@@ -914,7 +1184,7 @@ type StepOutcome struct {
 
 func (x *StepOutcome) Reset() {
 	*x = StepOutcome{}
-	mi := &file_api_workers_proto_msgTypes[10]
+	mi := &file_api_workers_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1196,7 @@ func (x *StepOutcome) String() string {
 func (*StepOutcome) ProtoMessage() {}
 
 func (x *StepOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[10]
+	mi := &file_api_workers_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1209,7 @@ func (x *StepOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepOutcome.ProtoReflect.Descriptor instead.
 func (*StepOutcome) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{10}
+	return file_api_workers_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepOutcome) GetEvent() *Event {
@@ -1011,7 +1281,7 @@ type AwaitStep struct {
 
 func (x *AwaitStep) Reset() {
 	*x = AwaitStep{}
-	mi := &file_api_workers_proto_msgTypes[11]
+	mi := &file_api_workers_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1293,7 @@ func (x *AwaitStep) String() string {
 func (*AwaitStep) ProtoMessage() {}
 
 func (x *AwaitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[11]
+	mi := &file_api_workers_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1306,7 @@ func (x *AwaitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitStep.ProtoReflect.Descriptor instead.
 func (*AwaitStep) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{11}
+	return file_api_workers_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitStep) GetHold() *Hold {
@@ -1079,7 +1349,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_api_workers_proto_msgTypes[12]
+	mi := &file_api_workers_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1361,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[12]
+	mi := &file_api_workers_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1374,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{12}
+	return file_api_workers_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Yield) GetHold() *Hold {
@@ -1198,7 +1468,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_workers_proto_msgTypes[13]
+	mi := &file_api_workers_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1480,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[13]
+	mi := &file_api_workers_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1493,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{13}
+	return file_api_workers_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Finish) GetHold() *Hold {
@@ -1299,7 +1569,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_workers_proto_msgTypes[14]
+	mi := &file_api_workers_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1581,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[14]
+	mi := &file_api_workers_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1594,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{14}
+	return file_api_workers_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetRunId() string {
@@ -1346,7 +1616,7 @@ type HistoryResult struct {
 
 func (x *HistoryResult) Reset() {
 	*x = HistoryResult{}
-	mi := &file_api_workers_proto_msgTypes[15]
+	mi := &file_api_workers_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1628,7 @@ func (x *HistoryResult) String() string {
 func (*HistoryResult) ProtoMessage() {}
 
 func (x *HistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[15]
+	mi := &file_api_workers_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1641,7 @@ func (x *HistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResult.ProtoReflect.Descriptor instead.
 func (*HistoryResult) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{15}
+	return file_api_workers_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryResult) GetRun() *RunInfo {
@@ -1416,7 +1686,7 @@ type Claim_Source struct {
 
 func (x *Claim_Source) Reset() {
 	*x = Claim_Source{}
-	mi := &file_api_workers_proto_msgTypes[16]
+	mi := &file_api_workers_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1698,7 @@ func (x *Claim_Source) String() string {
 func (*Claim_Source) ProtoMessage() {}
 
 func (x *Claim_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[16]
+	mi := &file_api_workers_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,6 +1735,60 @@ func (x *Claim_Source) GetVersion() uint32 {
 	return 0
 }
 
+// An attempt at a step is about to begin. It is sent only for a run that is alone on its worker.
+type Probation_Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  string                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// The step's policy allows no attempt after this one.
+	Last          bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probation_Attempt) Reset() {
+	*x = Probation_Attempt{}
+	mi := &file_api_workers_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probation_Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probation_Attempt) ProtoMessage() {}
+
+func (x *Probation_Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probation_Attempt.ProtoReflect.Descriptor instead.
+func (*Probation_Attempt) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *Probation_Attempt) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *Probation_Attempt) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 var File_api_workers_proto protoreflect.FileDescriptor
 
 const file_api_workers_proto_rawDesc = "" +
@@ -1498,7 +1822,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xff\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb9\x04\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1508,7 +1832,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\ahistory\x18\x05 \x03(\v2\x11.keelson.v1.EventR\ahistory\x123\n" +
 	"\n" +
 	"open_steps\x18\x06 \x03(\v2\x14.keelson.v1.OpenStepR\topenSteps\x12)\n" +
-	"\x10cancel_requested\x18\a \x01(\bR\x0fcancelRequested\x12\x12\n" +
+	"\x10cancel_requested\x18\a \x01(\bR\x0fcancelRequested\x128\n" +
+	"\tprobation\x18< \x01(\v2\x1a.keelson.v1.ProbationTermsR\tprobation\x12\x12\n" +
 	"\x04news\x18\b \x01(\x04R\x04news\x12\"\n" +
 	"\rcreated_at_ms\x18\n" +
 	" \x01(\x03R\vcreatedAtMs\x12\x14\n" +
@@ -1518,7 +1843,25 @@ const file_api_workers_proto_rawDesc = "" +
 	"\fdue_since_ms\x18\x0e \x01(\x03R\n" +
 	"dueSinceMs\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
-	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"\x84\x03\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"\xba\x01\n" +
+	"\x0eProbationTerms\x12B\n" +
+	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +
+	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"G\n" +
+	"\tIsolation\x12\x12\n" +
+	"\x0eISOLATION_NONE\x10\x00\x12\x11\n" +
+	"\rISOLATION_FEW\x10\x01\x12\x13\n" +
+	"\x0fISOLATION_ALONE\x10\x02\"\xde\x01\n" +
+	"\tProbation\x12$\n" +
+	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x16\n" +
+	"\x05begin\x18\x02 \x01(\bH\x00R\x05begin\x129\n" +
+	"\aattempt\x18\x03 \x01(\v2\x1d.keelson.v1.Probation.AttemptH\x00R\aattempt\x12\x1c\n" +
+	"\bsurvived\x18\x04 \x01(\bH\x00R\bsurvived\x1a1\n" +
+	"\aAttempt\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
+	"\x05stage\"<\n" +
+	"\x0fProbationResult\x12)\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x84\x03\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1598,62 +1941,72 @@ func file_api_workers_proto_rawDescGZIP() []byte {
 	return file_api_workers_proto_rawDescData
 }
 
-var file_api_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_workers_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_workers_proto_goTypes = []any{
-	(*Renew)(nil),         // 0: keelson.v1.Renew
-	(*RenewResult)(nil),   // 1: keelson.v1.RenewResult
-	(*Claim)(nil),         // 2: keelson.v1.Claim
-	(*ClaimResult)(nil),   // 3: keelson.v1.ClaimResult
-	(*Hold)(nil),          // 4: keelson.v1.Hold
-	(*Activation)(nil),    // 5: keelson.v1.Activation
-	(*Event)(nil),         // 6: keelson.v1.Event
-	(*EffectRecord)(nil),  // 7: keelson.v1.EffectRecord
-	(*Wait)(nil),          // 8: keelson.v1.Wait
-	(*Retry)(nil),         // 9: keelson.v1.Retry
-	(*StepOutcome)(nil),   // 10: keelson.v1.StepOutcome
-	(*AwaitStep)(nil),     // 11: keelson.v1.AwaitStep
-	(*Yield)(nil),         // 12: keelson.v1.Yield
-	(*Finish)(nil),        // 13: keelson.v1.Finish
-	(*History)(nil),       // 14: keelson.v1.History
-	(*HistoryResult)(nil), // 15: keelson.v1.HistoryResult
-	(*Claim_Source)(nil),  // 16: keelson.v1.Claim.Source
-	(*OpenStep)(nil),      // 17: keelson.v1.OpenStep
-	(*Trace)(nil),         // 18: keelson.v1.Trace
-	(*Place)(nil),         // 19: keelson.v1.Place
-	(StepKind)(0),         // 20: keelson.v1.StepKind
-	(*Failure)(nil),       // 21: keelson.v1.Failure
-	(*Job)(nil),           // 22: keelson.v1.Job
-	(*Error)(nil),         // 23: keelson.v1.Error
-	(*RunInfo)(nil),       // 24: keelson.v1.RunInfo
+	(ProbationTerms_Isolation)(0), // 0: keelson.v1.ProbationTerms.Isolation
+	(*Renew)(nil),                 // 1: keelson.v1.Renew
+	(*RenewResult)(nil),           // 2: keelson.v1.RenewResult
+	(*Claim)(nil),                 // 3: keelson.v1.Claim
+	(*ClaimResult)(nil),           // 4: keelson.v1.ClaimResult
+	(*Hold)(nil),                  // 5: keelson.v1.Hold
+	(*Activation)(nil),            // 6: keelson.v1.Activation
+	(*ProbationTerms)(nil),        // 7: keelson.v1.ProbationTerms
+	(*Probation)(nil),             // 8: keelson.v1.Probation
+	(*ProbationResult)(nil),       // 9: keelson.v1.ProbationResult
+	(*Event)(nil),                 // 10: keelson.v1.Event
+	(*EffectRecord)(nil),          // 11: keelson.v1.EffectRecord
+	(*Wait)(nil),                  // 12: keelson.v1.Wait
+	(*Retry)(nil),                 // 13: keelson.v1.Retry
+	(*StepOutcome)(nil),           // 14: keelson.v1.StepOutcome
+	(*AwaitStep)(nil),             // 15: keelson.v1.AwaitStep
+	(*Yield)(nil),                 // 16: keelson.v1.Yield
+	(*Finish)(nil),                // 17: keelson.v1.Finish
+	(*History)(nil),               // 18: keelson.v1.History
+	(*HistoryResult)(nil),         // 19: keelson.v1.HistoryResult
+	(*Claim_Source)(nil),          // 20: keelson.v1.Claim.Source
+	(*Probation_Attempt)(nil),     // 21: keelson.v1.Probation.Attempt
+	(*OpenStep)(nil),              // 22: keelson.v1.OpenStep
+	(*Trace)(nil),                 // 23: keelson.v1.Trace
+	(*Place)(nil),                 // 24: keelson.v1.Place
+	(StepKind)(0),                 // 25: keelson.v1.StepKind
+	(*Failure)(nil),               // 26: keelson.v1.Failure
+	(*Job)(nil),                   // 27: keelson.v1.Job
+	(*Error)(nil),                 // 28: keelson.v1.Error
+	(*RunInfo)(nil),               // 29: keelson.v1.RunInfo
 }
 var file_api_workers_proto_depIdxs = []int32{
-	16, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
-	5,  // 1: keelson.v1.ClaimResult.runs:type_name -> keelson.v1.Activation
-	4,  // 2: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
-	6,  // 3: keelson.v1.Activation.history:type_name -> keelson.v1.Event
-	17, // 4: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
-	18, // 5: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
-	19, // 6: keelson.v1.Event.place:type_name -> keelson.v1.Place
-	20, // 7: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
-	21, // 8: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
-	7,  // 9: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
-	18, // 10: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
-	22, // 11: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
-	6,  // 12: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
-	23, // 13: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	4,  // 14: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	19, // 15: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	4,  // 16: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	21, // 17: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
-	4,  // 18: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	21, // 19: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	24, // 20: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	6,  // 21: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
+	6,  // 1: keelson.v1.ClaimResult.runs:type_name -> keelson.v1.Activation
+	5,  // 2: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
+	10, // 3: keelson.v1.Activation.history:type_name -> keelson.v1.Event
+	22, // 4: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
+	7,  // 5: keelson.v1.Activation.probation:type_name -> keelson.v1.ProbationTerms
+	23, // 6: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
+	0,  // 7: keelson.v1.ProbationTerms.isolation:type_name -> keelson.v1.ProbationTerms.Isolation
+	5,  // 8: keelson.v1.Probation.hold:type_name -> keelson.v1.Hold
+	21, // 9: keelson.v1.Probation.attempt:type_name -> keelson.v1.Probation.Attempt
+	24, // 10: keelson.v1.Event.place:type_name -> keelson.v1.Place
+	25, // 11: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
+	26, // 12: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
+	11, // 13: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
+	23, // 14: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
+	27, // 15: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
+	10, // 16: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
+	28, // 17: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
+	5,  // 18: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	24, // 19: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	5,  // 20: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	26, // 21: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	5,  // 22: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	26, // 23: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	29, // 24: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	10, // 25: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }
@@ -1664,13 +2017,18 @@ func file_api_workers_proto_init() {
 	file_api_errors_proto_init()
 	file_api_queues_proto_init()
 	file_api_runs_proto_init()
-	file_api_workers_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_workers_proto_msgTypes[12].OneofWrappers = []any{
+	file_api_workers_proto_msgTypes[7].OneofWrappers = []any{
+		(*Probation_Begin)(nil),
+		(*Probation_Attempt_)(nil),
+		(*Probation_Survived)(nil),
+	}
+	file_api_workers_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_workers_proto_msgTypes[15].OneofWrappers = []any{
 		(*Yield_Waiting)(nil),
 		(*Yield_HandBack)(nil),
 		(*Yield_Blocked)(nil),
 	}
-	file_api_workers_proto_msgTypes[13].OneofWrappers = []any{
+	file_api_workers_proto_msgTypes[16].OneofWrappers = []any{
 		(*Finish_Result)(nil),
 		(*Finish_Failure)(nil),
 		(*Finish_ContinueAsNew)(nil),
@@ -1680,13 +2038,14 @@ func file_api_workers_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_workers_proto_rawDesc), len(file_api_workers_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   17,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_workers_proto_goTypes,
 		DependencyIndexes: file_api_workers_proto_depIdxs,
+		EnumInfos:         file_api_workers_proto_enumTypes,
 		MessageInfos:      file_api_workers_proto_msgTypes,
 	}.Build()
 	File_api_workers_proto = out.File

@@ -45,6 +45,7 @@ func runFields(run *api.RunInfo) []field {
 		{"wakes", stamp(run.WakeAtMs)},
 		{"cancel", choose(run.CancelRequested, "requested", "")},
 		{"worker", run.Worker},
+		{"lost leases", unlessZero(run.LostLeases)},
 		{"steps done", run.Steps},
 		{"generation", unlessZero(run.Generation)},
 		{"version", unlessZero(run.Version)},

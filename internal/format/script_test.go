@@ -158,6 +158,7 @@ func (s *script) workflows() {
 	h.stepAt(`branch: "6.0/"`, `kind: STEP_KIND_VALUE`, "")
 	h.step(`kind: STEP_KIND_JOIN`, "")
 	h.step(`kind: STEP_KIND_CHILD sent {start {run_id: "{there}/child" workflow: "other" fairness_key: "shipper"}}`, "")
+	s.do(`probation {hold {%v} attempt {step: "step" last: true}}`, h.hold)
 	s.do(`yield {hold {%v} hand_back: true}`, h.hold)
 	s.do(`renew {lease: %d lease_ms: 60000}`, s.lease)
 	s.claim()

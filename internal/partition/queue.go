@@ -45,7 +45,7 @@ func lineOf(cmd *api.Command) lineName {
 	}
 	for _, effect := range cmd.Effects {
 		switch effect.Kind.(type) {
-		case *api.Effect_Claim, *api.Effect_Yield, *api.Effect_Finish:
+		case *api.Effect_Claim, *api.Effect_Yield, *api.Effect_Finish, *api.Effect_Probation:
 			return runsLine
 		case *api.Effect_Renew:
 			return renewalsLine

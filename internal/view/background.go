@@ -98,7 +98,7 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return queue.Due(tx, row, at)
 	case limit.Gates, limit.Reviews, limit.Reminders:
 		return limit.Due(tx, row, at)
-	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.Schedules, workflow.Visits, workflow.Rechecks:
+	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks:
 		return workflow.Due(tx, row, at, m.executeGuarded)
 	}
 	return 1

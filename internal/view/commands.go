@@ -144,6 +144,10 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 		return workflow.Yield(tx, kind.Yield)
 	case *api.Effect_Finish:
 		return workflow.Finish(tx, kind.Finish)
+	case *api.Effect_Probation:
+		noted, err := workflow.Probation(tx, kind.Probation)
+		result.Kind = &api.Result_Probation{Probation: noted}
+		return err
 	case *api.Effect_Control:
 		return workflow.Control(tx, kind.Control)
 	case *api.Effect_Fork:

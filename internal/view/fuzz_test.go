@@ -34,6 +34,7 @@ func lived(t tester) (p *partition, seeds []*api.Command) {
 		&api.Release{Lease: lease, Error: "e"}, &api.Redrive{Queue: "q", JobId: jobs[0].Id}, &api.Redrive{Queue: "q", Limit: 1},
 		&api.Start{RunId: "{r}2", Workflow: "w", DelayMs: 1}, &api.Signal{RunId: "r", Name: "s", Key: "k"},
 		&api.Renew{Lease: worker, GiveUp: true}, &api.Claim{Lease: worker, Limit: 5, Sources: []*api.Claim_Source{{Workflow: "w", Queue: "q"}}},
+		&api.Probation{Hold: hold, Stage: &api.Probation_Begin{Begin: true}},
 		&api.Yield{Hold: hold, Reason: &api.Yield_Waiting{}}, &api.Finish{Hold: hold, Outcome: &api.Finish_ContinueAsNew{}},
 		&api.Control{RunId: "r", Action: api.Control_ACTION_TERMINATE}, &api.Fork{RunId: "r", NewRunId: "{r}3"},
 		&api.Schedule{Name: "s", Cron: "0 0 1 1 *", Workflow: "w"},

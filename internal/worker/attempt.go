@@ -32,6 +32,11 @@ func (p Policy) delay(failures uint32) time.Duration {
 	return jitter(time.Duration(min(doubled, longest)))
 }
 
+// isLast tells whether the attempt after so many failures is the last that is allowed.
+func (p Policy) isLast(failures uint32) bool {
+	return p.MaxAttempts > 0 && int(failures)+1 >= p.MaxAttempts
+}
+
 func jitter(d time.Duration) time.Duration { return d - rand.N(d/2+1) }
 
 // Attempt is what one execution of a step's code gave.
@@ -69,7 +74,12 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) *api.Comma
 		if s.Canceled() && !s.compensating {
 			return s.record(s.failed(NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")))
 		}
-		cmd := attempt(refusal)
+		var cmd *api.Command
+		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
+			cmd = s.postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
+		} else {
+			cmd = attempt(refusal)
+		}
 		s.run.crashPoint(s, beforeRecord)
 		if event := s.runAhead(cmd); event != nil {
 			return event
@@ -82,38 +92,40 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) *api.Comma
 // try runs the step's code once.
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
+	s.announce(policy)
 	s.checked = time.Now()
 	if !r.lease.awaitLive(r.ctx) {
 		r.leave(nil)
 	}
 	s.observe(Starting, nil)
-	ctx := &lazyDeadline{parent: s.beginAttempt(), deadline: time.Now().Add(policy.Timeout)}
-	defer ctx.end()
-	// A workflow that recovered from this panic would go on past a step that has no record.
-	defer func() {
-		if cause := recover(); cause != nil {
-			r.stopAfterUnwinding(cause)
-			r.leave(nil)
-		}
-	}()
-	attempt := code(ctx)
+	attempt := s.execute(policy, code)
 	s.attempted(attempt)
 	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
 	r.leaveIfStopped()
 	return attempt
 }
 
+// execute calls the step's code. It returns only if that returns, and has not been abandoned.
+func (s *step) execute(policy Policy, code func(context.Context) Attempt) Attempt {
+	e := &execution{step: s, policy: policy}
+	e.parent, e.deadline = s.beginAttempt(), time.Now().Add(policy.Timeout)
+	if !s.run.worker.executions.add(e) {
+		s.standDown()
+	}
+	defer func() { e.end(recover()) }()
+	return code(&e.lazyDeadline)
+}
+
 // commandFor gives the command that records an attempt: as the step's outcome, or as one more failure.
 func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 	cmd := s.command()
-	last := policy.MaxAttempts > 0 && int(s.failures)+1 >= policy.MaxAttempts
 	switch {
 	case attempt.Failure == nil:
 		cmd.Step.Result = attempt.Result
 		cmd.Conditions = attempt.Conditions
 		cmd.Effects = attempt.Effects
 		cmd.Step.Sent = attempt.Sent
-	case attempt.Permanent || last:
+	case attempt.Permanent || policy.isLast(s.failures):
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:
 		s.failures++

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
@@ -28,6 +27,11 @@ type Branch struct {
 	compensating bool
 	// lastMs is the time of the latest event.
 	lastMs int64
+	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.
+	answeredBySite *api.Place
+	// arms has this branch and its siblings. It is nil for the main line.
+	arms *arms
+	gone atomic.Bool
 	// busy is the step in progress, or ended.
 	busy atomic.Pointer[step]
 	// pending is a call that is not recorded yet. It is atomic only for code that misuses its Run from another goroutine.
@@ -152,55 +156,21 @@ func (b *Branch) end() {
 	}
 }
 
-// Parallel runs n branches at once, and records a join when all have returned.
-func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_JOIN, name}}
-	return b.occupy(s, func() *api.Event {
-		b.assign(s)
-		b.fork(s, n, code)
-		if event := b.replay(s); event != nil {
-			return event
-		}
-		return s.record(s.command())
-	})
-}
-
-// fork runs the arms of a parallel step, each in a goroutine, and waits for all of them.
-func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
-	r := b.run
-	joined := b.joined || b.track.next() != nil
-	running := n
-	r.mu.Lock()
-	r.live += max(n-1, 0)
-	r.mu.Unlock()
-
-	var arms sync.WaitGroup
-	for i := range n {
-		path := PlaceName(&s.place) + "." + strconv.Itoa(i) + "/"
-		arm := &Branch{
-			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs,
-			keyScope: s.keyScopeOf(i),
-		}
-		arms.Go(func() {
-			defer func() {
-				if cause := recover(); cause != nil || arm.busy.Load() != ended {
-					r.stopAfterUnwinding(cause)
-				}
-				r.mu.Lock()
-				defer r.mu.Unlock()
-				// The last arm passes its life back to the branch that forked.
-				running--
-				if running > 0 {
-					r.live--
-					r.stopIfBlockedLocked()
-				}
-			}()
-			code(i, arm)
-			arm.end()
-		})
+// unwound is the last thing that a branch's goroutine does, and is given what that has panicked with. If the
+// goroutine was stuck in a step's code, another has done this in its place, and the second call does nothing.
+func (b *Branch) unwound(cause any) {
+	if b.gone.Swap(true) {
+		return
 	}
-	arms.Wait()
-	r.leaveIfStopped()
+	r := b.run
+	if b.arms == nil || cause != nil || b.busy.Load() != ended {
+		r.stopAfterUnwinding(cause)
+	}
+	if b.arms == nil {
+		r.lease.letGo(r)
+	} else {
+		b.arms.done(r)
+	}
 }
 
 // passedBefore tells whether the history shows that an earlier activation went on from here.

@@ -3,11 +3,8 @@ package worker
 import (
 	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
 )
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
@@ -15,20 +12,20 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
+		s.checkForCancel()
 		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
 			if cmd := s.announceVersion(); cmd != nil {
 				return cmd
 			}
-			if !b.run.beginCall(name) {
+			if !s.beginCall() {
 				return s.postponed("the worker has too many calls in progress")
 			}
-			defer b.run.endCall(name)
+			defer b.run.worker.calls.give(name)
+			defer s.endCall()
 			if !s.called {
 				s.called = true
 				b.run.unrecordedCalls.Add(1)
 			}
-			stopWatching := s.watchHold()
-			defer stopWatching()
 			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
 			return s.commandFor(policy, attempt)
 		})
@@ -49,42 +46,42 @@ func (s *step) announceVersion() *api.Command {
 	return cmd
 }
 
-// watchHold stops the run if a terminate or a pause takes it away during a long call, which
-// otherwise nobody would notice before the call has ended.
-func (s *step) watchHold() (stop func()) {
-	r := s.run
-	var over atomic.Bool
-	timer := time.AfterFunc(holdCheckEvery, func() {
-		for !over.Load() && r.ctx.Err() == nil {
-			_, err := s.askOutcome(r.ctx, 0, false)
-			if !over.Load() && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
-				r.stop(r.handBack())
-			}
-			sleep(r.ctx, holdCheckEvery)
-		}
-	})
-	return func() {
-		over.Store(true)
-		timer.Stop()
-	}
-}
-
 // beginCall takes a slot for a call, if there is one, and lends the run's credit back meanwhile.
-func (r *run) beginCall(name string) bool {
-	if !r.worker.calls.take(name) {
+func (s *step) beginCall() bool {
+	r := s.run
+	if !r.worker.calls.take(s.name) {
 		return false
 	}
+	s.calling = true
 	if r.calling.Add(1) == 1 {
 		r.lease.credit.add(1)
 	}
 	return true
 }
 
-func (r *run) endCall(name string) {
-	if r.calling.Add(-1) == 0 {
+// endCall takes the run's credit again, if the step has lent it. The slot is kept until the call's code returns,
+// which for an abandoned call is later.
+func (s *step) endCall() {
+	if r := s.run; s.calling && r.calling.Add(-1) == 0 {
 		r.lease.credit.add(-1)
 	}
-	r.worker.calls.give(name)
+	s.calling = false
+}
+
+// checkForCancel asks home whether the run is canceled, if the branch's last step was answered by its site, which
+// cannot know. Any other step finds out as it reaches home, but a call goes there only after its code has run.
+func (s *step) checkForCancel() {
+	if s.answeredBySite == nil || s.compensating {
+		return
+	}
+	r := s.run
+	reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{
+		Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: s.answeredBySite}},
+	})
+	if err != nil {
+		r.leave(r.handBack())
+	}
+	s.decided(reply.GetStep())
 }
 
 // callSlots bounds the outside calls in progress. Calls of one name may take only half of what the

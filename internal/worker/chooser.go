@@ -72,6 +72,7 @@ func (c *chooser) run(ctx context.Context) error {
 		}
 		select {
 		case <-joins.C:
+			c.executions.watchAll() // It shares this tick, so that an idle worker wakes no more often.
 			c.joinNext(ctx, all)
 		case <-c.shortHanded:
 			c.offerToAll(ctx, all)

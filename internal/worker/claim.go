@@ -12,6 +12,7 @@ import (
 // keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
 func (l *lease) keepClaiming() {
 	for {
+		l.isolation.awaitOver(l.ctx)
 		limit := l.credit.reserve(l.ctx)
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
@@ -40,13 +41,17 @@ func (l *lease) keepClaiming() {
 func (l *lease) execute(activation *api.Activation) {
 	growStack()
 	r := newRun(l.ctx, l.worker, l, activation)
-	defer func() {
-		r.stopAfterUnwinding(recover())
-		l.release(r)
-		l.credit.add(1)
-		l.runs.add(-1)
-	}()
+	defer func() { r.main.unwound(recover()) }()
+	r.awaitProbation()
 	r.play()
+}
+
+// letGo is for a run whose branches have all unwound.
+func (l *lease) letGo(r *run) {
+	l.release(r)
+	r.endProbation()
+	l.credit.add(1)
+	l.runs.add(-1)
 }
 
 // growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs

@@ -37,6 +37,10 @@ type run struct {
 	// unrecordedCalls counts the calls whose code has been run, and whose outcome is not known to be recorded.
 	unrecordedCalls atomic.Int32
 	versions        versions
+	// standingDown is set once a branch waits for the others to finish their steps, so that the run can be handed back.
+	standingDown atomic.Bool
+	// probation is set before the code begins, if the activation asks for one.
+	probation *probation
 
 	mu      sync.Mutex
 	stopped bool
@@ -46,6 +50,8 @@ type run struct {
 	// replay to end, and idle have nothing to do that is worth staying in memory for.
 	live, stalled int
 	idle          map[*Branch]uint64 // with the news that each has seen
+	// branches counts the arms of the parallel steps that have begun and are not joined.
+	branches int
 	// replayed is made by the first branch that stalls.
 	replayed chan struct{}
 	// asked is the last step that the code asked for and the history has no outcome of.
@@ -217,7 +223,7 @@ func (r *run) stopIfBlockedLocked() {
 	case r.stalled == r.live && r.history.unmatched > 0:
 		r.stopLocked(r.mismatch(r.history.firstUnmatched() + ", code asked for " + r.asked.String()))
 	case len(r.idle) < r.live:
-	case r.worker.isStopping():
+	case r.worker.isStopping() || r.standingDown.Load():
 		r.stopLocked(r.handBack())
 	default:
 		least := uint64(math.MaxUint64)

@@ -39,6 +39,8 @@ type step struct {
 	turn *driver.Turn
 	// readBusyKey is set if the last attempt has read a busy key without a turn.
 	readBusyKey bool
+	// calling is set while the step's call has lent the run's credit back.
+	calling bool
 	// span is that of the attempt in progress, if the worker traces.
 	span trace.Span
 }
@@ -81,13 +83,20 @@ func (s *step) goLive() {
 	s.leaveIfStopping()
 }
 
-// leaveIfStopping hands the run back, once its other branches have finished their steps too.
+// leaveIfStopping stands down if the worker or the run is to begin no further step.
 func (s *step) leaveIfStopping() {
-	if r := s.run; r.worker.isStopping() {
-		r.markIdle(s.Branch, 0)
-		<-r.ctx.Done()
-		r.leave(nil)
+	if r := s.run; r.worker.isStopping() || r.standingDown.Load() || r.mustMakeRoom() {
+		s.standDown()
 	}
+}
+
+// standDown hands the run back, once its other branches have finished their steps too. It does not return.
+func (s *step) standDown() {
+	r := s.run
+	r.standingDown.Store(true)
+	r.markIdle(s.Branch, 0)
+	<-r.ctx.Done()
+	r.leave(nil)
 }
 
 func (s *step) command() *api.Command {
@@ -167,6 +176,12 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	patience := s.patienceFor(cmd.Step)
 	cmd.Step.Yield = patience == 0 && s.run.alone()
 	outcome := s.do(cmd)
+	if outcome.Refusal == nil {
+		s.answeredBySite = nil
+		if s.path == "" && !cmd.Step.Retry.GetPostponed() {
+			s.run.endProbation()
+		}
+	}
 	if cmd.Step.Wait != nil && outcome.Refusal == nil {
 		s.observe(Waiting, nil)
 	}

@@ -11,6 +11,7 @@
 //     is a commit (commit.go) or a call (call.go).
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - ahead.go and visit.go are two short cuts, for a run's last call and for a step on a busy key.
+//   - execution.go watches a step's code that takes long, and probation.go isolates a run that may have killed a worker.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
 package worker
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"keelson.dev/keelson/api"
@@ -76,7 +78,9 @@ type Config struct {
 
 type worker struct {
 	Config
-	calls callSlots
+	calls      callSlots
+	executions executions
+	isolation  isolation
 	// running counts the goroutines of partitions and of leases.
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
@@ -92,6 +96,8 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
+	w.executions.abandoned = map[string]int{}
+	w.isolation.slots = semaphore.NewWeighted(api.ProbationsAtOnce)
 	return newChooser(w, stop).run(ctx)
 }
 

@@ -196,9 +196,13 @@ func (k call) told() []line {
 	return slices.DeleteFunc(slices.Clone(k.events), func(l line) bool { return l.Worker != k.id })
 }
 
+func (k call) hasTold(event string) bool {
+	return slices.ContainsFunc(k.told(), func(l line) bool { return l.Event == event })
+}
+
 func (k call) awaitEvent(event string) {
 	k.t.Helper()
-	eventually(k.t, "the event "+event, func() bool { return slices.ContainsFunc(k.told(), func(l line) bool { return l.Event == event }) })
+	eventually(k.t, "the event "+event, func() bool { return k.hasTold(event) })
 }
 
 func eventually(t *testing.T, what string, happened func() bool) {

@@ -275,6 +275,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.Version, a.NeedsVersion = r.Version, r.NeedsVersion
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
+		a.Probation = r.probationTerms()
 		a.DueSinceMs = r.DueSinceMs
 		// Unknown fields are encoded as they are, and the worker decodes these as the history.
 		if history := r.readTape(r.History); len(history) > 0 {

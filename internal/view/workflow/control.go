@@ -49,6 +49,9 @@ func (r *run) pause(why *api.Failure) {
 
 // resume also cuts short a blocked run's back-off, but not a delayed start.
 func (r *run) resume() {
+	if r.Paused && r.Losses.GetCrashes() > aloneAfter {
+		r.Losses.Crashes = aloneAfter // It may not have been mended, so it is tried alone again.
+	}
 	r.Paused = false
 	r.unblock()
 }

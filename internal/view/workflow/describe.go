@@ -45,7 +45,10 @@ func (r *run) info(w workers) *api.RunInfo {
 		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
-		Version: r.Version, NeedsVersion: r.NeedsVersion,
+		Version: r.Version, NeedsVersion: r.NeedsVersion, LostLeases: r.Losses.GetLeases(),
+	}
+	if info.Failure == nil && r.Losses.GetCrashes() > 0 {
+		info.Failure = r.crashFailure("it is tried again with fewer other runs beside it")
 	}
 	if r.ended() {
 		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure

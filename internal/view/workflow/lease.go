@@ -64,7 +64,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
 		if lives {
 			tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, 0)
-			endLease(tx, number)
+			endLease(tx, number, givenUp)
 		}
 		return result, nil
 	case req.LeaseMs == 0:
@@ -117,7 +117,7 @@ func endDoze(tx *state.Tx, number uint64) {
 
 // holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
 func holdsRuns(tx *state.Tx, number uint64) bool {
-	return len(keysIn(tx, tx.Key(heldRuns).Uint(number), 1)) > 0
+	return len(keysIn(tx, tx.Key(HeldRuns).Uint(number), 1)) > 0
 }
 
 // fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
@@ -147,7 +147,7 @@ func workerIsThere(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
 func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
 	key, lease := leaseKey(tx, number), new(pb.Lease)
 	if !tx.Load(key, lease) {
-		return releaseHeld(tx, number)
+		return releaseHeld(tx, number, expired)
 	}
 	if lease.ScheduledMs != at {
 		return 1
@@ -155,7 +155,7 @@ func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
 	// Nobody could renew while there was no leader, so a new one waits a full length.
 	ends := max(lease.EndsMs+lease.DozeMs, tx.TermBegan()+lease.LengthMs+1)
 	if ends <= tx.Steady {
-		return endLease(tx, number)
+		return endLease(tx, number, expired)
 	}
 	lease.ScheduledMs = tx.FromSteady(ends)
 	tx.Reschedule(state.LeaseEnds, key, 0, lease.ScheduledMs)
@@ -163,23 +163,43 @@ func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
 	return 1
 }
 
-func endLease(tx *state.Tx, number uint64) (rows int) {
+// leaseEnd says how a lease has ended. Only one that has expired can mean that its worker crashed.
+type leaseEnd bool
+
+const (
+	givenUp leaseEnd = false
+	expired leaseEnd = true
+)
+
+// agendaRow stands on the agenda while an ended lease has runs left. Its table tells Due how the lease ended.
+func (how leaseEnd) agendaRow(tx *state.Tx, number uint64) state.Key {
+	if how == expired {
+		return leaseKey(tx, number)
+	}
+	return tx.Key(HeldRuns).Uint(number).Name("").In(state.WholePartition)
+}
+
+func endLease(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
 	tx.Delete(leaseKey(tx, number))
 	// The worker's own waiting claims must hear of it.
 	tx.Wake(state.WorkTopic(tx.Namespace))
-	return 1 + releaseHeld(tx, number)
+	return 1 + releaseHeld(tx, number, how)
 }
 
-func releaseHeld(tx *state.Tx, number uint64) (rows int) {
-	held := tx.Key(heldRuns).Uint(number)
+func releaseHeld(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
+	held := tx.Key(HeldRuns).Uint(number)
 	rows, next := tx.Batch(held, held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
 		r.Unsettled = true
-		r.release(true)
+		if how == expired {
+			r.loseLease()
+		} else {
+			r.release(true)
+		}
 		r.save()
 	})
 	if next != nil {
-		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), 0, tx.Now+1)
+		tx.Reschedule(state.LeaseEnds, how.agendaRow(tx, number), 0, tx.Now+1)
 	}
 	return rows
 }

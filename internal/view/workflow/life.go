@@ -43,6 +43,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
 	r.Unsettled = r.Unsettled || !y.Settled
+	if y.Reason != nil && !y.GetHandBack() {
+		r.Losses = nil // The worker has lived through all that the code had to do.
+	}
 	wanted := true
 	switch reason := y.Reason.(type) {
 	case *api.Yield_Waiting:
@@ -87,7 +90,7 @@ func (r *run) finish(f *api.Finish) {
 // end decides how the run ends. Save concludes it, now or when its last remote step is back.
 func (r *run) end(ending *pb.Ending) {
 	r.release(false)
-	r.Ending = ending
+	r.Ending, r.Losses = ending, nil
 	r.Paused, r.WakeAtMs = false, 0
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })

@@ -126,7 +126,7 @@ func fewRunsWith(tx *state.Tx, status api.RunStatus) (ids []string, all bool) {
 	case api.RunStatus_RUN_STATUS_READY:
 		all = ready.ScanFew(tx, readyRuns, fewRuns, func(item ready.Item) { ids = append(ids, string(item.Subject)) })
 	case api.RunStatus_RUN_STATUS_RUNNING:
-		all = tx.ScanFew(heldRuns, fewRuns, func(key state.Key, _ []byte) { ids = append(ids, indexedRunID(key)) })
+		all = tx.ScanFew(HeldRuns, fewRuns, func(key state.Key, _ []byte) { ids = append(ids, indexedRunID(key)) })
 	}
 	return ids, all
 }

@@ -24,7 +24,7 @@ var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
 // rechecked are the tables that lead to every run which waits for a message. One with a step out can go
 // from the first to the second, but not back.
-var rechecked = []state.Table{heldRuns, troubled, Children}
+var rechecked = []state.Table{HeldRuns, troubled, Children}
 
 // NoteLostEntries notes that entries are lost.
 func NoteLostEntries(tx *state.Tx) {

@@ -93,9 +93,9 @@ func (r *run) wantsWorker() bool {
 	return r.Wanted && r.Lease == 0 && !r.Paused && r.Ending == nil && !r.hasRemoteStep()
 }
 
-// failing tells whether the run is blocked, or repeating a step that has failed.
+// failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
 func (r *run) failing() bool {
-	return r.Blocks > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
+	return r.Losses.GetCrashes() > 0 || r.Blocks > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
 }
 
 func (r *run) status() api.RunStatus {
@@ -129,6 +129,7 @@ func (r *run) addNews() {
 // release ends the hold, if there is one.
 func (r *run) release(wanted bool) {
 	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
+	r.endProbation()
 }
 
 func (r *run) indexState() indexState {
@@ -136,7 +137,7 @@ func (r *run) indexState() indexState {
 	s.lane = r.lane()
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
-	// A run with a step out must be in heldRuns or here, so that a recheck finds it.
+	// A run with a step out must be in HeldRuns or here, so that a recheck finds it.
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
@@ -190,7 +191,7 @@ func (r *run) reindex(now indexState) {
 }
 
 func (r *run) heldKey(lease uint64) state.Key {
-	return r.tx.Key(heldRuns).Uint(lease).Name(r.id).In(r.slot)
+	return r.tx.Key(HeldRuns).Uint(lease).Name(r.id).In(r.slot)
 }
 
 func (r *run) relist(table state.Table, was, is bool) {
@@ -206,7 +207,7 @@ func (r *run) listing(table state.Table) state.Key {
 	return listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
 }
 
-// indexedRunID reads the key of a row in heldRuns, Listed or troubled, which has a number and then the id.
+// indexedRunID reads the key of a row in HeldRuns, Listed or troubled, which has a number and then the id.
 func indexedRunID(key state.Key) string {
 	parts := key.Parts()
 	parts.Uint()

@@ -13,7 +13,7 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	signals:   {Name: "signals", Parts: "nnnu", Value: new(pb.Arrival)},
 	Children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
 	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
-	heldRuns:  {Name: "held", Parts: "nun"},
+	HeldRuns:  {Name: "held", Parts: "nun"},
 	Listed:    {Name: "listed", Parts: "nun"},
 	troubled:  {Name: "troubled", Parts: "nun"},
 	Schedules: {Name: "schedules", Parts: "nn", Value: new(pb.Schedule)},

@@ -26,6 +26,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	}
 	step.Place = barePlace(tx, step.Place)
 	r.unblock()
+	r.noteProgress(step)
 	r.NeedsVersion = max(r.NeedsVersion, min(step.NeedsVersion, r.Version))
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
@@ -159,6 +160,9 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 		// The main line waits alone. But news since the claim may be for another branch, which has not seen it.
 		r.release(r.Wanted && step.Place.Branch != "")
 		r.Unsettled = false
+		if !step.Retry.GetPostponed() {
+			r.Losses = nil
+		}
 		outcome.Yielded = true
 	}
 	r.save()
@@ -298,4 +302,4 @@ func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *
 }
 
 // stepTopic is woken when a held run gets news, or the hold ends.
-func stepTopic(namespace, id string) state.Topic { return state.TopicOf(heldRuns, namespace, id) }
+func stepTopic(namespace, id string) state.Topic { return state.TopicOf(HeldRuns, namespace, id) }

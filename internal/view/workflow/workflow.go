@@ -14,7 +14,8 @@
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
 //     schedule.go starts them by the clock.
 //   - lease.go and claim.go hand runs to workers, once permits.go lets them. version.go keeps a run on one path
-//     while its code changes, and blocked.go finds it a worker whose code can continue it.
+//     while its code changes, and blocked.go finds it a worker whose code can continue it. probation.go finds a run
+//     that kills its workers.
 //   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
 //     and tape.go stores that.
 //   - wait.go, signal.go and child.go end waits.
@@ -36,7 +37,7 @@ const (
 	signals                                 // run id, name, number
 	Children                                // run id, child's run id
 	Leases                                  // number
-	heldRuns                                // lease, run id
+	HeldRuns                                // lease, run id
 	Listed                                  // creation time reversed, run id
 	troubled                                // the same, for the few runs that an operator looks for
 	Schedules                               // name
@@ -58,6 +59,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return removeListed(tx, row)
 	case Leases:
 		return leaseDue(tx, parts.Uint(), at)
+	case HeldRuns:
+		return releaseHeld(tx, parts.Uint(), givenUp)
 	case Visits:
 		visitDue(tx, row, at, execute)
 		return 1

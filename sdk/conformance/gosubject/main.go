@@ -28,7 +28,7 @@ type request struct {
 	By                                                        int64
 	Count, Target, Edition, Fails, MaxAttempts, Priority      int
 	Ms, TimeoutMs                                             millis
-	Stale, Early, Catch, Permanent, Hang                      bool
+	Stale, Early, Catch, Permanent, Hang, Deaf, Crash         bool
 	Steps, Old                                                []request
 	Branches                                                  [][]request
 
@@ -112,6 +112,7 @@ func nameOf(err error) string {
 	for name, known := range map[string]error{
 		"boom": errBoom, "out_of_bounds": keelson.ErrOutOfBounds, "cross_route": keelson.ErrCrossRoute, "canceled": keelson.ErrCanceled,
 		"terminated": keelson.ErrTerminated, "panic": keelson.ErrPanic, "mismatch": keelson.ErrMismatch,
+		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge,
 	} {
 		if errors.Is(err, known) {
 			return name

@@ -90,7 +90,8 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		for _, step := range info.OpenSteps {
 			open = append(open, fmt.Sprint(step.Place, " ", step.Kind, " ", step.Name))
 		}
-		return object{"status": info.Status, "open": open, "generation": info.Generation, "is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
+		return object{"status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
+			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
 		history, err := c.RunHistory(ctx, r.Run)
 		if err != nil {

@@ -24,12 +24,13 @@ var (
 // where it is to come to harm, and in Value which call is to hang.
 type worker struct {
 	request
+	client   *keelson.Client
 	mu       sync.Mutex
 	attempts map[string]int // by idempotency key
 }
 
 func work(ctx context.Context, c *keelson.Client, r request) error {
-	w := &worker{request: r, attempts: map[string]int{}}
+	w := &worker{request: r, client: c, attempts: map[string]int{}}
 	phases := map[keelson.StepPhase]string{
 		keelson.StepStarting: "starting", keelson.StepWaiting: "waiting", keelson.StepAcknowledged: "recorded", keelson.StepFound: "recorded",
 	}
@@ -89,7 +90,7 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 	case "commit":
 		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) })
 	case "call":
-		options := keelson.StepOptions{MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration()}
+		options := keelson.StepOptions{MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration(), Timeout: step.TimeoutMs.duration()}
 		return keelson.Call(run, step.Name, func(ctx context.Context, key string) (string, error) { return w.call(ctx, key, step) }, options)
 	case "sleep":
 		return "", keelson.Sleep(run, step.Name, step.Ms.duration())
@@ -116,6 +117,10 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return "", nil
 	case "again":
 		return "", script.ContinueAsNew(step.Steps)
+	case "meddle":
+		return "", w.meddle(run, step)
+	case "large":
+		return strings.Repeat("x", step.Count), nil
 	case "bug":
 		if w.Edition == 0 {
 			panic("a bug")
@@ -155,6 +160,22 @@ func commit(tx *keelson.Tx, step request) (sums string, err error) {
 	return sums, nil
 }
 
+// meddle is a swap whose first attempt spoils its own read, and whose second has the run canceled.
+func (w *worker) meddle(run *keelson.Run, step request) error {
+	var attempts int
+	return run.Commit(step.Name, func(tx *keelson.Tx) error {
+		if _, err := apply(tx, request{Op: "swap", Key: step.Key}); err != nil {
+			return err
+		}
+		outside := request{Op: "cancel", Run: run.ID()}
+		if attempts++; attempts == 1 {
+			outside = request{Op: "add", Key: step.Key, By: 1}
+		}
+		_, err := perform(context.Background(), w.client, outside)
+		return err
+	})
+}
+
 func (w *worker) call(ctx context.Context, key string, step request) (string, error) {
 	w.mu.Lock()
 	w.attempts[key]++
@@ -163,6 +184,10 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 	label := cmp.Or(step.Value, step.Name)
 	w.pass("called "+label, key)
 	switch {
+	case step.Crash && w.Edition == 0:
+		os.Exit(1)
+	case step.Deaf:
+		select {}
 	case step.Hang || label == w.Value:
 		<-ctx.Done()
 		w.pass("aborted "+step.Name, key)

@@ -15,6 +15,7 @@ import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api
  * - `"refused"`: Keelson would not accept the step, and none of its writes applied. `Failure.code` says why.
  * - `"panic"`: the workflow's code has a bug. The run is blocked, and goes on by itself when mended code is deployed.
  * - `"mismatch"`: the code does not fit the run's input or history, or has too low a version. The run is blocked likewise.
+ * - `"crashed"`: workers die soon after they begin the run's code. It is tried in isolation, and then paused.
  */
 export type FailureKind = Lowercase<keyof typeof Failure_Kind>;
 
@@ -31,6 +32,7 @@ const KIND_MARKS: Partial<Record<Failure_Kind, string>> = {
   [Failure_Kind.REFUSED]: "the step was refused",
   [Failure_Kind.PANIC]: "the workflow's code panicked",
   [Failure_Kind.MISMATCH]: "the code does not match the run's history",
+  [Failure_Kind.CRASHED]: "the run crashes its workers",
 };
 
 /**

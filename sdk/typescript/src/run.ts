@@ -1,7 +1,8 @@
 import { createHash, randomBytes } from "node:crypto";
+import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
-import { MAX_BRANCHES, MAX_VALUE_BYTES } from "./driver/limits.js";
+import { MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
@@ -22,7 +23,10 @@ const RESULT_OF_EFFECT = /^\{"resultOfEffect":(\d+)\}$/;
 export interface StepOptions {
   /** Makes an attempt fail, and aborts its signal. The default is 30 seconds. */
   timeoutMs?: number;
-  /** Makes the error of that attempt the step's outcome. Attempts that were cut short by a crash or a conflict are not counted. */
+  /**
+   * Makes the error of that attempt the step's outcome. Attempts that were cut short by a conflict or by the death of a worker are not
+   * counted, since most deaths have nothing to do with the step. If the last attempt kills a worker that ran nothing else, the run is paused.
+   */
   maxAttempts?: number;
   /** The delay between attempts doubles from this, less up to half at random. The default is 100 ms. */
   firstDelayMs?: number;
@@ -77,14 +81,16 @@ export interface Child<Out> {
 export class Run<In = never> {
   readonly #client?: Client;
   readonly #branch: Branch;
-  /** Only the main line has it. */
-  readonly #input?: Codec<any>;
+  readonly #input: Codec<any>;
+  /** Ends the branch, which asks for the run to continue as new with this input. */
+  readonly #continueWith: (input: Uint8Array) => Promise<never>;
   readonly #undo: ((run: Run) => Promise<unknown>)[] = [];
 
-  private constructor(client: Client | undefined, branch: Branch, input?: Codec<In>) {
+  private constructor(client: Client | undefined, branch: Branch, input: Codec<In>, continueWith: (input: Uint8Array) => Promise<never>) {
     this.#client = client;
     this.#branch = branch;
     this.#input = input;
+    this.#continueWith = continueWith;
   }
 
   /** The run's id. */
@@ -174,31 +180,33 @@ export class Run<In = never> {
 
   /**
    * Runs the branches at the same time, each with a run of its own, and gives their results once all have ended. If any have
-   * thrown, it throws the error of the first in the list. Branches must share nothing that they change.
+   * thrown, it throws the error of the first in the list. Otherwise, if one has continued as new, so does the run. Branches must
+   * share nothing that they change.
+   *
+   * A run may have 256 branches open, nested ones included. If these would be more, none begins, and the step fails as `"too_large"`.
    */
   parallel<const Results extends readonly unknown[]>(
     name: string,
-    branches: { [Index in keyof Results]: (run: Run) => Promise<Results[Index]> },
+    branches: { [Index in keyof Results]: (run: Run<In>) => Promise<Results[Index]> },
   ): Promise<Results>;
-  async parallel(name: string, branches: readonly ((run: Run) => Promise<unknown>)[]): Promise<readonly unknown[]> {
-    if (branches.length > MAX_BRANCHES) {
-      throw refuse(
-        Code.TOO_LARGE,
-        `the parallel step "${name}" has ${branches.length} branches, and the limit is ${MAX_BRANCHES}: do them in batches`,
-      );
-    }
-    const [arms, results, errors] = [[] as Run[], [] as unknown[], [] as { thrown: unknown }[]];
-    await this.#branch.parallel(name, branches.length, async (index, arm) => {
+  async parallel(name: string, branches: readonly ((run: Run<In>) => Promise<unknown>)[]): Promise<readonly unknown[]> {
+    const [arms, results, errors, inputs] = [[] as Run<In>[], [] as unknown[], [] as { thrown: unknown }[], [] as Uint8Array[]];
+    const join = await this.#branch.parallel(name, branches.length, async (index, arm) => {
       try {
-        results[index] = await branches[index]!((arms[index] = new Run(this.#client, arm)));
+        results[index] = await new Promise((resolve, reject) => {
+          const continueWith = (input: Uint8Array) => (inputs.push(input), resolve(undefined), never());
+          Promise.resolve(branches[index]!((arms[index] = new Run(this.#client, arm, this.#input, continueWith)))).then(resolve, reject);
+        });
       } catch (thrown) {
         if (isBug(thrown)) await arm.run.panic(thrown);
         errors[index] = { thrown };
       }
     });
     for (const arm of arms) this.#undo.push(...arm.#undo);
+    if (join.failure) throw new Failure(join.failure);
     if (errors.length > 0) throw errors.find(Boolean)!.thrown;
-    return results;
+    if (inputs.length > 1) return this.#branch.run.panic(`${inputs.length} branches of "${name}" continue as new, and only one may`);
+    return inputs[0] ? this.#continueWith(inputs[0]) : results;
   }
 
   /** A step that starts a run in any partition, exactly once. It goes on if its parent ends. If it cannot start, `waitForChild` says so. */
@@ -260,17 +268,17 @@ export class Run<In = never> {
 
   /**
    * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals, drops
-   * its compensations without doing them, and gets new idempotency keys.
+   * its compensations without doing them, and gets new idempotency keys. In a branch of `parallel` it ends that branch, and takes
+   * effect once the others have ended, unless one of them has thrown.
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
-    const [branch, codec] = [this.#branch, this.#input];
-    if (!codec || branch.compensating) return branch.run.panic("a parallel branch or a compensation cannot continue as new");
-    return branch.run.finish(branch, { case: "continueAsNew", value: withinLimit(encode(codec, input)) });
+    if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
+    return this.#continueWith(withinLimit(encode(this.#input, input)));
   };
 
   /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
   static async play<In>(client: Client | undefined, main: Branch, input: Codec<In>, code: (run: Run<In>) => Promise<Uint8Array>) {
-    const run = new Run(client, main, input);
+    const run = new Run(client, main, input, (value) => main.run.finish(main, { case: "continueAsNew", value }));
     try {
       return { case: "result", value: withinLimit(await code(run)) } satisfies Finish["outcome"];
     } catch (thrown) {

@@ -33,6 +33,8 @@ export interface RunInfo {
   openSteps: OpenStep[];
   /** The names of the first few signals that it has been sent, and has not waited for. Lists leave them out. */
   unreadSignals: string[];
+  /** How many workers have died or frozen while they held it, since it last got on. */
+  lostLeases: number;
   /** When a delayed start, or the back-off of a blocked run, is over. */
   wakeAt?: Date;
   /** Counts those recorded since it last continued as new. */
@@ -247,6 +249,7 @@ function runInfoOf(run: RunMessage): RunInfo {
     failure: run.failure && new Failure(run.failure),
     openSteps: run.openSteps.map(openStepOf),
     unreadSignals: run.unreadSignals,
+    lostLeases: run.lostLeases,
     wakeAt: dateOf(run.wakeAtMs),
     steps: run.steps,
     generation: run.generation,

@@ -6,6 +6,7 @@ import type { Client } from "./client.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { kindName, placeName } from "./engine/history.js";
+import { Workload } from "./engine/probation.js";
 import { servePartitions } from "./engine/serve.js";
 import { invalid } from "./errors.js";
 import { Failure } from "./failure.js";
@@ -85,6 +86,7 @@ export async function runWorker(
     codeId: randomBytes(8).readBigUInt64BE(),
     maxRuns,
     calls: new CallSlots(maxCalls),
+    workload: new Workload(),
     logger,
     warn: sparingly(logger),
   };

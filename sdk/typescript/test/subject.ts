@@ -13,7 +13,7 @@ interface Request
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
-    Record<"stale" | "early" | "catch" | "permanent" | "hang", boolean> {
+    Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions;
   values: string[];
   steps?: Request[];
@@ -91,8 +91,8 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
     case "result":
       return script.result(client, r.run, { signal });
     case "describe": {
-      const { status, openSteps, generation, failure } = await client.runs.describe(r.run);
-      return { status, open: openSteps.map(showStep), generation, is: nameOf(failure), message: failure?.message };
+      const { status, openSteps, generation, lostLeases, failure } = await client.runs.describe(r.run);
+      return { status, open: openSteps.map(showStep), generation, lostLeases, is: nameOf(failure), message: failure?.message };
     }
     case "history":
       return (await client.runs.history(r.run)).steps.map(showStep);
@@ -181,12 +181,14 @@ async function transact(client: Client, r: Request, signal: AbortSignal): Promis
 /** Plays scripts. Its request says which edition of the code it stands for, and where it is to come to harm. */
 class Worker {
   readonly #attempts = new Map<string, number>();
+  #client!: Client;
 
   constructor(private readonly request: Request) {
     request.edition ??= 0;
   }
 
   work(client: Client, signal: AbortSignal): Promise<void> {
+    this.#client = client;
     const phases = { starting: "starting", waiting: "waiting", acknowledged: "recorded", found: "recorded", replayed: "" };
     return runWorker(client, [script.implement((run, steps) => this.#play(run, steps), { version: this.request.edition })], {
       signal,
@@ -227,6 +229,7 @@ class Worker {
         return run.call(name, (context) => this.#call(step, context), {
           maxAttempts: step.maxAttempts,
           firstDelayMs: step.ms ?? 1,
+          timeoutMs: step.timeoutMs,
           codec: text,
         });
       case "sleep":
@@ -252,6 +255,16 @@ class Worker {
         return run.compensate((run) => this.#play(run, step.steps));
       case "again":
         return (run as Run<Request[] | undefined>).continueAsNew(step.steps);
+      case "meddle": {
+        // Its first attempt spoils its own read, and its second has the run canceled.
+        let attempts = 0;
+        return run.commit(name, async (tx) => {
+          await numbers.put(tx, step.key, ((await numbers.get(tx, step.key)) ?? 0) + 1);
+          await (attempts++ === 0 ? numbers.add(this.#client, step.key, 1) : this.#client.runs.cancel(run.id));
+        });
+      }
+      case "large":
+        return "x".repeat(step.count);
       case "bug":
         if (this.request.edition === 0) throw new TypeError("a bug");
         return "mended";
@@ -265,6 +278,8 @@ class Worker {
     this.#attempts.set(idempotencyKey, attempt);
     const label = step.value ?? step.name;
     this.#pass(`called ${label}`, idempotencyKey);
+    if (step.crash && this.request.edition === 0) process.exit(1);
+    if (step.deaf) await new Promise(() => {});
     if (step.hang || label === this.request.value) {
       await once(signal, "abort");
       this.#pass(`aborted ${step.name}`, idempotencyKey);

@@ -48,7 +48,7 @@ function banner(page, run, { events }) {
 // wholeError has what the sentence had no room for, such as a stack.
 function wholeError(run) {
   const message = run.failure?.message ?? run.openSteps?.find((step) => step.lastError)?.lastError ?? "";
-  return (gist(message) !== message.trim() || run.failure?.kind === "KIND_MISMATCH") && card("The whole error", h("pre.failure", message));
+  return (gist(message) !== message.trim() || ["KIND_MISMATCH", "KIND_CRASHED"].includes(run.failure?.kind)) && card("The whole error", h("pre.failure", message));
 }
 
 function details(run, { input, incarnation }) {
@@ -59,6 +59,7 @@ function details(run, { input, incarnation }) {
       ["Ended", run.endedAtMs && time(run.endedAtMs)],
       ["Recorded", plural(run.steps, "step")],
       ["Worker", run.worker ?? (!hasEnded(run) && (run.served ? "none holds it now" : "none connected"))],
+      ["Lost with its worker", run.lostLeases && plural(run.lostLeases, "time")],
       ["Fairness key", run.fairnessKey],
       ["Parent", run.parentRunId && link("run", run.parentRunId)],
       ["Continued as new", run.generation && plural(run.generation, "time")],

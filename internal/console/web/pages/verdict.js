@@ -17,7 +17,7 @@ export const hasEnded = (run) => run.endedAtMs !== undefined;
 
 export const isBlocked = (run) => ["KIND_PANIC", "KIND_MISMATCH"].includes(run.failure?.kind);
 
-const isFailing = (run) => !hasEnded(run) && (isBlocked(run) || run.openSteps?.some((step) => step.attempts));
+const isFailing = (run) => !hasEnded(run) && (isBlocked(run) || run.failure?.kind === "KIND_CRASHED" || run.openSteps?.some((step) => step.attempts));
 
 const tones = { ready: "idle", running: "busy", waiting: "idle", paused: "warn", completed: "good", failed: "bad", canceled: "warn", terminated: "warn" };
 
@@ -33,6 +33,11 @@ export function verdict(run, last) {
   const say = (tone, sentence, advice) => ({ tone, sentence, advice });
   const failing = steps.find((step) => step.attempts);
   if (hasEnded(run)) return say(tones[status], ending(run, status));
+  if (run.failure?.kind === "KIND_CRASHED") {
+    return status === "paused"
+      ? say("bad", "Paused, because its code kills the workers that run it.", "Deploy a fix and resume it, or cancel it.")
+      : say("bad", "Workers die soon after they begin its code, so it is being tried apart from other runs.", "If it is the cause, it will be paused.");
+  }
   if (status === "paused") {
     const reason = run.failure?.message;
     return say("warn", reason === "paused" ? "Paused by hand." : ["Paused, because ", quote(reason), "."], "None of its code runs until it is resumed.");

@@ -97,7 +97,9 @@ type Run struct {
 	Permits []*viewpb.Permit `protobuf:"bytes,37,rep,name=permits,proto3" json:"permits,omitempty"`
 	Trace   *api.Trace       `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
 	// With a trace: the events that were recorded since a worker last held it.
-	Unseen        uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// Set from when a worker's lease expires with the run until the run next gets on.
+	Losses        *Losses `protobuf:"bytes,60,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,110 @@ func (x *Run) GetUnseen() uint32 {
 	return 0
 }
 
+func (x *Run) GetLosses() *Losses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Losses is the evidence that a run's code kills its workers. See probation.go.
+type Losses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leases that have expired while they held the run.
+	Leases uint32 `protobuf:"varint,1,opt,name=leases,proto3" json:"leases,omitempty"`
+	// How many of them, in a row, expired during a probation.
+	Crashes uint32 `protobuf:"varint,2,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// How many expired after a probation had been survived. Each makes the next probation longer.
+	Late uint32 `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
+	// These say what the present holder has told of its probation.
+	OnProbation   bool   `protobuf:"varint,4,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	Survived      bool   `protobuf:"varint,5,opt,name=survived,proto3" json:"survived,omitempty"`
+	Step          string `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
+	LastAttempt   bool   `protobuf:"varint,7,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Losses) GetLeases() uint32 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+func (x *Losses) GetCrashes() uint32 {
+	if x != nil {
+		return x.Crashes
+	}
+	return 0
+}
+
+func (x *Losses) GetLate() uint32 {
+	if x != nil {
+		return x.Late
+	}
+	return 0
+}
+
+func (x *Losses) GetOnProbation() bool {
+	if x != nil {
+		return x.OnProbation
+	}
+	return false
+}
+
+func (x *Losses) GetSurvived() bool {
+	if x != nil {
+		return x.Survived
+	}
+	return false
+}
+
+func (x *Losses) GetStep() string {
+	if x != nil {
+		return x.Step
+	}
+	return ""
+}
+
+func (x *Losses) GetLastAttempt() bool {
+	if x != nil {
+		return x.LastAttempt
+	}
+	return false
+}
+
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
 type Tape struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +561,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +573,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +586,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -528,7 +634,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +646,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +659,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Branch) GetName() string {
@@ -596,7 +702,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +714,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +727,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -706,7 +812,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +824,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +837,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -768,7 +874,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +886,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +899,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -835,7 +941,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +953,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +966,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -888,7 +994,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1006,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1019,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Follower) GetRunId() string {
@@ -951,7 +1057,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1069,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1082,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lease) GetWorker() string {
@@ -1053,7 +1159,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1171,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1184,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -1105,7 +1211,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1223,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1236,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1161,7 +1267,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1279,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1292,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1214,7 +1320,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x9c\f\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xd3\f\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1266,7 +1372,16 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
 	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
 	"\x05trace\x18( \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x16\n" +
-	"\x06unseen\x18) \x01(\rR\x06unseen\"{\n" +
+	"\x06unseen\x18) \x01(\rR\x06unseen\x125\n" +
+	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\"\xc4\x01\n" +
+	"\x06Losses\x12\x16\n" +
+	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
+	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
+	"\x04late\x18\x03 \x01(\rR\x04late\x12!\n" +
+	"\fon_probation\x18\x04 \x01(\bR\vonProbation\x12\x1a\n" +
+	"\bsurvived\x18\x05 \x01(\bR\bsurvived\x12\x12\n" +
+	"\x04step\x18\x06 \x01(\tR\x04step\x12!\n" +
+	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1338,57 +1453,59 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
-	(*Tape)(nil),          // 1: keelson.view.workflow.Tape
-	(*Branch)(nil),        // 2: keelson.view.workflow.Branch
-	(*Open)(nil),          // 3: keelson.view.workflow.Open
-	(*Ending)(nil),        // 4: keelson.view.workflow.Ending
-	(*Arrival)(nil),       // 5: keelson.view.workflow.Arrival
-	(*Child)(nil),         // 6: keelson.view.workflow.Child
-	(*Follower)(nil),      // 7: keelson.view.workflow.Follower
-	(*Lease)(nil),         // 8: keelson.view.workflow.Lease
-	(*Cursor)(nil),        // 9: keelson.view.workflow.Cursor
-	(*Schedule)(nil),      // 10: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 11: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 12: keelson.view.Doubt
-	(*api.Failure)(nil),   // 13: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 14: keelson.view.Permit
-	(*api.Trace)(nil),     // 15: keelson.v1.Trace
-	(*api.OpenStep)(nil),  // 16: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 17: keelson.v1.Error
-	(api.RunStatus)(0),    // 18: keelson.v1.RunStatus
-	(*api.Schedule)(nil),  // 19: keelson.v1.Schedule
+	(*Losses)(nil),        // 1: keelson.view.workflow.Losses
+	(*Tape)(nil),          // 2: keelson.view.workflow.Tape
+	(*Branch)(nil),        // 3: keelson.view.workflow.Branch
+	(*Open)(nil),          // 4: keelson.view.workflow.Open
+	(*Ending)(nil),        // 5: keelson.view.workflow.Ending
+	(*Arrival)(nil),       // 6: keelson.view.workflow.Arrival
+	(*Child)(nil),         // 7: keelson.view.workflow.Child
+	(*Follower)(nil),      // 8: keelson.view.workflow.Follower
+	(*Lease)(nil),         // 9: keelson.view.workflow.Lease
+	(*Cursor)(nil),        // 10: keelson.view.workflow.Cursor
+	(*Schedule)(nil),      // 11: keelson.view.workflow.Schedule
+	(*Recheck)(nil),       // 12: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),  // 13: keelson.view.Doubt
+	(*api.Failure)(nil),   // 14: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 15: keelson.view.Permit
+	(*api.Trace)(nil),     // 16: keelson.v1.Trace
+	(*api.OpenStep)(nil),  // 17: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 18: keelson.v1.Error
+	(api.RunStatus)(0),    // 19: keelson.v1.RunStatus
+	(*api.Schedule)(nil),  // 20: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	1,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	1,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	3,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	1,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	2,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	7,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	12, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	13, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	13, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	4,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	14, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	15, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	16, // 12: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	17, // 13: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	12, // 14: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	18, // 15: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	13, // 16: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	13, // 17: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	15, // 18: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	5,  // 19: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	9,  // 20: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	19, // 21: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	2,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	4,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	2,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	3,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	8,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	13, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	14, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	14, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	5,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	15, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	16, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	1,  // 12: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	17, // 13: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	18, // 14: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	13, // 15: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	19, // 16: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	14, // 17: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	14, // 18: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	16, // 19: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	6,  // 20: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	10, // 21: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	20, // 22: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -1402,7 +1519,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ const RELEASE_TIMEOUT_MS = 5000;
  * its consumer and then exits leaves no job leased.
  */
 const RELEASE_PATIENCE_MS = 40;
-const WORKERS_EFFECTS: EffectInit["case"][] = ["renew", "claim", "yield", "finish"];
+const WORKERS_EFFECTS: EffectInit["case"][] = ["renew", "claim", "yield", "finish", "probation"];
 
 export type CommandInit = MessageInitShape<typeof CommandSchema>;
 export type QueryInit = MessageInitShape<typeof QuerySchema>;

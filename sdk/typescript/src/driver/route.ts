@@ -78,6 +78,7 @@ function effectRoute({ kind }: Effect): string {
       return routeOf(kind.value.runId);
     case "yield":
     case "finish":
+    case "probation":
       return routeOf(kind.value.hold?.runId ?? "");
     case "syncGroup":
       return routeOf(kind.value.group);

@@ -66,18 +66,24 @@ export class Attempt extends Halt {
   }
 
   /** Calls `code` at once. A promise cannot be stopped, so at the time-out it is only told to stop, and no longer waited for. */
-  static make(run: Execution, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
+  static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
-      const end = (product: Product) => (clearTimeout(timer), run.endAttempt(attempt), resolve(product));
+      const { workload } = run.lease!.config;
+      let abandoned = false;
+      const end = (product: Product) => (clearTimeout(timer), workload.remove(attempt), run.endAttempt(attempt), resolve(product));
+      const settle = (product: Product) => (abandoned ? workload.countAbandoned(name, -1) : end(product));
       const timeOut = () => {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
+        abandoned = true;
+        workload.countAbandoned(name, 1);
         end(failedWith(reason));
         attempt.abort(reason);
       };
       const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
-      code(attempt).then(end, (thrown: unknown) => end(failedWith(thrown)));
+      workload.add(attempt, run);
+      code(attempt).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

@@ -1,7 +1,10 @@
+import { create, isMessage } from "@bufbuild/protobuf";
 import { drained, never } from "../async.js";
-import { MAX_NAME_BYTES } from "../driver/limits.js";
+import { MAX_BRANCHES, MAX_NAME_BYTES } from "../driver/limits.js";
+import { refused } from "../failure.js";
+import { Code } from "../gen/api/errors_pb.js";
 import { StepKind } from "../gen/api/runs_pb.js";
-import type { Event } from "../gen/api/workers_pb.js";
+import { EventSchema, type Event } from "../gen/api/workers_pb.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
 import { Step } from "./step.js";
@@ -15,6 +18,8 @@ export class Branch {
   compensating: boolean;
   /** The time of the latest event. */
   lastMs: bigint;
+  /** The place of the last step, if the answer came from its site and nothing has come from home since. */
+  answeredBySite?: Step["place"];
   readonly #track: Track;
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
@@ -33,6 +38,7 @@ export class Branch {
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.compensating = parent?.compensating ?? false;
+    this.answeredBySite = parent?.answeredBySite;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
 
@@ -48,15 +54,53 @@ export class Branch {
     return this.#complete(await (this.#replay(step) ?? this.#goLive(step, live)));
   }
 
-  /** Runs so many branches at once, and records a join when all have returned. `code` must not reject. */
+  /**
+   * Runs so many branches at once, and records a join when all have returned. `code` must not reject. If the run has no room for the
+   * branches, none begins, and the join is recorded with a failure.
+   */
   async parallel(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<Event> {
-    const step = this.#begin(StepKind.JOIN, name);
+    const [step, begun] = [this.#begin(StepKind.JOIN, name), this.passed];
     if (!step || !this.#assign(step)) return never();
+    const { next } = this.#track;
+    const recorded = isMessage(next, EventSchema) ? next : undefined;
+    if (begun) {
+      if (!recorded) this.run.branches += count;
+    } else {
+      // Until the replay is over, some branches that are open may not have been counted.
+      if (this.path || count > MAX_BRANCHES) await this.#goLive(step, async () => create(EventSchema));
+      const message = this.#openBranches(step, count);
+      if (message)
+        return this.#complete(await this.#goLive(step, () => step.record({ failure: refused({ code: Code.TOO_LARGE, message }) })));
+    }
+    if (!recorded?.failure) await this.#fork(step, count, code);
+    const join = await (this.#replay(step) ?? this.#goLive(step, () => step.record({})));
+    if (!recorded) this.run.branches -= count;
+    return this.#complete(join);
+  }
+
+  /**
+   * Counts the arms of a new parallel step, or says why there would be too many. Home has the same bounds, but finds out only at a
+   * step of an arm that is one too many, and has no room to record that step's failure either. The run would then have to end without
+   * its compensations. Whether there is room depends on how far other branches have come, so the refusal is recorded.
+   */
+  #openBranches({ name, place }: Step, count: number): string | undefined {
+    const open = this.run.branches;
+    if (armPath(place, count).length > MAX_NAME_BYTES)
+      return `the parallel step "${name}" is nested too deeply: do some of the work in children`;
+    if (open + count > MAX_BRANCHES) {
+      const problem = `the parallel step "${name}" has ${count} branches, the run has ${open} open, and the limit is ${MAX_BRANCHES}`;
+      return `${problem}: do them in batches, or as children`;
+    }
+    this.run.branches += count;
+    return undefined;
+  }
+
+  async #fork(step: Step, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<void> {
     let running = count;
     if (count > 1) this.run.branched(count - 1);
     const arms = Array.from(
       { length: count },
-      (_, index) => new Branch(this.run, `${placeName(step.place)}.${index}/`, this, `${step.keyPath}\t${index}\t`),
+      (_, index) => new Branch(this.run, armPath(step.place, index), this, `${step.keyPath}\t${index}\t`),
     );
     const play = async (arm: Branch, index: number) => {
       await code(index, arm);
@@ -64,7 +108,6 @@ export class Branch {
       if (--running > 0) this.run.branched(-1); // The last arm passes its life back to the branch that forked.
     };
     await Promise.all(arms.map(play));
-    return this.#complete(await (this.#replay(step) ?? this.#goLive(step, () => step.record({}))));
   }
 
   /** Whether the run takes the path that a version of the code has introduced here. */
@@ -153,8 +196,12 @@ export class Branch {
     // A Promise.all or a missing await shows here, before the step has done anything.
     await (run.history.unmatched > 0 ? run.stall() : drained());
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
-    if (run.lease.config.stopping.aborted) return step.standDown();
+    if (run.mustStandDown) return step.standDown();
     // Only the observer, which is the user's code, can throw here.
     return live(step).catch((bug: unknown) => run.panic(bug));
   }
+}
+
+function armPath(parallel: Step["place"], index: number): string {
+  return `${placeName(parallel)}.${index}/`;
 }

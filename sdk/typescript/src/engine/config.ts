@@ -2,6 +2,7 @@ import type { Logger } from "../logger.js";
 import type { Driver } from "../driver/driver.js";
 import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
 import type { Branch } from "./branch.js";
+import type { Workload } from "./probation.js";
 import type { Step } from "./step.js";
 
 /** How long the runs of a dead or frozen worker stay with it. */
@@ -48,6 +49,7 @@ export interface Config {
   codeId: bigint;
   maxRuns: number;
   calls: CallSlots;
+  workload: Workload;
   logger: Logger;
   /** For what many runs may meet at once. */
   warn(message: string): void;

@@ -8,6 +8,7 @@ import type { Handler } from "./config.js";
 import { History } from "./history.js";
 import type { Lease } from "./lease.js";
 import { Versions } from "./version.js";
+import type { Probation } from "./probation.js";
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"] } | { yield: Yield["reason"] } | undefined;
@@ -43,6 +44,11 @@ export class Execution {
   calling = 0;
   /** Counts the calls whose code has been run, and whose outcome is not known to be recorded. */
   unrecordedCalls = 0;
+  /** Counts the arms of the parallel steps that have begun and are not joined. */
+  branches = 0;
+  /** Set once a branch waits for the others to finish their steps, so that the run can be handed back. */
+  standingDown = false;
+  probation?: Probation;
   #exit: Exit;
   /** The attempts whose code is running. */
   readonly #attempts = new Set<{ abort(reason: Error): void }>();
@@ -67,9 +73,22 @@ export class Execution {
     this.canceled = activation.cancelRequested;
   }
 
+  /** Another run has to be alone on this worker, so this one must be handed back. */
+  get mustMakeRoom(): boolean {
+    return !!this.lease?.config.workload.isolating && !this.probation?.alone;
+  }
+
+  /** The worker or the run is to begin no further step. */
+  get mustStandDown(): boolean {
+    return this.standingDown || this.lease!.config.stopping.aborted || this.mustMakeRoom;
+  }
+
   async play(handler: Handler): Promise<void> {
     try {
       const { activation, history } = this;
+      if (this.probation) await this.probation.begin();
+      else if (this.mustMakeRoom) this.stop(HAND_BACK);
+      if (this.stopped) return;
       this.lease?.config.observe?.(activation.first ? "acknowledged" : history.unmatched > 0 ? "replayed" : "found", activation);
       const main = new Branch(this, "");
       await this.finish(main, await handler(main, activation.input));
@@ -164,7 +183,7 @@ export class Execution {
       void this.mismatch(`${this.history.describeUnmatched()}, code asked for ${this.asked}`);
     } else if (this.#idle?.size === this.#live) {
       const least = [...this.#idle.values()].reduce((a, b) => (a < b ? a : b));
-      this.stop(this.lease!.config.stopping.aborted ? HAND_BACK : { yield: { case: "waiting", value: least } });
+      this.stop(this.standingDown || this.lease!.config.stopping.aborted ? HAND_BACK : { yield: { case: "waiting", value: least } });
     }
   }
 }

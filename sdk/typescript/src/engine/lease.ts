@@ -17,6 +17,7 @@ import {
   type Config,
 } from "./config.js";
 import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
+import { Probation } from "./probation.js";
 
 /** Whether a refusal means that the worker does not hold the run. */
 export function isGone({ code }: Refusal): boolean {
@@ -171,10 +172,10 @@ export class Lease {
 
   /** A claim that is under way is never abandoned while the lease lives: it may take runs that the worker would not hear of. */
   async #keepClaiming(): Promise<void> {
-    const { driver, sources, stopping } = this.config;
+    const { driver, sources, stopping, workload } = this.config;
     while (!this.claiming.aborted && !stopping.aborted) {
-      if (this.#credit <= 0) {
-        await this.#freed.next(this.claiming);
+      if (this.#credit <= 0 || workload.isolating) {
+        await (workload.isolating ? workload.reopened : this.#freed).next(this.claiming);
         continue;
       }
       const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), CLAIM_LIMIT);
@@ -190,8 +191,9 @@ export class Lease {
   #execute(activation: Activation): void {
     const { version } = this.config.sources.find((source) => source.workflow === activation.workflow)!;
     const run: Execution = new Execution(activation, version, this, (exit) => {
-      void this.#release(run, exit).then(() => (this.#runs.delete(run), this.#free(1)));
+      void this.#release(run, exit).then(() => (run.probation?.end(), this.#runs.delete(run), this.#free(1)));
     });
+    if (activation.probation) run.probation = new Probation(run, activation.probation);
     this.#runs.add(run);
     this.#idle = 0;
     this.#gotRuns.ring();

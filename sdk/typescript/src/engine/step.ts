@@ -9,7 +9,7 @@ import { newFailure, refused } from "../failure.js";
 import { CommandSchema, Consistency, type Command, type StepSchema } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
-import { StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
+import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { Attempt, delayAfter, idempotencyKey, jitter, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
 import {
@@ -77,6 +77,7 @@ export class Step {
 
   /** Hands the run back, once its other branches have finished their steps too. */
   standDown(): Promise<never> {
+    this.#run.standingDown = true;
     this.#run.rest(this.branch, 0n);
     return never();
   }
@@ -111,8 +112,9 @@ export class Step {
   }
 
   /** Acts outside of Keelson. Every attempt gets the same idempotency key. */
-  call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
+  async call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
     const [run, lease] = [this.#run, this.#lease];
+    if (this.branch.answeredBySite && !this.branch.compensating) await this.#checkForCancel(this.branch.answeredBySite);
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
     let announced = 0;
     return this.#persist(async () => {
@@ -144,22 +146,31 @@ export class Step {
       outcome = await this.#await(this.#run.activation.news, open.remote ? REMOTE_PATIENCE_MS : this.#patienceUntil(open.wakeAtMs));
     }
     while (!outcome?.event && (!outcome?.refusal || outcome.refusal.code === Code.CONFLICT)) {
-      if (this.#lease.config.stopping.aborted) return this.standDown();
+      if (this.#run.mustStandDown) return this.standDown();
       if (this.#run.canceled && !this.branch.compensating) {
         return this.record({ failure: newFailure(Failure_Kind.CANCELED, "the run was canceled") });
       }
-      outcome = await this.#send(await attempt(outcome?.refusal));
+      const command = this.#lease.config.workload.hasTooManyAbandoned(this.name)
+        ? this.#postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
+        : await attempt(outcome?.refusal);
+      outcome = await this.#send(command);
     }
     return this.#settle(outcome);
   }
 
   /** Runs the step's code once, unless the run has stopped. Nothing is awaited between the check of the lease and the code. */
   async #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>): Promise<Product | undefined> {
+    // If the worker dies, home can then name the step, and knows whether that was the last attempt which the policy allows.
+    if (this.#run.probation?.alone) {
+      const value = create(Probation_AttemptSchema, { step: this.name, last: this.failures + 1 >= policy.maxAttempts });
+      await this.#run.probation.tell({ case: "attempt", value });
+    }
     for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now())
       await this.#lease.changed.next();
     if (this.#run.stopped) return undefined;
+    if (this.#run.mustMakeRoom) return this.standDown();
     this.observe("starting");
-    return Attempt.make(this.#run, policy.timeoutMs, code);
+    return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
   }
 
   /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */
@@ -186,6 +197,17 @@ export class Step {
     const dueMs = Date.now() - Number(this.branch.lastMs);
     const afterMs = jitter(Math.min(Math.max(dueMs / 2, MIN_POSTPONE_MS), MAX_POSTPONE_MS));
     return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
+  }
+
+  /**
+   * Asks home whether the run is canceled, since the branch's last step was answered by its site, which cannot know. Any other step
+   * finds out as it reaches home, but a call goes there only after its code has run.
+   */
+  async #checkForCancel(place: Step["place"]): Promise<void> {
+    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, place } } as const;
+    const reply = await this.#lease.config.driver.ask({ kind }).catch(ignore);
+    if (!reply) return this.#run.leave(HAND_BACK);
+    this.#isDecided(partOf(reply, "step"));
   }
 
   /** Stops the run if a terminate or a pause has taken it away during a long call. */
@@ -232,6 +254,8 @@ export class Step {
     const patienceMs = this.#patienceFor(step);
     step.yield = patienceMs === 0 && this.#run.alone;
     let outcome = await this.#apply(command);
+    if (!outcome.refusal) this.branch.answeredBySite = undefined;
+    if (!outcome.refusal && !this.branch.path && !step.retry?.postponed) this.#run.probation?.end();
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
     if (!this.#isDecided(outcome)) outcome = await this.#await(outcome.news, patienceMs);
@@ -248,6 +272,7 @@ export class Step {
       command.step!.atSite = true;
       const outcome = await this.#applyAtSite(command);
       command.step!.atSite = false;
+      this.branch.answeredBySite = this.place;
       if (outcome.event || outcome.refusal?.code === Code.CONFLICT) return outcome;
     }
     this.#turn?.pass();

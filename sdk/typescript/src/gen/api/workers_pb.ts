@@ -2,8 +2,8 @@
 // @generated from file api/workers.proto (package keelson.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error } from "./errors_pb.js";
 import { file_api_errors } from "./errors_pb.js";
 import type { Job } from "./queues_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/workers.proto.
  */
 export const file_api_workers: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKbAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAxIPCgdjb2RlX2lkGEYgASgGIlIKC1JlbmV3UmVzdWx0Eg0KBWxlYXNlGAEgASgEEgwKBHNsb3QYBCABKA0SEAoIc2xvdF9lbmQYAiABKA0SFAoMc2hvcnRfaGFuZGVkGAMgASgIIowBCgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0aOgoGU291cmNlEhAKCHdvcmtmbG93GAEgASgJEg0KBXF1ZXVlGAIgASgJEg8KB3ZlcnNpb24YAyABKA0iMwoLQ2xhaW1SZXN1bHQSJAoEcnVucxgBIAMoCzIWLmtlZWxzb24udjEuQWN0aXZhdGlvbiIlCgRIb2xkEg4KBnJ1bl9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCLsAgoKQWN0aXZhdGlvbhIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKCHdvcmtmbG93GAIgASgJEhMKC2luY2FybmF0aW9uGAMgASgMEg0KBWlucHV0GAQgASgMEiIKB2hpc3RvcnkYBSADKAsyES5rZWVsc29uLnYxLkV2ZW50EigKCm9wZW5fc3RlcHMYBiADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYByABKAgSDAoEbmV3cxgIIAEoBBIVCg1jcmVhdGVkX2F0X21zGAogASgDEg0KBWZpcnN0GAsgASgIEiAKBXRyYWNlGAwgASgLMhEua2VlbHNvbi52MS5UcmFjZRIMCgRzZWVuGA0gASgNEhQKDGR1ZV9zaW5jZV9tcxgOIAEoAxIPCgd2ZXJzaW9uGEYgASgNEhUKDW5lZWRzX3ZlcnNpb24YRyABKA0iqAIKBUV2ZW50EiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg8KB3RpbWVfbXMYBCABKAMSDgoGcmVzdWx0GAUgASgMEiQKB2ZhaWx1cmUYBiABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKQoHZWZmZWN0cxgHIAMoCzIYLmtlZWxzb24udjEuRWZmZWN0UmVjb3JkEhQKDGNvbXBlbnNhdGluZxgIIAEoCBIgCgV0cmFjZRgJIAEoCzIRLmtlZWxzb24udjEuVHJhY2USEAoIYmVnYW5fbXMYCiABKAMSDwoHdmVyc2lvbhhGIAEoDSJ5CgxFZmZlY3RSZWNvcmQSDAoEa2luZBgBIAEoCRIMCgRuYW1lGAIgASgJEgwKBHNlbnQYAyABKAgSEAoIcG9zaXRpb24YBCABKAQSDgoGbnVtYmVyGAUgASgDEh0KBGpvYnMYBiADKAsyDy5rZWVsc29uLnYxLkpvYiJwCgRXYWl0Eg4KBnNpZ25hbBgBIAEoCRIUCgxjaGlsZF9ydW5faWQYAiABKAkSFQoIdW50aWxfbXMYAyABKANIAIgBARITCgZmb3JfbXMYBCABKANIAYgBAUILCglfdW50aWxfbXNCCQoHX2Zvcl9tcyI7CgVSZXRyeRINCgVlcnJvchgBIAEoCRIQCghhZnRlcl9tcxgCIAEoAxIRCglwb3N0cG9uZWQYAyABKAgiyAEKC1N0ZXBPdXRjb21lEiAKBWV2ZW50GAEgASgLMhEua2VlbHNvbi52MS5FdmVudBIiCgdyZWZ1c2FsGAIgASgLMhEua2VlbHNvbi52MS5FcnJvchIRCglyZXRyeV9ub3cYAyABKAgSDwoHeWllbGRlZBgEIAEoCBIYChBjYW5jZWxfcmVxdWVzdGVkGAUgASgIEgwKBG5ld3MYBiABKAQSFAoMb3Blbl9hdF9zaXRlGAcgASgIEhEKCXRvb19lYXJseRgIIAEoCCJgCglBd2FpdFN0ZXASHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIgCgVwbGFjZRgCIAEoCzIRLmtlZWxzb24udjEuUGxhY2USEQoJcGFzdF9zaXRlGAMgASgIIpIBCgVZaWVsZBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhEKB3dhaXRpbmcYAiABKARIABITCgloYW5kX2JhY2sYAyABKAhIABImCgdibG9ja2VkGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASDwoHc2V0dGxlZBhGIAEoCEIICgZyZWFzb24iiAEKBkZpbmlzaBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKBnJlc3VsdBgCIAEoDEgAEiYKB2ZhaWx1cmUYAyABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIABIZCg9jb250aW51ZV9hc19uZXcYBCABKAxIAEIJCgdvdXRjb21lIhkKB0hpc3RvcnkSDgoGcnVuX2lkGAEgASgJIngKDUhpc3RvcnlSZXN1bHQSIAoDcnVuGAEgASgLMhMua2VlbHNvbi52MS5SdW5JbmZvEhMKC2luY2FybmF0aW9uGAIgASgMEg0KBWlucHV0GAMgASgMEiEKBmV2ZW50cxgEIAMoCzIRLmtlZWxzb24udjEuRXZlbnRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_errors, file_api_queues, file_api_runs]);
+  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKbAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAxIPCgdjb2RlX2lkGEYgASgGIlIKC1JlbmV3UmVzdWx0Eg0KBWxlYXNlGAEgASgEEgwKBHNsb3QYBCABKA0SEAoIc2xvdF9lbmQYAiABKA0SFAoMc2hvcnRfaGFuZGVkGAMgASgIIowBCgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0aOgoGU291cmNlEhAKCHdvcmtmbG93GAEgASgJEg0KBXF1ZXVlGAIgASgJEg8KB3ZlcnNpb24YAyABKA0iMwoLQ2xhaW1SZXN1bHQSJAoEcnVucxgBIAMoCzIWLmtlZWxzb24udjEuQWN0aXZhdGlvbiIlCgRIb2xkEg4KBnJ1bl9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCKbAwoKQWN0aXZhdGlvbhIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKCHdvcmtmbG93GAIgASgJEhMKC2luY2FybmF0aW9uGAMgASgMEg0KBWlucHV0GAQgASgMEiIKB2hpc3RvcnkYBSADKAsyES5rZWVsc29uLnYxLkV2ZW50EigKCm9wZW5fc3RlcHMYBiADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYByABKAgSLQoJcHJvYmF0aW9uGDwgASgLMhoua2VlbHNvbi52MS5Qcm9iYXRpb25UZXJtcxIMCgRuZXdzGAggASgEEhUKDWNyZWF0ZWRfYXRfbXMYCiABKAMSDQoFZmlyc3QYCyABKAgSIAoFdHJhY2UYDCABKAsyES5rZWVsc29uLnYxLlRyYWNlEgwKBHNlZW4YDSABKA0SFAoMZHVlX3NpbmNlX21zGA4gASgDEg8KB3ZlcnNpb24YRiABKA0SFQoNbmVlZHNfdmVyc2lvbhhHIAEoDSKlAQoOUHJvYmF0aW9uVGVybXMSNwoJaXNvbGF0aW9uGAEgASgOMiQua2VlbHNvbi52MS5Qcm9iYXRpb25UZXJtcy5Jc29sYXRpb24SEQoJbGVuZ3RoX21zGAIgASgDIkcKCUlzb2xhdGlvbhISCg5JU09MQVRJT05fTk9ORRAAEhEKDUlTT0xBVElPTl9GRVcQARITCg9JU09MQVRJT05fQUxPTkUQAiKyAQoJUHJvYmF0aW9uEh4KBGhvbGQYASABKAsyEC5rZWVsc29uLnYxLkhvbGQSDwoFYmVnaW4YAiABKAhIABIwCgdhdHRlbXB0GAMgASgLMh0ua2VlbHNvbi52MS5Qcm9iYXRpb24uQXR0ZW1wdEgAEhIKCHN1cnZpdmVkGAQgASgISAAaJQoHQXR0ZW1wdBIMCgRzdGVwGAEgASgJEgwKBGxhc3QYAiABKAhCBwoFc3RhZ2UiKwoPUHJvYmF0aW9uUmVzdWx0EhgKEGNhbmNlbF9yZXF1ZXN0ZWQYASABKAgiqAIKBUV2ZW50EiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg8KB3RpbWVfbXMYBCABKAMSDgoGcmVzdWx0GAUgASgMEiQKB2ZhaWx1cmUYBiABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKQoHZWZmZWN0cxgHIAMoCzIYLmtlZWxzb24udjEuRWZmZWN0UmVjb3JkEhQKDGNvbXBlbnNhdGluZxgIIAEoCBIgCgV0cmFjZRgJIAEoCzIRLmtlZWxzb24udjEuVHJhY2USEAoIYmVnYW5fbXMYCiABKAMSDwoHdmVyc2lvbhhGIAEoDSJ5CgxFZmZlY3RSZWNvcmQSDAoEa2luZBgBIAEoCRIMCgRuYW1lGAIgASgJEgwKBHNlbnQYAyABKAgSEAoIcG9zaXRpb24YBCABKAQSDgoGbnVtYmVyGAUgASgDEh0KBGpvYnMYBiADKAsyDy5rZWVsc29uLnYxLkpvYiJwCgRXYWl0Eg4KBnNpZ25hbBgBIAEoCRIUCgxjaGlsZF9ydW5faWQYAiABKAkSFQoIdW50aWxfbXMYAyABKANIAIgBARITCgZmb3JfbXMYBCABKANIAYgBAUILCglfdW50aWxfbXNCCQoHX2Zvcl9tcyI7CgVSZXRyeRINCgVlcnJvchgBIAEoCRIQCghhZnRlcl9tcxgCIAEoAxIRCglwb3N0cG9uZWQYAyABKAgiyAEKC1N0ZXBPdXRjb21lEiAKBWV2ZW50GAEgASgLMhEua2VlbHNvbi52MS5FdmVudBIiCgdyZWZ1c2FsGAIgASgLMhEua2VlbHNvbi52MS5FcnJvchIRCglyZXRyeV9ub3cYAyABKAgSDwoHeWllbGRlZBgEIAEoCBIYChBjYW5jZWxfcmVxdWVzdGVkGAUgASgIEgwKBG5ld3MYBiABKAQSFAoMb3Blbl9hdF9zaXRlGAcgASgIEhEKCXRvb19lYXJseRgIIAEoCCJgCglBd2FpdFN0ZXASHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIgCgVwbGFjZRgCIAEoCzIRLmtlZWxzb24udjEuUGxhY2USEQoJcGFzdF9zaXRlGAMgASgIIpIBCgVZaWVsZBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhEKB3dhaXRpbmcYAiABKARIABITCgloYW5kX2JhY2sYAyABKAhIABImCgdibG9ja2VkGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASDwoHc2V0dGxlZBhGIAEoCEIICgZyZWFzb24iiAEKBkZpbmlzaBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKBnJlc3VsdBgCIAEoDEgAEiYKB2ZhaWx1cmUYAyABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIABIZCg9jb250aW51ZV9hc19uZXcYBCABKAxIAEIJCgdvdXRjb21lIhkKB0hpc3RvcnkSDgoGcnVuX2lkGAEgASgJIngKDUhpc3RvcnlSZXN1bHQSIAoDcnVuGAEgASgLMhMua2VlbHNvbi52MS5SdW5JbmZvEhMKC2luY2FybmF0aW9uGAIgASgMEg0KBWlucHV0GAMgASgMEiEKBmV2ZW50cxgEIAMoCzIRLmtlZWxzb24udjEuRXZlbnRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_errors, file_api_queues, file_api_runs]);
 
 /**
  * Renew opens, renews or gives up a worker's one lease on a partition. When a lease ends, every
@@ -279,6 +279,13 @@ export type Activation = Message<"keelson.v1.Activation"> & {
   cancelRequested: boolean;
 
   /**
+   * Set if the run has lost a lease since it last got on. The worker must then send a Probation before it runs any of its code.
+   *
+   * @generated from field: keelson.v1.ProbationTerms probation = 60;
+   */
+  probation?: ProbationTerms | undefined;
+
+  /**
    * Rises whenever something happens to the run that its holder did not do. See Yield.
    *
    * @generated from field: uint64 news = 8;
@@ -340,6 +347,156 @@ export type Activation = Message<"keelson.v1.Activation"> & {
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
   messageDesc(file_api_workers, 5);
+
+/**
+ * ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
+ *
+ * @generated from message keelson.v1.ProbationTerms
+ */
+export type ProbationTerms = Message<"keelson.v1.ProbationTerms"> & {
+  /**
+   * @generated from field: keelson.v1.ProbationTerms.Isolation isolation = 1;
+   */
+  isolation: ProbationTerms_Isolation;
+
+  /**
+   * The probation lasts this long, or until home has taken a step of the main line that is not postponed, or the worker lets go of the run.
+   *
+   * @generated from field: int64 length_ms = 2;
+   */
+  lengthMs: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.ProbationTerms.
+ * Use `create(ProbationTermsSchema)` to create a new message.
+ */
+export const ProbationTermsSchema: GenMessage<ProbationTerms> = /*@__PURE__*/
+  messageDesc(file_api_workers, 6);
+
+/**
+ * @generated from enum keelson.v1.ProbationTerms.Isolation
+ */
+export enum ProbationTerms_Isolation {
+  /**
+   * It runs like any other.
+   *
+   * @generated from enum value: ISOLATION_NONE = 0;
+   */
+  NONE = 0,
+
+  /**
+   * The worker has at most ProbationsAtOnce such runs on probation at a time.
+   *
+   * @generated from enum value: ISOLATION_FEW = 1;
+   */
+  FEW = 1,
+
+  /**
+   * The worker runs no code of any other run meanwhile.
+   *
+   * @generated from enum value: ISOLATION_ALONE = 2;
+   */
+  ALONE = 2,
+}
+
+/**
+ * Describes the enum keelson.v1.ProbationTerms.Isolation.
+ */
+export const ProbationTerms_IsolationSchema: GenEnum<ProbationTerms_Isolation> = /*@__PURE__*/
+  enumDesc(file_api_workers, 6, 0);
+
+/**
+ * Probation tells a run's home how the probation that an activation asked for is going. If the
+ * worker's lease expires between its beginning and its end, that counts as a crash of this run.
+ *
+ * @generated from message keelson.v1.Probation
+ */
+export type Probation = Message<"keelson.v1.Probation"> & {
+  /**
+   * @generated from field: keelson.v1.Hold hold = 1;
+   */
+  hold?: Hold | undefined;
+
+  /**
+   * @generated from oneof keelson.v1.Probation.stage
+   */
+  stage: {
+    /**
+     * The run's code is about to begin.
+     *
+     * @generated from field: bool begin = 2;
+     */
+    value: boolean;
+    case: "begin";
+  } | {
+    /**
+     * @generated from field: keelson.v1.Probation.Attempt attempt = 3;
+     */
+    value: Probation_Attempt;
+    case: "attempt";
+  } | {
+    /**
+     * The worker has lived for length_ms since the run's code began.
+     *
+     * @generated from field: bool survived = 4;
+     */
+    value: boolean;
+    case: "survived";
+  } | { case: undefined; value?: undefined };
+};
+
+/**
+ * Describes the message keelson.v1.Probation.
+ * Use `create(ProbationSchema)` to create a new message.
+ */
+export const ProbationSchema: GenMessage<Probation> = /*@__PURE__*/
+  messageDesc(file_api_workers, 7);
+
+/**
+ * An attempt at a step is about to begin. It is sent only for a run that is alone on its worker.
+ *
+ * @generated from message keelson.v1.Probation.Attempt
+ */
+export type Probation_Attempt = Message<"keelson.v1.Probation.Attempt"> & {
+  /**
+   * @generated from field: string step = 1;
+   */
+  step: string;
+
+  /**
+   * The step's policy allows no attempt after this one.
+   *
+   * @generated from field: bool last = 2;
+   */
+  last: boolean;
+};
+
+/**
+ * Describes the message keelson.v1.Probation.Attempt.
+ * Use `create(Probation_AttemptSchema)` to create a new message.
+ */
+export const Probation_AttemptSchema: GenMessage<Probation_Attempt> = /*@__PURE__*/
+  messageDesc(file_api_workers, 7, 0);
+
+/**
+ * @generated from message keelson.v1.ProbationResult
+ */
+export type ProbationResult = Message<"keelson.v1.ProbationResult"> & {
+  /**
+   * The run may have been canceled while it waited for its probation.
+   *
+   * @generated from field: bool cancel_requested = 1;
+   */
+  cancelRequested: boolean;
+};
+
+/**
+ * Describes the message keelson.v1.ProbationResult.
+ * Use `create(ProbationResultSchema)` to create a new message.
+ */
+export const ProbationResultSchema: GenMessage<ProbationResult> = /*@__PURE__*/
+  messageDesc(file_api_workers, 8);
 
 /**
  * Event is one recorded step.
@@ -416,7 +573,7 @@ export type Event = Message<"keelson.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_api_workers, 6);
+  messageDesc(file_api_workers, 9);
 
 /**
  * EffectRecord says what one effect of a step did, without its payload.
@@ -472,7 +629,7 @@ export type EffectRecord = Message<"keelson.v1.EffectRecord"> & {
  * Use `create(EffectRecordSchema)` to create a new message.
  */
 export const EffectRecordSchema: GenMessage<EffectRecord> = /*@__PURE__*/
-  messageDesc(file_api_workers, 7);
+  messageDesc(file_api_workers, 10);
 
 /**
  * Wait leaves a step open until the first of its set fields comes about. A signal's payload or a
@@ -507,7 +664,7 @@ export type Wait = Message<"keelson.v1.Wait"> & {
  * Use `create(WaitSchema)` to create a new message.
  */
 export const WaitSchema: GenMessage<Wait> = /*@__PURE__*/
-  messageDesc(file_api_workers, 8);
+  messageDesc(file_api_workers, 11);
 
 /**
  * Retry notes a failed attempt, and leaves the step open until the next may begin.
@@ -539,7 +696,7 @@ export type Retry = Message<"keelson.v1.Retry"> & {
  * Use `create(RetrySchema)` to create a new message.
  */
 export const RetrySchema: GenMessage<Retry> = /*@__PURE__*/
-  messageDesc(file_api_workers, 9);
+  messageDesc(file_api_workers, 12);
 
 /**
  * StepOutcome has an event, a refusal or a retry_now, or else the step is still open.
@@ -605,7 +762,7 @@ export type StepOutcome = Message<"keelson.v1.StepOutcome"> & {
  * Use `create(StepOutcomeSchema)` to create a new message.
  */
 export const StepOutcomeSchema: GenMessage<StepOutcome> = /*@__PURE__*/
-  messageDesc(file_api_workers, 10);
+  messageDesc(file_api_workers, 13);
 
 /**
  * AwaitStep waits for an open step's outcome while the worker keeps the run.
@@ -636,7 +793,7 @@ export type AwaitStep = Message<"keelson.v1.AwaitStep"> & {
  * Use `create(AwaitStepSchema)` to create a new message.
  */
 export const AwaitStepSchema: GenMessage<AwaitStep> = /*@__PURE__*/
-  messageDesc(file_api_workers, 11);
+  messageDesc(file_api_workers, 14);
 
 /**
  * Yield lets go of a run. A worker that is told LEASE_LOST about a run must still yield it: after a
@@ -694,7 +851,7 @@ export type Yield = Message<"keelson.v1.Yield"> & {
  * Use `create(YieldSchema)` to create a new message.
  */
 export const YieldSchema: GenMessage<Yield> = /*@__PURE__*/
-  messageDesc(file_api_workers, 12);
+  messageDesc(file_api_workers, 15);
 
 /**
  * Finish ends a run, or begins it again with an empty history.
@@ -738,7 +895,7 @@ export type Finish = Message<"keelson.v1.Finish"> & {
  * Use `create(FinishSchema)` to create a new message.
  */
 export const FinishSchema: GenMessage<Finish> = /*@__PURE__*/
-  messageDesc(file_api_workers, 13);
+  messageDesc(file_api_workers, 16);
 
 /**
  * @generated from message keelson.v1.History
@@ -755,7 +912,7 @@ export type History = Message<"keelson.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_api_workers, 14);
+  messageDesc(file_api_workers, 17);
 
 /**
  * @generated from message keelson.v1.HistoryResult
@@ -787,5 +944,5 @@ export type HistoryResult = Message<"keelson.v1.HistoryResult"> & {
  * Use `create(HistoryResultSchema)` to create a new message.
  */
 export const HistoryResultSchema: GenMessage<HistoryResult> = /*@__PURE__*/
-  messageDesc(file_api_workers, 15);
+  messageDesc(file_api_workers, 18);
 

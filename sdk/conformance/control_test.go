@@ -1,0 +1,180 @@
+package conformance
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+const undo = `{"op": "compensate", "steps": [{"op": "add", "name": "undo", "key": "undone", "by": 1}]}`
+
+// parallel is a script's step with n branches, each of which has these steps. In them, NUMBER stands for the branch's.
+func parallel(n int, steps string) string {
+	branches := make([]string, n)
+	for i := range branches {
+		branches[i] = "[" + strings.ReplaceAll(steps, "NUMBER", fmt.Sprint(i)) + "]"
+	}
+	return `{"op": "parallel", "name": "all", "branches": [` + strings.Join(branches, ",") + `]}`
+}
+
+func TestARunThatMeetsALimitIsCompensated(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	const nap = `{"op": "sleep", "name": "nap", "ms": 300}`
+	deep := nap
+	for range api.MaxNameBytes / len("0.0/") {
+		deep = parallel(1, deep)
+	}
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		for name, steps := range map[string]string{
+			"branches":        parallel(api.MaxBranches+1, nap),
+			"nested branches": parallel(2, nap+","+parallel(api.MaxBranches-1, nap)),
+			"depth":           parallel(1, deep),
+			"large results": parallel(20, fmt.Sprintf(
+				`{"op": "child", "name": "kid", "run": "kid NUMBER", "steps": [{"op": "large", "count": %d}]}`, api.MaxValueBytes-2)),
+		} {
+			t.Run(name, func(t *testing.T) {
+				user := client{s, t, newPlace(c)}
+				worker := user.begin("work")
+				user.begin(`execute {"run": "r", "steps": [%s, %s]}`, undo, steps).want(`error {"is": "too_large"}`)
+				user.begin(`get {"key": "undone"}`).want(`"1"`)
+				worker.stop()
+			})
+		}
+
+		// Branches that have been joined make room for others, and a refusal is the same at every replay.
+		user := client{s, t, newPlace(c)}
+		worker := user.begin("work")
+		most := parallel(api.MaxBranches-1, nap)
+		tooMany := strings.Replace(parallel(api.MaxBranches, `{"op": "add", "name": "a", "key": "never", "by": 1}`), "{", `{"catch": true, `, 1)
+		user.begin(`execute {"run": "r", "steps": [%s]}`, parallel(1, most+","+tooMany+","+most)).want(`"~) caught:too_large ("`)
+		user.begin(`get {"key": "never"}`).want(`null`)
+		worker.stop()
+	})
+}
+
+// The step's first attempt loses a conflict in another partition, and its second, which goes straight there, has the run canceled.
+func TestNoCallBeginsAfterAStepThatSucceededAtItsSiteAfterACancel(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	layout := c.NewestLayout(t.Context())
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const call = `{"op": "call", "name": "charge"}`
+		s := startSubject(t, sdk)
+		for _, next := range []string{call, parallel(2, call)} {
+			user := client{s, t, newPlace(c)}
+			owner := func(name string) *api.Partition {
+				return layout.Owner(api.NameSlot(user.options["namespace"].(string), name))
+			}
+			key := 0
+			for owner(fmt.Sprint(key)) == owner("r") {
+				key++
+			}
+			worker := user.begin("work")
+			user.begin(`execute {"run": "r", "steps": [{"op": "meddle", "name": "swap", "key": "%d"}, %s]}`, key, next).want(`error {"is": "canceled"}`)
+			worker.stop()
+			if worker.hasTold("called charge") {
+				t.Error("the call began")
+			}
+		}
+	})
+}
+
+// supervise keeps a worker alive, in one new process after another, until a run has a status. It returns how many have died.
+func supervise(c client, sdk, run, status string) (deaths int, last call) {
+	start := func() call { return client{startSubject(c.t, sdk), c.t, c.options}.begin("work") }
+	last = start()
+	eventually(c.t, "the status "+status, func() bool {
+		select {
+		case <-last.exited:
+			deaths++
+			last = start()
+			return false
+		default:
+			return c.begin(`describe {"run": %q}`, run).value().(object)["status"] == status
+		}
+	})
+	return deaths, last
+}
+
+func TestACallThatKillsItsWorkersIsPausedAndNoOtherRunIs(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 3})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		var cases all
+		defer cases.Wait()
+		for name, test := range map[string]struct {
+			options, alone string
+		}{
+			"no limit":    {``, "2"},
+			"one attempt": {`, "maxAttempts": 1`, "1"},
+		} {
+			cases.run(t, name, func(t *testing.T) {
+				user := client{s, t, newPlace(c)}
+				// The bystanders' calls go on until they are told to stop, so each death of a worker finds them under way.
+				const bystanders = 3
+				for i := range bystanders {
+					user.begin(`start {"run": "%d", "steps": [{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`, i).value()
+				}
+				user.begin(`start {"run": "killer", "steps": [%s, {"op": "call", "name": "charge", "crash": true%s}]}`, undo, test.options).value()
+				deaths, worker := supervise(user, sdk, "killer", "paused")
+				t.Logf("%d workers died", deaths)
+				user.begin(`describe {"run": "killer"}`).want(
+					`{"is": "crashed", "message": "~` + test.alone + ` with no other run at work; the last step that it began was \"charge\""}`)
+				for i := range bystanders {
+					eventually(t, "a bystander to go on", func() bool {
+						info := user.begin(`describe {"run": "%d"}`, i).value().(object)
+						if info["status"] == "paused" {
+							t.Fatalf("a bystander was paused: %v", info)
+						}
+						return info["status"] == "running" && info["is"] == ""
+					})
+				}
+
+				if test.options == "" {
+					user.begin(`cancel {"run": "killer"}`).value()
+					user.begin(`result {"run": "killer"}`).want(`error {"is": "canceled"}`)
+					user.begin(`get {"key": "undone"}`).want(`"1"`)
+					return
+				}
+				worker.stop()
+				mended := user.begin(`work {"edition": 1}`)
+				user.begin(`resume {"run": "killer"}`).value()
+				user.begin(`result {"run": "killer"}`).want(`"ok"`)
+				mended.stop()
+			})
+		}
+	})
+}
+
+// More workers are killed during one call than a run that kills them is allowed. But each has outlived the run's probation.
+func TestARunIsNotPausedForWorkersThatAreKilledDuringItsCall(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`start {"run": "r", "steps": [{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`).value()
+		for kills := range 4 {
+			survived := make(chan struct{}, 1)
+			p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
+				if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetSurvived() {
+					survived <- struct{}{}
+				}
+				return false
+			})
+			worker := client{startSubject(t, sdk), t, with(user.options, "addr", p.addr)}.begin("work")
+			worker.awaitEvent("called slow")
+			user.begin(`describe {"run": "r"}`).want(fmt.Sprintf(`{"status": "running", "lostLeases": %d, "is": ""}`, kills))
+			eventually(t, "the end of the probation", func() bool { return kills == 0 || len(survived) > 0 })
+			check(t, worker.Kill())
+		}
+		eventually(t, "the lease to expire", func() bool { return user.begin(`describe {"run": "r"}`).value().(object)["status"] != "running" })
+		user.begin(`describe {"run": "r"}`).want(`{"status": "ready", "lostLeases": 4, "is": ""}`)
+	})
+}

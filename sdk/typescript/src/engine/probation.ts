@@ -1,0 +1,127 @@
+import { Bell, Halt, Room, sleep, within } from "../async.js";
+import { MAX_ABANDONED_ATTEMPTS, PROBATIONS_AT_ONCE } from "../driver/limits.js";
+import { ProbationTerms_Isolation as Level, type Probation as Told, type ProbationTerms } from "../gen/api/workers_pb.js";
+import type { Attempt } from "./attempt.js";
+import { STOP_GRACE_MS } from "./config.js";
+import { HAND_BACK, type Execution } from "./execution.js";
+
+/** The steps' code that one worker is running, and the room that it makes for runs on probation. */
+export class Workload {
+  /** Has a unit for each run that may begin beside a few others. One that must be alone takes all of them. */
+  readonly slots = new Room(PROBATIONS_AT_ONCE);
+  /** Rings when no run wants to be alone any more. */
+  readonly reopened = new Bell();
+  #wanted = 0;
+  readonly #running = new Map<Attempt, Execution>();
+  readonly #left = new Bell();
+  /** Counts, by the step's name, the code that has outlasted its time-out and has not settled. */
+  readonly #abandoned = new Map<string, number>();
+  #totalAbandoned = 0;
+
+  /** A run is alone, or waits to be. Meanwhile the worker claims nothing, and hands other runs back. */
+  get isolating(): boolean {
+    return this.#wanted > 0;
+  }
+
+  want(change: number): void {
+    if ((this.#wanted += change) === 0) this.reopened.ring();
+  }
+
+  add(attempt: Attempt, run: Execution): void {
+    this.#running.set(attempt, run);
+  }
+
+  remove(attempt: Attempt): void {
+    this.#running.delete(attempt);
+    this.#left.ring();
+  }
+
+  countAbandoned(name: string, change: number): void {
+    const count = (this.#abandoned.get(name) ?? 0) + change;
+    this.#totalAbandoned += change;
+    if (count > 0) this.#abandoned.set(name, count);
+    else this.#abandoned.delete(name);
+  }
+
+  /** Bounds what abandoned code keeps in memory. As with calls, steps of one name get half of what the others leave. */
+  hasTooManyAbandoned(name: string): boolean {
+    return (this.#abandoned.get(name) ?? 0) >= MAX_ABANDONED_ATTEMPTS - this.#totalAbandoned;
+  }
+
+  /** Ends the code that is running, as when the worker stops: it may finish for a moment, and is then told to stop. */
+  async clear(): Promise<void> {
+    const emptied = async (limit: AbortSignal) => {
+      while (this.#running.size > 0 && !limit.aborted) await this.#left.next(limit);
+    };
+    await within(STOP_GRACE_MS, undefined, emptied);
+    for (const run of this.#running.values()) run.stop(HAND_BACK);
+    await within(STOP_GRACE_MS, undefined, emptied);
+  }
+}
+
+/**
+ * A run that has lost a lease may be what killed its last worker, so its activation begins with a probation. The run's home decides
+ * the terms, and draws the conclusions. The worker's part is to keep other runs as far away as the terms ask, and to tell home when
+ * the code begins and when it has proved harmless.
+ */
+export class Probation {
+  /** The worker is kept free for this run. */
+  alone: boolean;
+  readonly #workload: Workload;
+  readonly #over = new Halt();
+  #slots = 0;
+
+  constructor(
+    private readonly run: Execution,
+    private readonly terms: ProbationTerms,
+  ) {
+    this.#workload = run.lease!.config.workload;
+    this.alone = terms.isolation === Level.ALONE;
+    if (this.alone) this.#workload.want(1);
+  }
+
+  /** Resolves once the run's code may begin, or the run has stopped. */
+  async begin(): Promise<void> {
+    const { run, terms } = this;
+    const { logger, stopping } = run.lease!.config;
+    const slots = this.alone ? PROBATIONS_AT_ONCE : terms.isolation === Level.FEW ? 1 : 0;
+    if (slots > 0 && !(await this.#workload.slots.enter(slots, this.#over))) return;
+    if (this.#over.aborted) return this.#workload.slots.leave(slots);
+    this.#slots = slots;
+    if (stopping.aborted || run.mustMakeRoom) return run.stop(HAND_BACK);
+    if (this.alone) {
+      const name = `${run.activation.workflow}/${run.id}`;
+      logger.warn(`keelson: workers have died with the run ${name}, so this one sets all else aside to try it alone`);
+      await this.#workload.clear();
+    }
+    await this.tell({ case: "begin", value: true });
+    void this.#outlive(Number(terms.lengthMs));
+  }
+
+  /** Resolves once home has taken note. If that is not sure, it stops the run. */
+  async tell(stage: Told["stage"]): Promise<void> {
+    const { run } = this;
+    if (run.stopped) return;
+    try {
+      const result = await run.lease!.config.driver.applyOne({ case: "probation", value: { hold: run.activation.hold, stage } });
+      run.canceled ||= result.case === "probation" && result.value.cancelRequested;
+    } catch {
+      run.stop(HAND_BACK);
+    }
+  }
+
+  /** Gives back the room that was made for the run. It may be called many times. */
+  end(): void {
+    if (this.#over.aborted) return;
+    this.#over.abort("over");
+    if (this.alone) this.#workload.want(-1);
+    this.alone = false;
+    this.#workload.slots.leave(this.#slots);
+  }
+
+  async #outlive(ms: number): Promise<void> {
+    await sleep(ms, this.#over);
+    if (!this.#over.aborted) await this.tell({ case: "survived", value: true });
+    this.end();
+  }
+}
