@@ -82,6 +82,13 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 func (l *lease) work(ctx context.Context, canSpare func() bool) {
 	var loops, claims sync.WaitGroup
 	loops.Go(func() { l.end(l.keepRenewing(canSpare)) })
+	loops.Go(func() {
+		select {
+		case <-l.split:
+			l.keepHalfAlive(&loops, l.slot, l.slotEnd)
+		case <-l.ctx.Done():
+		}
+	})
 	for range parkedClaims {
 		claims.Go(l.keepClaiming)
 	}
@@ -177,6 +184,22 @@ func (l *lease) keepRenewing(canSpare func() bool) error {
 		}
 		if _, err := l.renew(l.ctx, renew); err != nil {
 			return err
+		}
+	}
+}
+
+// keepHalfAlive renews a split lease in the partition that owns slot, and starts a loop like itself for any other
+// that turns out to have slots below end. The worker counts on none of these renewals. They are needed because
+// keepRenewing asks the halves in turn, so one that is slow to start would let the lease run out in the other.
+func (l *lease) keepHalfAlive(loops *sync.WaitGroup, slot, end uint32) {
+	for ; l.ctx.Err() == nil; sleep(l.ctx, renewEvery) {
+		renew := &api.Renew{Lease: l.id, LeaseMs: TimerMillis(leaseTime)}
+		result, err := l.do(l.ctx, slot, &api.Effect{Kind: &api.Effect_Renew{Renew: renew}}, 0)
+		if err != nil {
+			l.end(err)
+		} else if next, nextEnd := result.GetRenew().GetSlotEnd(), end; next < end {
+			loops.Go(func() { l.keepHalfAlive(loops, next, nextEnd) })
+			end = next
 		}
 	}
 }

@@ -218,6 +218,43 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 	})
 }
 
+// A new half can take seconds to start on a slow disk. Its first leader allows for that, but the old half has
+// no reason to, and would end the lease and have all of its calls made again.
+func TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c := clustertest.Start(t, cluster.Options{Nodes: 1})
+		const middle = api.Slots / 2
+		var held, silenced, renewals atomic.Uint64
+		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
+		p.withhold.Store(new(func(cmd *api.Command) bool {
+			if len(cmd.Effects) != 1 {
+				return false
+			}
+			if claim := cmd.Effects[0].GetClaim(); claim != nil {
+				held.CompareAndSwap(0, claim.Lease)
+			}
+			renew := cmd.Effects[0].GetRenew()
+			if renew.GetLease() == 0 || renew.Lease != held.Load() || renew.GiveUp {
+				return false
+			}
+			if cmd.Slot == middle {
+				silenced.Add(1)
+			} else if silenced.Load() > 0 {
+				renewals.Add(1)
+			}
+			return cmd.Slot == middle
+		}))
+		working := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
+		worker := working.begin("work")
+		working.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "long", "hang": true}]}`)
+		worker.awaitEvent("called long")
+		_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: middle})
+		check(t, err)
+		eventually(t, "renewals in the old half", func() bool { return renewals.Load() >= 3 })
+	})
+}
+
 func TestTokensAndTLS(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Secure: true})

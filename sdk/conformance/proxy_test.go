@@ -17,6 +17,8 @@ type proxy struct {
 	// lose is told of each command that is answered. It can have the connection cut in place of that
 	// answer, which also loses all else that is under way.
 	lose func(*api.Command) bool
+	// withhold, if set, is asked about each command first, and can keep it from the node.
+	withhold atomic.Pointer[func(*api.Command) bool]
 	// onCommand, if set, is told of each command once that has been passed on to the node.
 	onCommand atomic.Pointer[func(*api.Command)]
 }
@@ -65,6 +67,9 @@ func (p *proxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
 			call, cmd := new(api.Call), new(api.Command)
 			if call.UnmarshalVT(message) != nil || cmd.UnmarshalVT(call.Command) != nil {
 				return
+			}
+			if withhold := p.withhold.Load(); withhold != nil && cmd.Id != nil && (*withhold)(cmd) {
+				continue
 			}
 			if cmd.Id != nil {
 				commands.Store(call.Tag, cmd)

@@ -103,6 +103,7 @@ export class Lease {
     const { signal } = this.#life;
     const end = (reason: unknown) => this.#end(reason);
     const forget = onAbort(this.config.stopping, () => void within(STOP_GRACE_MS, signal, (limit) => this.#emptied(limit)).then(end));
+    onAbort(this.claiming, () => void this.#keepHalfAlive(this.#slot, this.#slotEnd));
     const claims = Array.from({ length: PARKED_CLAIMS }, () => this.#keepClaiming().catch(end));
     void Promise.all(claims).then(() => this.#emptied(signal).then(end));
     await this.#keepRenewing().catch(end);
@@ -143,6 +144,24 @@ export class Lease {
       else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
       await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
+    }
+  }
+
+  /**
+   * Renews a split lease in the partition that owns `slot`, and starts a loop like itself for any other that turns out to have slots
+   * below `end`. The worker counts on none of these renewals. They are needed because #keepRenewing asks the halves in turn, so one
+   * that is slow to start would let the lease run out in the other.
+   */
+  async #keepHalfAlive(slot: number, end: number): Promise<void> {
+    const renew = { case: "renew", value: { lease: this.#id, leaseMs: BigInt(LEASE_MS) } } as const;
+    try {
+      for (const { signal } = this.#life; !signal.aborted; await sleep(RENEW_EVERY_MS, signal)) {
+        const { slotEnd } = (await this.config.driver.applyOne(renew, { slot }, signal)).value as RenewResult;
+        if (slotEnd < end) void this.#keepHalfAlive(slotEnd, end);
+        end = Math.min(end, slotEnd);
+      }
+    } catch (error) {
+      this.#end(error);
     }
   }
 
