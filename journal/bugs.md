@@ -686,3 +686,11 @@ the job that it leased was released like one that had failed. **Fix:** the pop i
 
 A relative: the leader looked for a withdrawn pop or claim only among those that were parked. One that had just come, or was in an entry, was parked afterwards, and took
 the next job or run for a client that had died. `TestAPollThatIsWithdrawnBeforeItIsParkedTakesNoWork`.
+
+## The command line, and leases without an end
+
+- **A push from the command line did not match the same push from an SDK** under one idempotency key, since the flag spelled out the default number of attempts. It now
+  leaves it out. The script `queue.txtar` has the case.
+- **`cluster status` outlived its time-out** when nodes were frozen, since each address got at least three seconds in turn. All are now probed at once, under one deadline.
+  `TestFrozenNodesDoNotUseUpTheTimeOut`.
+- **A lease could last a hundred years**, and so outlive its token. Leases now have a longest length, and an admin can end those of jobs. The script `queue.txtar` has both.

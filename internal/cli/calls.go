@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -14,12 +17,16 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // Verbs for operators call a node's services, and use no Driver: they must also work on a node that belongs to no cluster yet.
 
 // leastShare lets a node wait 2 s for a silent one, and still answer.
 const leastShare = 3 * time.Second
+
+// headStart is for how long the first address is tried alone.
+const headStart = 500 * time.Millisecond
 
 // administer is callAny for the Cluster service.
 func administer[Request, Response any](
@@ -28,9 +35,8 @@ func administer[Request, Response any](
 	return callAny(s, apiconnect.NewClusterClient, call, request)
 }
 
-// callAny makes a call on one node after the other, until one can answer.
-// Each gets an equal share of the time-out, so that a frozen one cannot use it up. The one that
-// answers is asked first from then on.
+// callAny makes a call on one node after the other, until one can answer or the time-out is over. Each gets
+// only a share of the time, so that one which hangs cannot use it up. The one that answers is asked first from then on.
 func callAny[Service, Request, Response any](
 	s *session, service func(connect.HTTPClient, string, ...connect.ClientOption) Service,
 	call func(Service, context.Context, Request) (Response, error), request Request,
@@ -45,18 +51,24 @@ func callAny[Service, Request, Response any](
 	}
 	var unable *api.Error // from the last node that was empty or cut off, which the next may not be
 	silence, mayHaveApplied := "--addr names no node", false
-	for i, addr := range addrs {
-		share := max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare))
-		ctx, cancel := context.WithTimeout(s.ctx, share)
-		response, err = call(service(client.At(addr)), ctx, request)
-		cancel()
+	whole, stop := context.WithTimeout(s.ctx, s.timeout)
+	defer stop()
+	share := max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare))
+	for addr, err := range probe(whole, client, addrs) {
+		called := err == nil
+		if called {
+			ctx, cancel := context.WithTimeout(whole, share)
+			response, err = call(service(client.At(addr)), ctx, request)
+			cancel()
+		}
 		switch refusal := driver.WireRefusal(err); {
 		case err == nil:
+			i := slices.Index(addrs, addr)
 			s.addr = strings.Join(slices.Concat(addrs[i:], addrs[:i]), ",")
 			return response, nil
 		case refusal == nil:
 			silence = fmt.Sprintf("no answer from %s: %v", addr, errors.Unwrap(err))
-			mayHaveApplied = mayHaveApplied || !failedToDial(err)
+			mayHaveApplied = mayHaveApplied || called && !failedToDial(err)
 		case refusal.Code == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown:
 			unable = refusal
 		default:
@@ -69,6 +81,61 @@ func callAny[Service, Request, Response any](
 		return response, unable
 	}
 	return response, unreached(&api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: silence, OutcomeUnknown: mayHaveApplied})
+}
+
+// probe yields each address with the outcome of a harmless request to it, as those come in. So frozen nodes cost
+// no time, however many there are. The first address has a head start, and if it is the only one it is not asked.
+func probe(ctx context.Context, client trust.Client, addrs []string) iter.Seq2[string, error] {
+	type outcome struct {
+		addr string
+		err  error
+	}
+	return func(yield func(string, error) bool) {
+		if len(addrs) == 1 {
+			yield(addrs[0], nil)
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		lead, endLead := context.WithTimeout(ctx, headStart)
+		defer endLead()
+		outcomes := make(chan outcome, len(addrs))
+		for i, addr := range addrs {
+			go func() {
+				if i > 0 {
+					<-lead.Done()
+				}
+				outcomes <- outcome{addr, ping(ctx, client, addr)}
+			}()
+		}
+		for range addrs {
+			next := <-outcomes
+			if !yield(next.addr, cmp.Or(next.err, endOf(ctx))) {
+				return
+			}
+			endLead()
+		}
+	}
+}
+
+// endOf is nil while a context lasts.
+func endOf(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("it was not asked: %w", ctx.Err())
+}
+
+func ping(ctx context.Context, client trust.Client, addr string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, trust.URL(addr)+"/livez", nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.HTTP(0).Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
 
 func failedToDial(err error) bool {

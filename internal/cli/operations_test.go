@@ -69,6 +69,31 @@ func TestANodeThatCannotAnswerIsPassedOverFromThenOn(t *testing.T) {
 	}
 }
 
+// Nodes that are frozen accept connections, and answer nothing. Were each given a share of the
+// time-out in turn, the last address would be tried only long after that has ended.
+func TestFrozenNodesDoNotUseUpTheTimeOut(t *testing.T) {
+	t.Parallel()
+	var addrs []string
+	for range 200 {
+		frozen, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer frozen.Close()
+		addrs = append(addrs, frozen.Addr().String())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s := &session{globals: &globals{addr: strings.Join(addrs, ","), timeout: time.Second}, ctx: ctx}
+	if _, err := s.fetchStatus(); driver.Refusal(err).GetCode() != api.Code_CODE_UNAVAILABLE || driver.Refusal(err).OutcomeUnknown || ctx.Err() != nil {
+		t.Fatalf("with all nodes frozen, got %v; the test's own deadline: %v", err, ctx.Err())
+	}
+	s.addr, s.timeout = s.addr+","+nodetest.Start(t, nodetest.Options{}).Addrs[0], time.Minute
+	if _, err := s.fetchStatus(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAnInterruptedOperationIsNotCalledUnknownButExitsSo(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
 	interrupt()

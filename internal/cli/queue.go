@@ -41,7 +41,8 @@ func (g *globals) queuePush() *cobra.Command {
 	flags.StringVar(&push.Route, "route", "", "where the job lives (default: anywhere)")
 	flags.StringVar(&push.OrderKey, "order-key", "", "jobs with one order key are handed out one at a time, in order")
 	flags.StringVar(&push.FairnessKey, "fairness-key", "", "ready jobs take turns by this key")
-	flags.Uint32Var(&push.MaxAttempts, "max-attempts", api.DefaultAttempts, "leases before the job is a dead letter")
+	// An SDK leaves the default out. To spell it out would make this another request under the same idempotency key.
+	flags.Uint32Var(&push.MaxAttempts, "max-attempts", 0, fmt.Sprintf("leases before the job is a dead letter (default %d)", api.DefaultAttempts))
 	flags.StringVar(&push.RunId, "run-id", "", "the run that the job becomes, if a worker starts workflows from the queue")
 	return withIdempotencyKey(cmd)
 }
