@@ -120,7 +120,7 @@ type RunFilter struct {
 	Workflow                    string
 	Status                      RunStatus
 	CreatedAfter, CreatedBefore time.Time
-	// Failing keeps only runs that are retrying a step, or are blocked.
+	// Failing keeps only runs that are retrying a step, are blocked, or are suspected of crashing their workers.
 	Failing bool
 }
 

@@ -1392,7 +1392,7 @@ type ListRuns struct {
 	CreatedBeforeMs int64                  `protobuf:"varint,4,opt,name=created_before_ms,json=createdBeforeMs,proto3" json:"created_before_ms,omitempty"`
 	Page            []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	Limit           uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Only runs that are blocked, or repeating a step that has failed.
+	// Only runs that are blocked, repeating a step that has failed, or suspected of crashing their workers.
 	Failing bool `protobuf:"varint,7,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Only those of the failing runs that have failed five times in a row.
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
@@ -1731,7 +1731,7 @@ type CountRunsResult_Entry struct {
 	Running  uint64                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
 	Waiting  uint64                 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Paused   uint64                 `protobuf:"varint,5,opt,name=paused,proto3" json:"paused,omitempty"`
-	// Those of the others that are blocked, or repeating a step that has failed.
+	// Those of the others that are blocked, repeating a step that has failed, or suspected of crashing their workers.
 	Failing uint64 `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
 	// Whether any live worker serves it. One that dies while it is idle counts for up to 33 s more.
 	Served bool `protobuf:"varint,7,opt,name=served,proto3" json:"served,omitempty"`

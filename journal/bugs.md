@@ -694,3 +694,31 @@ the next job or run for a client that had died. `TestAPollThatIsWithdrawnBeforeI
 - **`cluster status` outlived its time-out** when nodes were frozen, since each address got at least three seconds in turn. All are now probed at once, under one deadline.
   `TestFrozenNodesDoNotUseUpTheTimeOut`.
 - **A lease could last a hundred years**, and so outlive its token. Leases now have a longest length, and an admin can end those of jobs. The script `queue.txtar` has both.
+## Parallel steps lost failures and compensations
+
+**Found by** using the SDK as a newcomer would.
+
+**Causes.** A branch that continued as new hid another's failure, since Go's SDK looked for that request anywhere in the joined error. With nested parallel steps, home refused the step of
+the 257th branch, and then its failure too, for which it had no room either, so the worker ended the run without compensations. Very deep nesting did the same, through the length of a branch's name. And a wait's outcome was recorded
+whatever its size: in parallel, twenty results of 1 MiB made the run too large to hand to a worker, and one after another they used up the room that is kept for compensations.
+
+**Fixes.** A failure wins over a request to continue, in both SDKs. The worker counts open branches, and refuses a parallel step as a whole, before any arm begins. Home checks for room when a wait ends, and
+records a refusal if there is none. A signal then stays unread.
+
+**Tests.** The story `branches`, `TestARunThatMeetsALimitIsCompensated`, `TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations`, `TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration`.
+
+## A call began after a cancel
+
+**Cause.** A worker hears of a cancel in home's answer to a step. A step that had lost a conflict in another partition was answered by that partition, which knows nothing of cancels, and a call goes home only after its code has run.
+
+**Fix.** If a branch's last answer came from a site, a call first asks home. Other steps, and so the booking, pay nothing.
+
+**Test.** `TestNoCallBeginsAfterAStepThatSucceededAtItsSiteAfterACancel`.
+
+## A call could kill every worker, or hang, while its run looked healthy
+
+**Cause.** Nothing counted the leases that a run had lost, and Go's worker waited for a step's code for as long as that took.
+
+**Fix.** See [crashing-runs.md](crashing-runs.md).
+
+**Tests.** `TestACallThatKillsItsWorkersIsPausedAndNoOtherRunIs`, and the story `stuck-calls`.

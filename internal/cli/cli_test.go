@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/worker/workertest"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
@@ -33,7 +34,7 @@ func TestScripts(t *testing.T) {
 	t.Cleanup(func() { frozen.Close() })
 	testscript.Run(t, testscript.Params{
 		Dir:  "testdata",
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"capture": capture, "crash": crash},
 		Setup: func(env *testscript.Env) error {
 			namespace := regexp.MustCompile(`\w+$`).FindString(env.WorkDir)
 			env.Setenv("KEELSON_ADDR", addr)
@@ -75,6 +76,11 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("no %s in %s", args[2], args[1])
 	}
 	ts.Setenv(args[0], match[1])
+}
+
+// crash WORKFLOW RUN has workers die with a run until it is paused.
+func crash(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(workertest.Crash(context.Background(), []string{ts.Getenv("KEELSON_ADDR")}, ts.Getenv("KEELSON_NAMESPACE"), args[0], 4, args[1]))
 }
 
 func TestEveryVerbHasAnExample(t *testing.T) {

@@ -158,7 +158,7 @@ func (g *globals) workflowList() *cobra.Command {
 	cmd.Flags().StringVar(&list.Workflow, "workflow", "", "only runs of this workflow")
 	cmd.Flags().StringVar(&status, "status", "", "only runs with this status: "+strings.Join(statusNames(), ", "))
 	cmd.Flags().StringVar(&list.IdContains, "id", "", "only runs whose ids have this text in them")
-	cmd.Flags().BoolVar(&list.Failing, "failing", false, "only runs that are repeating a failed step, or are blocked by a panic or a mismatch")
+	cmd.Flags().BoolVar(&list.Failing, "failing", false, "only runs that are repeating a failed step, are blocked by a panic or a mismatch, or crash their workers")
 	cmd.Flags().BoolVar(&list.Stuck, "stuck", false, "only failing runs that have failed five times in a row")
 	cmd.Flags().StringVar(&since, "since", "", "only runs created after a time (2027-01-04T16:00:00Z) or an age (10m)")
 	cmd.Flags().StringVar(&before, "before", "", "only runs created before a time or an age")

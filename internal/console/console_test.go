@@ -21,6 +21,7 @@ import (
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/examples/tidewell/gateway"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/worker/workertest"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
@@ -276,4 +277,16 @@ func TestThePlotsShowWhatTheClusterDoes(t *testing.T) {
 		strings.Count(strings.Join(paths, ""), "M") < 4 {
 		t.Errorf("the lines are %q", paths)
 	}
+}
+
+func TestARunThatKillsItsWorkersIsExplained(t *testing.T) {
+	s := newScene(t, nodetest.Options{})
+	must(keelson.NewWorkflow[string, string]("killer").Start(t.Context(), s.client, "k1", ""))(t)
+	s.check(workertest.Crash(t.Context(), s.cluster.Addrs, "default", "killer", 2, "k1"))
+	s.do(chromedp.Navigate(s.site))
+	s.see("k1")
+	s.press("k1")
+	s.see("it is being tried apart from other runs", "Lost with its worker")
+	s.check(workertest.Crash(t.Context(), s.cluster.Addrs, "default", "killer", 2, "k1"))
+	s.see("Paused, because its code kills the workers that run it.", "2 with no other run at work")
 }

@@ -2,12 +2,15 @@ package conformance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/worker/workertest"
 )
 
 const undo = `{"op": "compensate", "steps": [{"op": "add", "name": "undo", "key": "undone", "by": 1}]}`
@@ -176,5 +179,108 @@ func TestARunIsNotPausedForWorkersThatAreKilledDuringItsCall(t *testing.T) {
 		}
 		eventually(t, "the lease to expire", func() bool { return user.begin(`describe {"run": "r"}`).value().(object)["status"] != "running" })
 		user.begin(`describe {"run": "r"}`).want(`{"status": "ready", "lostLeases": 4, "is": ""}`)
+	})
+}
+
+// suspect starts runs that have crashed so many times, and has them paused until the test resumes them.
+func suspect(c *cluster.Cluster, user client, crashes int, steps string, ids ...string) {
+	for _, id := range ids {
+		user.begin(`start {"run": %q, "steps": [%s]}`, id, steps).value()
+	}
+	check(user.t, workertest.Crash(user.t.Context(), c.Addrs(), user.options["namespace"].(string), "script", crashes, ids...))
+	for _, id := range ids {
+		user.begin(`pause {"run": %q}`, id).value()
+	}
+}
+
+func TestASuspectRunsOnlyOnceItsWorkerHasStoppedAllOtherCalls(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		suspect(c, user, 2, `{"op": "call", "name": "suspect"}`, "suspect")
+		worker := user.begin("work")
+		user.begin(`start {"run": "bystander", "steps": [{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`).value()
+		worker.awaitEvent("called slow")
+		user.begin(`resume {"run": "suspect"}`).value()
+		user.begin(`result {"run": "suspect"}`).want(`"ok"`)
+
+		var calls []string
+		eventually(t, "the bystander to go on", func() bool {
+			calls = nil
+			for _, l := range worker.told() {
+				if l.Key != "" {
+					calls = append(calls, l.Event)
+				}
+			}
+			return len(calls) >= 4
+		})
+		if got, want := strings.Join(calls, ", "), "called slow, aborted slow, called suspect, called slow"; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		user.begin(`describe {"run": "bystander"}`).want(`{"status": "running", "lostLeases": 0, "open": []}`)
+	})
+}
+
+func TestAWorkerHasOnlyAFewSuspectsOnProbationAtATime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		var mu sync.Mutex
+		var onProbation, most, begun int
+		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
+			mu.Lock()
+			defer mu.Unlock()
+			if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetBegin() {
+				onProbation, begun = onProbation+1, begun+1
+			} else if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetSurvived() {
+				onProbation--
+			}
+			most = max(most, onProbation)
+			return false
+		})
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		ids := make([]string, 2*api.ProbationsAtOnce+1)
+		for i := range ids {
+			ids[i] = fmt.Sprint("{r}/", i)
+		}
+		suspect(c, user, 1, `{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000}`, ids...)
+		for _, id := range ids {
+			user.begin(`resume {"run": %q}`, id).value()
+		}
+		client{user.subject, t, with(user.options, "addr", p.addr)}.begin("work")
+		eventually(t, "all probations to begin", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if most > api.ProbationsAtOnce {
+				t.Fatalf("%d runs were on probation at once", most)
+			}
+			return begun >= len(ids)
+		})
+	})
+}
+
+func TestAWorkerKeepsOnlySoMuchAbandonedCode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := user.begin("work")
+		const deaf = `{"op": "call", "name": "stuck", "deaf": true, "timeoutMs": 1, "maxAttempts": 1}`
+		const half = api.MaxAbandonedAttempts / 2
+		var runs []call
+		for i := range half {
+			runs = append(runs, user.begin(`execute {"run": "%d", "steps": [%s]}`, i, deaf))
+		}
+		for _, run := range runs {
+			run.want(`error {"message": "~took longer"}`)
+		}
+		before := len(worker.told())
+		user.begin(`start {"run": "one more", "steps": [%s]}`, deaf).value()
+		eventually(t, "the step to be put off", func() bool { return user.begin(`describe {"run": "one more"}`).value().(object)["status"] == "waiting" })
+		user.begin(`execute {"run": "other", "steps": [{"op": "call", "name": "other"}]}`).want(`"ok"`)
+		if slices.ContainsFunc(worker.told()[before:], func(l line) bool { return l.Event == "called stuck" }) {
+			t.Error("the call was made once more")
+		}
 	})
 }

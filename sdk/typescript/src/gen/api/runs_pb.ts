@@ -744,7 +744,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
   limit: number;
 
   /**
-   * Only runs that are blocked, or repeating a step that has failed.
+   * Only runs that are blocked, repeating a step that has failed, or suspected of crashing their workers.
    *
    * @generated from field: bool failing = 7;
    */
@@ -888,7 +888,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
   paused: bigint;
 
   /**
-   * Those of the others that are blocked, or repeating a step that has failed.
+   * Those of the others that are blocked, repeating a step that has failed, or suspected of crashing their workers.
    *
    * @generated from field: uint64 failing = 6;
    */
