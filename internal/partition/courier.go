@@ -31,10 +31,10 @@ type channel struct {
 	queue []*viewpb.RelayMessage
 	bytes int
 	sent  int
-	// last is the newest message that was ever queued.
-	last uint64
-	// overflowed means that messages after last were left in the outbox for want of room.
-	overflowed bool
+	// overflowed means that messages after passed were left in the outbox for want of room.
+	// refilling means that there is room again, and that the courier is going back for them.
+	overflowed, refilling bool
+	passed                uint64
 	// restartAt is when to start again, unless there is progress. Until then, a refused channel rests.
 	restartAt time.Duration
 	refused   bool
@@ -84,34 +84,70 @@ func (c *courier) isCarrying() bool {
 	return slices.ContainsFunc(c.channels, func(ch *channel) bool { return len(ch.queue) > 0 })
 }
 
-// deal reads on in the outbox, and gives each message to its channel.
+// deal reads on in the outbox, and gives each message to its channel. It sets unread if it has to stop before the end.
 func (c *courier) deal() {
-	var rows int
-	c.views.Unsent(c.read, func(message *viewpb.RelayMessage) bool {
-		c.read = message.Number
-		ch := c.channelTo(c.layout.Owner(message.Slot))
-		if len(ch.queue) == 0 {
-			ch.movedAt = c.host.Mono()
+	c.unread = false
+	for _, ch := range c.channels {
+		if ch.refilling {
+			c.refill(ch)
 		}
-		ch.offer(message)
-		rows++
-		return rows < outboxScan
+	}
+	c.readSome(c.read, func(message *viewpb.RelayMessage) bool {
+		c.read = message.Number
+		if ch := c.channelTo(c.layout.Owner(message.Slot)); !ch.overflowed {
+			c.offer(ch, message)
+		}
+		return true
 	})
-	c.unread = rows == outboxScan
 }
 
-// offer queues a message, unless it has been queued before or there is no room.
-func (ch *channel) offer(message *viewpb.RelayMessage) {
-	if message.Number <= ch.last || ch.overflowed {
-		return
+// refill goes back for the messages that a channel had no room for, until it is full again or has them all.
+func (c *courier) refill(ch *channel) {
+	full := false
+	ended := c.readSome(ch.passed, func(message *viewpb.RelayMessage) bool {
+		if message.Number > c.read {
+			return false
+		}
+		if c.layout.Owner(message.Slot).Id == ch.to.Id && !c.offer(ch, message) {
+			full = true
+			return false
+		}
+		ch.passed = message.Number
+		return true
+	})
+	if ended {
+		ch.refilling, ch.overflowed = false, full
 	}
+}
+
+// readSome shows visit the outbox above a number, until that returns false. It reports false if it has
+// stopped sooner, after as many rows or bytes as one turn of the loop should read.
+func (c *courier) readSome(after uint64, visit func(*viewpb.RelayMessage) bool) (ended bool) {
+	rows, size, ended := 0, 0, true
+	c.views.Unsent(after, func(message *viewpb.RelayMessage) bool {
+		if !visit(message) {
+			return false
+		}
+		rows, size = rows+1, size+len(message.Body)
+		ended = rows < outboxScan && size < channelBytes
+		return ended
+	})
+	c.unread = c.unread || !ended
+	return ended
+}
+
+// offer queues a message if the channel has room. Otherwise the channel has overflowed.
+func (c *courier) offer(ch *channel, message *viewpb.RelayMessage) bool {
 	if len(ch.queue) >= channelMessages || ch.bytes >= channelBytes {
-		ch.overflowed = true
-		return
+		ch.overflowed, ch.passed = true, message.Number-1
+		return false
+	}
+	if len(ch.queue) == 0 {
+		ch.movedAt = c.host.Mono()
 	}
 	ch.queue = append(ch.queue, message)
 	ch.bytes += len(message.Body)
-	ch.last = message.Number
+	return true
 }
 
 func (c *courier) channelTo(to *api.Partition) *channel {
@@ -164,8 +200,6 @@ func (c *courier) arrived(ch *channel, through uint64) {
 		ch.restartAt = ch.movedAt + relayTimeout
 	}
 	if ch.overflowed && len(ch.queue) <= channelMessages/2 && ch.bytes <= channelBytes/2 {
-		// Go back for what was left in the outbox.
-		ch.overflowed = false
-		c.read, c.unread = min(c.read, ch.last), true
+		ch.refilling, c.unread = true, true
 	}
 }

@@ -80,7 +80,7 @@ const (
 	// A relay channel holds this many messages or bytes in memory. The rest stay in the outbox.
 	channelMessages = 8192
 	channelBytes    = 8 << 20
-	// outboxScan bounds the outbox rows that one Advance reads.
+	// outboxScan bounds the outbox rows that one Advance reads for new messages, and for each channel that it refills.
 	outboxScan = 4096
 	// A channel starts again from its oldest message this long after a refusal, or after this long
 	// without an answer.

@@ -140,7 +140,7 @@ func (c *cluster) newWatch(key string) *watch {
 	return w
 }
 
-// readWatch takes a watch one page further, and tells whether that had any changes.
+// readWatch takes a watch one page further, and tells whether it has moved. A page may be empty, and yet not be the last.
 func (t *task) readWatch(w *watch, consistency api.Consistency, waitMs uint32) bool {
 	changes := &api.Changes{Key: w.key, After: new(w.position), Limit: 1 + t.c.Rand.Uint32N(100)}
 	page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Changes{Changes: changes}}).GetChanges()
@@ -148,8 +148,9 @@ func (t *task) readWatch(w *watch, consistency api.Consistency, waitMs uint32) b
 		w.versions = append(w.versions, change.Key.Version)
 		t.sawKey(w.key, change.Key.Version, string(change.Key.Value))
 	}
+	moved := page.Position > w.position
 	w.position = page.Position
-	return len(page.Changes) > 0
+	return moved
 }
 
 func (t *task) auditKeys() {

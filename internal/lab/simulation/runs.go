@@ -66,6 +66,8 @@ type step struct {
 	arms         []*step
 	// bulky has a reservation sent as if it were too large for the relay.
 	bulky bool
+	// alsoReads are further conditions of a reservation, which always hold.
+	alsoReads []*api.Condition
 	// meanwhile, if set, happens between the first attempt's read and its swap.
 	meanwhile func(*task)
 

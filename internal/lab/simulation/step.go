@@ -119,6 +119,7 @@ func (s *liveStep) reserve(cmd *api.Command) {
 	e.fates = []*fate{there, elsewhere}
 
 	cmd.Conditions, cmd.Effects = []*api.Condition{kv.Unchanged()}, []*api.Effect{{Kind: &api.Effect_Put{Put: put}}, mark}
+	cmd.Conditions = append(cmd.Conditions, s.alsoReads...)
 	cmd.Step.Result, cmd.Step.Sent = []byte(e.token), []*api.Effect{sent}
 }
 

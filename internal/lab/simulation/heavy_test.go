@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+var heavySeeds = flag.Int("heavy-seeds", 2, "how many seeds TestSeedsWithLargeValuesAndTrees plays")
+
+// The usual load never uses up an entry's budget. This one does, with the real limits, under the same faults and checks.
+// The views check the work of each entry themselves, and panic here if it is over the budget.
+func TestSeedsWithLargeValuesAndTrees(t *testing.T) {
+	for seed := *first; seed < *first+uint64(*heavySeeds); seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			cryptotest.SetGlobalRandom(t, seed)
+			w := newWorld(seed)
+			shape := drawShape(w)
+			shape.flushBytes = 32 << 20 // A repeatable store never compacts, so large rows must not each cause a flush.
+			c := newCluster(w, shape, io.Discard)
+			if err := c.play(c.playHeavy); err != nil {
+				t.Fatal(err)
+			}
+			t.Log(c.counts["costly commands"], "costly commands,", c.counts["runs"], "runs,", c.counts["faults"], "faults")
+		})
+	}
+}
+
+func (c *cluster) playHeavy() {
+	c.runWhile(c.unwell)
+	c.asAuditor(func(t *task) {
+		for _, route := range c.routes {
+			t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: largeKey(route), Value: make([]byte, api.MaxValueBytes)}}}))
+		}
+	})
+	c.startLoad()
+	user, tally := c.clients[firstUserID], map[string]int{}
+	user.repeat(300*time.Millisecond, func(t *task) { t.sendCostlyCommands(tally) })
+	user.repeat(300*time.Millisecond, (*task).startCostlyRun)
+	user.work(func(t *task) { t.cancelTree(1, 40) })
+	user.work(func(t *task) { t.cancelTree(20, 2) })
+	newNemesis(c).strikeMany()
+	c.windDown()
+	c.audit()
+	c.asAuditor(func(t *task) {
+		for _, key := range sortedKeys(tally) {
+			count := numberOf(t.ask(&api.Query{Kind: get(key)}).GetKey())
+			c.require(count == tally[key], requestsOnce, "%d costly commands have counted on %s, and it is at %d", tally[key], key, count)
+		}
+	})
+}
+
+func largeKey(route string) string { return within(route, "large") }
+
+// readsOfLargeKey are conditions that always hold, and each cost 1 MiB of work.
+func readsOfLargeKey(route string, n int) []*api.Condition {
+	return slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: largeKey(route)}}}}, n)
+}
+
+// sendCostlyCommands sends more at once than one entry has a budget for.
+func (t *task) sendCostlyCommands(tally map[string]int) {
+	route := pick(t.c, t.c.routes)
+	for range 4 {
+		t.work(func(t *task) {
+			key := within(route, "costly")
+			cmd := command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: key, Delta: 1}}})
+			cmd.Conditions = readsOfLargeKey(route, 1+t.c.Rand.IntN(30))
+			t.do(cmd)
+			tally[key]++
+			t.c.counts["costly commands"]++
+		})
+	}
+}
+
+// startCostlyRun starts a run whose steps do so much work that the effects which they send are left to later entries.
+func (t *task) startCostlyRun() {
+	c := t.c
+	r := c.newRun(pick(c, c.routes))
+	for range 3 {
+		s := c.reserveAt(pick(c, c.routes))
+		s.alsoReads = readsOfLargeKey(s.site, pick(c, []int{0, 5, 20}))
+		r.steps = append(r.steps, s)
+	}
+	t.do(command(r.start()))
+	r.started = true
+}
+
+// cancelTree grows a tree of runs whose leaves sleep for longer than the simulation lasts, and then cancels its root.
+// So the cluster gets its work done only if the cancel reaches every run.
+func (t *task) cancelTree(width, depth int) {
+	c, route := t.c, pick(t.c, t.c.routes)
+	var leaves []*step
+	var plan func(depth int) *run
+	plan = func(depth int) *run {
+		r := c.newRun(route)
+		if depth == 0 {
+			r.steps = []*step{{kind: sleep, delay: 1000 * time.Hour}}
+			leaves = append(leaves, r.steps[0])
+			return r
+		}
+		waits := &step{kind: inParallel}
+		for range width {
+			child := plan(depth - 1)
+			r.steps = append(r.steps, &step{kind: startChild, child: child})
+			waits.arms = append(waits.arms, &step{kind: awaitChild, child: child})
+		}
+		r.steps = append(r.steps, waits)
+		return r
+	}
+	root := plan(depth)
+	t.do(command(root.start()))
+	root.started = true
+	for slices.ContainsFunc(leaves, func(s *step) bool { return s.began == 0 }) {
+		t.sleep(100 * time.Millisecond)
+	}
+	root.canceled = true
+	// Every run keeps the reason, so with this one the wide tree is too much for one command.
+	cancel := &api.Control{RunId: root.id, Action: api.Control_ACTION_CANCEL, Reason: strings.Repeat("r", api.MaxTextBytes)}
+	t.do(command(&api.Effect{Kind: &api.Effect_Control{Control: cancel}}))
+}
