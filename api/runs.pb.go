@@ -945,9 +945,11 @@ func (x *ListSchedules) GetLimit() uint32 {
 }
 
 type ListSchedulesResult struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Schedules     []*ListSchedulesResult_Entry `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	More          bool                         `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state     protoimpl.MessageState       `protogen:"open.v1"`
+	Schedules []*ListSchedulesResult_Entry `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	More      bool                         `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// With more: the name that the next page begins after. It may lie beyond the last schedule of this one.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (x *ListSchedulesResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ListSchedulesResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
 }
 
 // OpenStep is a step that has begun and has no outcome yet.
@@ -1903,10 +1912,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05input\x18\x04 \x01(\fR\x05input\";\n" +
 	"\rListSchedules\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xc7\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xdd\x01\n" +
 	"\x13ListSchedulesResult\x12C\n" +
 	"\tschedules\x18\x01 \x03(\v2%.keelson.v1.ListSchedulesResult.EntryR\tschedules\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\x1aW\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\x1aW\n" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +

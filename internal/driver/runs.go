@@ -111,7 +111,7 @@ type scheduleEntry = *api.ListSchedulesResult_Entry
 // ListSchedules is one page of schedules, in name order.
 func (d *Driver) ListSchedules(ctx context.Context, namespace string, list *api.ListSchedules) (*api.ListSchedulesResult, error) {
 	p, err := d.schedules(namespace, list).first(ctx, d)
-	return &api.ListSchedulesResult{Schedules: p.items, More: p.more}, err
+	return &api.ListSchedulesResult{Schedules: p.items, More: p.more, After: p.next.GetSchedule().GetName()}, err
 }
 
 // Schedules is ListSchedules, page after page.
@@ -120,13 +120,11 @@ func (d *Driver) Schedules(ctx context.Context, namespace string, list *api.List
 }
 
 func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[scheduleEntry] {
-	return lister[scheduleEntry]{
-		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
-		compare: func(a, b scheduleEntry) int { return cmp.Compare(a.Schedule.Name, b.Schedule.Name) },
-		fetch: func(ctx context.Context, s span, after scheduleEntry, limit uint32) (page[scheduleEntry], error) {
-			part := &api.ListSchedules{After: cmp.Or(after.GetSchedule().GetName(), list.After), Limit: limit}
-			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListSchedules{ListSchedules: part}})
-			return pageOf(reply.GetListSchedules().GetSchedules(), reply.GetListSchedules().GetMore()), err
-		},
-	}
+	name := func(e scheduleEntry) string { return e.GetSchedule().GetName() }
+	return byName(spanOf(namespace, ""), list.After, list.Limit, name,
+		func(ctx context.Context, s span, after string, limit uint32) ([]scheduleEntry, nameEnd, error) {
+			q := &api.Query_ListSchedules{ListSchedules: &api.ListSchedules{After: after, Limit: limit}}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: q})
+			return reply.GetListSchedules().GetSchedules(), reply.GetListSchedules(), err
+		})
 }

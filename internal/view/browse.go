@@ -72,6 +72,8 @@ func resumeAfter(q *api.Query, reply *api.Reply) {
 		q.GetListDead().After = kind.ListDead.After
 	case *api.Reply_ListRuns:
 		q.GetListRuns().Page = kind.ListRuns.NextPage
+	case *api.Reply_ListSchedules:
+		q.GetListSchedules().After = kind.ListSchedules.After
 	case *api.Reply_ListUsage:
 		q.GetListUsage().After = kind.ListUsage.After
 	case *api.Reply_CountRuns:
@@ -98,6 +100,8 @@ func prependItems(earlier, next *api.Reply) {
 		kind.ListDead.Jobs = append(earlier.GetListDead().Jobs, kind.ListDead.Jobs...)
 	case *api.Reply_ListRuns:
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
+	case *api.Reply_ListSchedules:
+		kind.ListSchedules.Schedules = append(earlier.GetListSchedules().Schedules, kind.ListSchedules.Schedules...)
 	case *api.Reply_ListUsage:
 		kind.ListUsage.Usages = append(earlier.GetListUsage().Usages, kind.ListUsage.Usages...)
 	case *api.Reply_CountRuns:

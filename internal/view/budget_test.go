@@ -2,6 +2,7 @@ package view_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -86,5 +87,86 @@ func TestCostlyCommandsStarveNoDeadlines(t *testing.T) {
 	applied := len(p.apply(&viewpb.Entry{Commands: commands}).replies)
 	if ready := p.answer(&api.DescribeQueue{Queue: "q"}).GetQueue().Ready; applied == len(commands) || ready != 1 {
 		t.Errorf("the entry applied %d commands, and made %d jobs ready", applied, ready)
+	}
+}
+
+func TestLargeRepliesAreForgottenAFewAtATime(t *testing.T) {
+	const replies, gap = 40, 1000 // With such gaps between its numbers, a session's replies must be looked for.
+	p := newPartition(t)
+	p.putLarge(1, 0)
+	send := func(number, doneBelow uint64) {
+		p.send(&api.Command{
+			Id:      &api.RequestId{Session: sessionID("sparse"), Number: number, DoneBelow: doneBelow, FirstSentMs: p.at.Now},
+			Effects: []*api.Effect{effect(&api.Delete{Key: "{r}000", IfVersion: new(uint64(0))})}, // The refusal holds the value.
+		})
+	}
+	for i := range uint64(replies) {
+		send((i+1)*gap, 0)
+	}
+	send((replies+1)*gap, (replies+1)*gap)
+	if work := p.log[len(p.log)-1].work; work > state.YieldWork+2*mib {
+		t.Errorf("the entry did %d bytes of work", work)
+	}
+	for range replies {
+		p.pass(api.RetryWindow.Milliseconds())
+		p.settle()
+	}
+	if left := len(p.rows()) - len(p.rows(state.Replies)); left > 0 {
+		t.Errorf("%d replies are left", left)
+	}
+}
+
+// FuzzCommandsOnLargeRows is FuzzCommands for a state with rows of the largest size. An entry holds each command
+// hundreds of times, under as many ids, so whatever one command can multiply is multiplied.
+func FuzzCommandsOnLargeRows(f *testing.F) {
+	_, seeds := lived(f)
+	for _, seed := range seeds {
+		f.Add(api.Encode(seed), uint8(1))
+	}
+	f.Add(api.Encode(&api.Command{Effects: []*api.Effect{effect(&api.Put{Key: "r", IfVersion: new(uint64(0))})}}), uint8(1))
+	f.Add(api.Encode(&api.Command{Effects: []*api.Effect{effect(&api.Signal{RunId: "{r}large", Name: "s"})}}), uint8(255))
+	f.Fuzz(func(t *testing.T, data []byte, copiesOfEffects uint8) {
+		cmd := new(api.Command)
+		if cmd.UnmarshalVTUnsafe(data) != nil {
+			return
+		}
+		p, _ := lived(t)
+		large := make([]byte, api.MaxValueBytes)
+		p.do(effect(&api.Put{Key: "r", Value: large}), effect(&api.Append{Stream: "r", Records: [][]byte{large}}),
+			effect(&api.Push{Queue: "q", Route: "r", Payload: large}))
+		p.do(effect(&api.Start{RunId: "{r}large", Workflow: "w", Input: large}), effect(&api.Signal{RunId: "r", Name: "s", Payload: large}))
+
+		cmd.Effects = slices.Repeat(cmd.Effects, int(copiesOfEffects))
+		entry := new(viewpb.Entry)
+		for size := 0; size < mib && len(entry.Commands) < 256; size += cmd.SizeVT() {
+			if cmd.Id = nil; p.prepare(cmd) != nil {
+				return
+			}
+			entry.Commands = append(entry.Commands, api.Encode(cmd))
+		}
+		if work := p.apply(entry).work; work > state.PhaseWork+api.MaxWorkBytes+2*state.YieldWork {
+			t.Fatalf("an entry of %v did %d bytes of work", cmd, work)
+		}
+		p.pass(2 * p.settings.RunRetentionMs)
+		p.apply(new(viewpb.Entry))
+	})
+}
+
+func TestAListOfSchedulesPassesOverOtherSlotsInSteps(t *testing.T) {
+	p := newPartition(t)
+	for i := range 40 {
+		p.do(effect(&api.Schedule{Name: fmt.Sprint("{a}", i), Cron: "@daily", Workflow: "w", Input: make([]byte, api.MaxValueBytes)}))
+	}
+	p.do(effect(&api.Schedule{Name: "{b}", Cron: "@daily", Workflow: "w"}))
+	list, calls := &api.ListSchedulesResult{More: true}, 0
+	for ; list.More; calls++ {
+		q := query(&api.ListSchedules{After: list.After})
+		q.Slot = api.NameSlot(api.DefaultNamespace, "b")
+		q.SlotEnd = q.Slot + 1
+		reply, _ := p.ask(q)
+		list = reply.GetListSchedules()
+	}
+	if calls < 2 || len(list.Schedules) != 1 {
+		t.Errorf("call %d gave %v", calls, list)
 	}
 }

@@ -130,7 +130,7 @@ func deleteReplies(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) 
 	}
 	var keys []state.Key
 	for key := range tx.Scan(replyKey(tx, id, from), replyKey(tx, id, to)) {
-		if len(keys) == maxDeletes {
+		if len(keys) == maxDeletes || len(keys) > 0 && tx.ShouldYield() {
 			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])
 			break
 		}

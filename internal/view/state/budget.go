@@ -73,6 +73,13 @@ func (m *meter) abort() {
 	}
 }
 
+// pass counts a row of the other half of a split that a scan has stepped over. The scan cannot help
+// that, so it never makes the item a bug.
+func (m *meter) pass(work int) {
+	m.total += work
+	m.abortAt += work
+}
+
 func (tx *Tx) countRow(key Key, value []byte) { tx.Spend(api.RowWorkBytes + len(key) + len(value)) }
 
 func (tx *Tx) countWrite(key Key, value []byte) {

@@ -153,6 +153,12 @@ func (tx *Tx) Lost(number uint64) bool {
 	return false
 }
 
+// VoidLeases voids all workers' leases that there are.
+func (tx *Tx) VoidLeases() { tx.head.LastVoidLease = tx.head.Counter }
+
+// LastVoidLease is a number up to which workers' leases count for nothing, even if they still have rows.
+func (tx *Tx) LastVoidLease() uint64 { return tx.head.LastVoidLease }
+
 // Atomically keeps fn's writes only if it succeeds.
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	savepoint := tx.store.Savepoint()
@@ -220,6 +226,7 @@ func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		for key, value := range tx.store.Scan(from, to) {
 			if tx.foreign(key) {
+				tx.meter.pass(api.RowWorkBytes + len(key) + len(value))
 				continue
 			}
 			tx.countRow(key, value)

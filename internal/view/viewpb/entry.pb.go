@@ -378,6 +378,8 @@ type Head struct {
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The partition has once left a message to itself for a later entry. Until then, nothing looks for one.
 	Backlogged bool `protobuf:"varint,14,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	// Workers' leases up to this number were voided by a recovery.
+	LastVoidLease uint64 `protobuf:"varint,22,opt,name=last_void_lease,json=lastVoidLease,proto3" json:"last_void_lease,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
 	LeaptFrom []uint64 `protobuf:"varint,20,rep,packed,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	LeaptTo   []uint64 `protobuf:"varint,21,rep,packed,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -508,6 +510,13 @@ func (x *Head) GetBacklogged() bool {
 		return x.Backlogged
 	}
 	return false
+}
+
+func (x *Head) GetLastVoidLease() uint64 {
+	if x != nil {
+		return x.LastVoidLease
+	}
+	return 0
 }
 
 func (x *Head) GetLeaptFrom() []uint64 {
@@ -932,7 +941,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\x8a\x04\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xb2\x04\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -951,7 +960,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	" \x01(\bR\alimited\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\x0e \x01(\bR\n" +
-	"backlogged\x12\x1d\n" +
+	"backlogged\x12&\n" +
+	"\x0flast_void_lease\x18\x16 \x01(\x04R\rlastVoidLease\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
 	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +

@@ -20,9 +20,9 @@ const mib = 1 << 20
 // measure runs a story, and fails if one of its entries did more than so much work.
 func (c *cluster) measure(most int, tell func()) {
 	c.t.Helper()
-	c.mostWork = 0
+	c.mostWork, c.longest = 0, 0
 	tell()
-	c.t.Logf("the costliest entry did %.1f MiB of work", float64(c.mostWork)/mib)
+	c.t.Logf("the costliest entry did %.1f MiB of work, and the longest took %v", float64(c.mostWork)/mib, c.longest)
 	if c.mostWork > most {
 		c.t.Fatalf("an entry did %d bytes of work, want at most %d", c.mostWork, most)
 	}
@@ -277,4 +277,19 @@ func TestDescribingARunReadsOnlySoManyLargeLeases(t *testing.T) {
 	before := machine.Work()
 	c.describe(h.id())
 	want(t, "the query's work is bounded", machine.Work()-before < state.YieldWork+mib, true)
+}
+
+func TestARecoveryVoidsAnyNumberOfLeasesAtOnce(t *testing.T) {
+	c, w, h := story(t)
+	workflows := times(api.MaxOperations, func(i int) string { return fmt.Sprintf("%0*d", api.MaxNameBytes, i) })
+	for range 100 {
+		c.ok(c.try(w.command(&api.Renew{LeaseMs: minute, Workflows: workflows})))
+	}
+	recoverHome := c.survivor(home)
+	c.measure(state.YieldWork, recoverHome)
+	c.refused(h.try("0", call("call", "")), api.Code_CODE_LEASE_LOST)
+	c.refused(w.renew(), api.Code_CODE_LEASE_LOST)
+	c.pass(longLease + 1)
+	want(t, "leases left", c.rows(workflow.Leases, workflow.Leases+1), 0)
+	c.worker(home, longLease).take()
 }

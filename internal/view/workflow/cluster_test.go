@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -37,8 +38,9 @@ type cluster struct {
 	term       uint64
 	partitions [partitionCount]*partition
 	woken      []state.Topic
-	// mostWork is that of the costliest entry so far.
+	// These are the most work and the most time that one entry has taken.
 	mostWork int
+	longest  time.Duration
 }
 
 type partition struct {
@@ -107,7 +109,9 @@ func (c *cluster) apply(p int, entry *viewpb.Entry) *view.Applied {
 		entry.Config = part.config
 	}
 	data := api.Encode(entry)
+	began := time.Now()
 	applied, err := part.machine.Apply(c.at, c.term, data)
+	c.longest = max(c.longest, time.Since(began))
 	if err != nil {
 		c.t.Fatal(err)
 	}

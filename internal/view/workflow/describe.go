@@ -92,7 +92,7 @@ type workers struct {
 func liveWorkers(tx *state.Tx) workers {
 	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
 	began := tx.Work()
-	for key, value := range tx.Scan(tx.Key(Leases), tx.Key(Leases).End()) {
+	for key, value := range tx.Scan(tx.Key(Leases).Uint(tx.LastVoidLease()+1), tx.Key(Leases).End()) {
 		if len(w.names) == maxWorkersRead || tx.Work()-began > state.YieldWork {
 			break
 		}

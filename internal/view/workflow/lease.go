@@ -10,7 +10,7 @@ import (
 )
 
 // A worker has one lease on a partition, however many runs it holds there. The lease ends when its
-// row is deleted, and at that instant all of its holds are void. Its runs then become ready a batch
+// row is deleted or a recovery voids it, and at that instant all of its holds are void. Its runs then become ready a batch
 // at a time. Both halves of a split inherit it, and from then on each must be told to renew it.
 //
 // A lease without runs may doze: it is kept past its end, so that an idle worker need not renew it. The
@@ -26,7 +26,7 @@ func leaseKey(tx *state.Tx, number uint64) state.Key {
 
 func leaseLives(tx *state.Tx, number uint64) bool {
 	_, ok := tx.Get(leaseKey(tx, number))
-	return ok
+	return ok && number > tx.LastVoidLease()
 }
 
 func errLeaseEnded(number uint64) *api.Error {
@@ -58,7 +58,7 @@ func errNotHeld(hold *api.Hold) *api.Error {
 // Renew opens, renews or gives up a worker's lease.
 func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	number, lease := req.Lease, new(pb.Lease)
-	lives := number != 0 && tx.Load(leaseKey(tx, number), lease)
+	lives := number > tx.LastVoidLease() && tx.Load(leaseKey(tx, number), lease)
 	result := &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
 	switch {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
@@ -123,7 +123,7 @@ func holdsRuns(tx *state.Tx, number uint64) bool {
 // fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
 func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
 	var read, found int
-	for key, value := range tx.Scan(tx.Key(Leases).Uint(number+1), tx.Key(Leases).End()) {
+	for key, value := range tx.Scan(tx.Key(Leases).Uint(max(number, tx.LastVoidLease())+1), tx.Key(Leases).End()) {
 		var lease pb.Lease
 		state.Decode(value, &lease)
 		if lease.Crew == crew && workerIsThere(tx, key, &lease) {

@@ -2,7 +2,6 @@ package workflow
 
 import (
 	"fmt"
-	"math"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -43,18 +42,9 @@ func BeginRecheck(tx *state.Tx) {
 	recheck.ScheduledMs = tx.Now
 	tx.Save(recheckKey, &recheck)
 	if recheck.LostEntries {
-		voidLeases(tx)
-	}
-}
-
-// voidLeases ends every hold at once, since workers may know more of their runs than is left. But a worker may
-// start a step's code for as long as it believes in its lease, so the runs are freed only a full length later.
-func voidLeases(tx *state.Tx) {
-	for _, key := range keysFrom(tx, state.Key{byte(Leases)}, math.MaxInt) {
-		var lease pb.Lease
-		tx.Load(key, &lease)
-		tx.Delete(key)
-		tx.Reschedule(state.LeaseEnds, key, lease.ScheduledMs, tx.After(lease.LengthMs))
+		// Every hold ends at once, since workers may know more of their runs than is left. But a worker may start a
+		// step's code for as long as it believes in its lease, so the runs are freed only when that runs out.
+		tx.VoidLeases()
 	}
 }
 
@@ -96,11 +86,6 @@ func tableAfter(table state.Table) state.Key {
 		}
 	}
 	return nil
-}
-
-// keysFrom is Tx.Keys from one key on to the end of its table, whatever the namespaces.
-func keysFrom(tx *state.Tx, from state.Key, limit int) []state.Key {
-	return tx.Keys(from, from[:1].End(), limit)
 }
 
 func (r *run) followAgain(id string) {

@@ -103,19 +103,21 @@ func sendStart(tx *state.Tx, start *api.Start, origin []byte, permits []*viewpb.
 
 // ListSchedules lists the schedules of some slots by name.
 func ListSchedules(tx *state.Tx, slots state.Slots, q *api.ListSchedules) *api.ListSchedulesResult {
-	result := new(api.ListSchedulesResult)
+	result := &api.ListSchedulesResult{After: q.After}
 	page := tx.Page(q.Limit)
-	for key, value := range tx.Scan(tx.Key(Schedules).Name(q.After).End(), tx.Key(Schedules).End()) {
-		if !slots.Has(key.Slot()) {
-			continue
-		}
-		if !page.Fits(len(value)) {
-			result.More = true
+	for key, value := range tx.Browse(tx.Key(Schedules).Named("", q.After)) {
+		wanted := slots.Has(key.Slot())
+		if !page.Consider(wanted, len(value)) {
 			break
 		}
-		row := new(pb.Schedule)
-		state.Decode(bytes.Clone(value), row)
-		result.Schedules = append(result.Schedules, &api.ListSchedulesResult_Entry{Schedule: row.Schedule, NextAtMs: row.NextAtMs})
+		parts := key.Parts()
+		result.After = parts.Name()
+		if wanted {
+			row := new(pb.Schedule)
+			state.Decode(bytes.Clone(value), row)
+			result.Schedules = append(result.Schedules, &api.ListSchedulesResult_Entry{Schedule: row.Schedule, NextAtMs: row.NextAtMs})
+		}
 	}
+	result.More, result.After = page.End(result.After)
 	return result
 }

@@ -221,7 +221,7 @@ export class Runs {
           await driver.ask({ ...part, kind: { case: "listSchedules", value: { after, limit } } }, signal),
           "listSchedules",
         );
-        return { items: page.schedules, next: page.more && page.schedules.at(-1)?.schedule?.name };
+        return { items: page.schedules, next: page.more && page.after };
       },
     });
     for await (const { schedule, nextAtMs } of all) {

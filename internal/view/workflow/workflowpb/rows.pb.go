@@ -1036,7 +1036,7 @@ func (x *Follower) GetTicket() uint64 {
 	return 0
 }
 
-// Lease is a worker's lease on the partition. It has ended when its row is gone.
+// Lease is a worker's lease on the partition. It has ended when its row is gone, or a recovery has voided it.
 type Lease struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Worker    string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
