@@ -21,14 +21,19 @@ import (
 
 const (
 	namespace = "flood"
-	// large names a key and a queue, whose values are as large as can be.
+	// large names a key and a queue, whose values are as large as can be, and a long stream.
 	large     = "large"
 	largeJobs = 512
+	// The stream has largeAppends times recordsPerAppend records of recordBytes.
+	largeAppends     = 64
+	recordsPerAppend = 256
+	recordBytes      = 4 << 10
 
 	upgrade  = "GET " + api.CallsPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: keelson/1\r\n\r\n"
 	postHead = "POST /keelson.v1.%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
 		"\r\nContent-Type: application/%s\r\nContent-Length: %d\r\n\r\n"
-	getBody = `{"key":"` + large + `"}`
+	getBody    = `{"key":"` + large + `"}`
+	followBody = `{"stream":"` + large + `","limit":1000}`
 )
 
 // A behavior is the life of one connection.
@@ -36,6 +41,15 @@ type behavior func(context.Context, *flood) error
 
 var (
 	getLarge = fmt.Sprintf(postHead, "Keys/Get", "json", len(getBody)) + getBody
+	// followLarge has its one message in an envelope, as a streaming call needs.
+	followLarge = fmt.Sprintf(postHead, "Streams/Follow", "connect+json", 5+len(followBody)) +
+		string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(followBody)))) + followBody
+	// endlessHeaders are nearly as long as a node allows.
+	endlessHeaders = "GET /livez HTTP/1.1\r\nHost: localhost\r\nPadding: " + strings.Repeat("x", 60<<10)
+	// padding makes a call nearly as large as a request may be.
+	padding     = make([]byte, api.MaxCommandBytes-1024)
+	paddedGrant = &api.Grant{Namespace: string(padding)}
+	paddedWatch = append(api.Encode(&api.Query{Namespace: string(padding)}), watch(nil).Query...)
 	// mostOfACommand is the body of a request that never ends.
 	mostOfACommand = strings.Repeat(" ", api.MaxCommandBytes*3/4)
 
@@ -50,6 +64,12 @@ var (
 		"idle-http":    dripping(fmt.Sprintf(postHead, "Keys/Get", "json", 2)+"{}", ""),
 		"trickle":      dripping(upgrade+string(binary.AppendUvarint(nil, api.MaxCommandBytes))+mostOfACommand, " "),
 		"trickle-http": dripping(fmt.Sprintf(postHead, "Keys/Put", "json", api.MaxCommandBytes)+mostOfACommand, " "),
+		"trickle-grpc": trickleGRPC,
+		"headers-http": dripping(endlessHeaders, "x"),
+		"follow-http":  posting(followLarge),
+		"padded":       calling(1, true, paddedCall),
+		"padded-query": calling(1, true, paddedQuery),
+		"large-puts":   calling(4, true, putLarge),
 		"deaf-http":    dripping(strings.Repeat(getLarge, 32), "\r\n"),
 		"reads-http":   posting(getLarge),
 		"records-http": posting(transactRecords),
@@ -62,7 +82,7 @@ var (
 	}
 )
 
-// prepare stores the large key and jobs, unless an earlier flood has.
+// prepare stores the large key, jobs and stream, unless an earlier flood has.
 func prepare(addr string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -79,6 +99,12 @@ func prepare(addr string) error {
 	for range largeJobs {
 		push := &api.Push{Queue: large, Route: large, Payload: value, MaxAttempts: 1 << 30}
 		if _, err := d.Do(ctx, command(&api.Effect{Kind: &api.Effect_Push{Push: push}})); err != nil {
+			return err
+		}
+	}
+	records := &api.Append{Stream: large, Records: slices.Repeat([][]byte{value[:recordBytes]}, recordsPerAppend)}
+	for range largeAppends {
+		if _, err := d.Do(ctx, command(&api.Effect{Kind: &api.Effect_Append{Append: records}})); err != nil {
 			return err
 		}
 	}
@@ -108,6 +134,32 @@ func dripping(first, drop string) behavior {
 			return err
 		})
 	}
+}
+
+// trickleGRPC sends most of a request over HTTP/2, where its length is not announced, and then stops.
+func trickleGRPC(ctx context.Context, f *flood) error {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	connection := &http.Transport{Protocols: &protocols}
+	defer connection.CloseIdleConnections()
+	rest, neverWritten := io.Pipe()
+	defer neverWritten.Close()
+	defer context.AfterFunc(ctx, func() { neverWritten.Close() })()
+	envelope := string(binary.BigEndian.AppendUint32([]byte{0}, api.MaxCommandBytes))
+	body := struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(strings.NewReader(envelope), strings.NewReader(mostOfACommand), rest), rest}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+f.addr+"/keelson.v1.Keys/Put", body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/grpc")
+	response, err := connection.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
 
 // posting sends one request again and again.
@@ -201,6 +253,24 @@ func get(*api.RequestId) *api.Call { return asking(query(large)) }
 
 func watch(*api.RequestId) *api.Call {
 	return asking(&api.Query{Namespace: namespace, WaitMs: 30_000, Kind: &api.Query_Read{Read: &api.Read{Stream: "empty"}}})
+}
+
+// paddedCall is a small read that waits, in a large frame.
+func paddedCall(id *api.RequestId) *api.Call {
+	call := watch(id)
+	call.Grant = paddedGrant // The gateway replaces it.
+	return call
+}
+
+// paddedQuery is a large read that waits. It names its namespace twice, and the second one counts.
+func paddedQuery(id *api.RequestId) *api.Call {
+	call := watch(id)
+	call.Query = paddedWatch
+	return call
+}
+
+func putLarge(id *api.RequestId) *api.Call {
+	return doing(id, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "overwritten", Value: padding[:api.MaxValueBytes]}}})
 }
 
 // pop leases for so short a time that the queue is never empty.
