@@ -2171,7 +2171,9 @@ type Call struct {
 	AbandonOnClose bool `protobuf:"varint,7,opt,name=abandon_on_close,json=abandonOnClose,proto3" json:"abandon_on_close,omitempty"`
 	// Only between nodes: a third kind of body, one partition's messages for another.
 	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
-	// Only between nodes: a fourth, an encoded CutOrder.
+	// Only between nodes: tells the gateway's clients apart, so that the leader can give each its share.
+	Client uint64 `protobuf:"varint,13,opt,name=client,proto3" json:"client,omitempty"`
+	// Only between nodes: a fourth kind of body, an encoded CutOrder.
 	Cut []byte `protobuf:"bytes,14,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Only between nodes: what the caller's token allows. The gateway replaces whatever a client put here.
 	Grant         *Grant `protobuf:"bytes,15,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -2256,6 +2258,13 @@ func (x *Call) GetRelay() []byte {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *Call) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
 }
 
 func (x *Call) GetCut() []byte {
@@ -2564,7 +2573,7 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x12<\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xed\x01\n" +
+	"\x04kind\"\x85\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
@@ -2572,7 +2581,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12(\n" +
 	"\x10abandon_on_close\x18\a \x01(\bR\x0eabandonOnClose\x12\x14\n" +
-	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x10\n" +
+	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x16\n" +
+	"\x06client\x18\r \x01(\x04R\x06client\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
 	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xa4\x02\n" +
 	"\x06Answer\x12\x10\n" +

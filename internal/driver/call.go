@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	maxPatience   = 20 * time.Second
 	// maxPooledBytes bounds an encoding buffer that is kept for the next request.
 	maxPooledBytes = 16 << 10
+	// A reply of up to smallReplyBytes needs no ReplyRoom.
+	smallReplyBytes = 2 << 10
 )
 
 // call is one request, through all of its attempts.
@@ -34,6 +37,8 @@ type call struct {
 	urgent bool
 	// onSent, if set, is called whenever the call has its place on a connection.
 	onSent func()
+	// room, if set, must admit a large reply.
+	room ReplyRoom
 
 	// Of the current attempt.
 	link       *link
@@ -50,6 +55,20 @@ type answer struct {
 	index     uint64
 	partition uint32 // whose log index counts in
 	resent    bool
+	// dropped is the size of a reply for which there was no room.
+	dropped int
+}
+
+// admit drops a reply for which there is no room. A small one is copied, or it would pin the large ones that it came with.
+func (c *call) admit(a answer) answer {
+	switch {
+	case c.room == nil:
+	case len(a.reply) <= smallReplyBytes:
+		a.reply = bytes.Clone(a.reply)
+	case !c.room.Admit(len(a.reply)):
+		return answer{dropped: len(a.reply)}
+	}
+	return a
 }
 
 func (d *Driver) newCall(slot, waitMs uint32) *call {
@@ -79,6 +98,9 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	var pause Backoff
 	var last *api.Error
 	_, c.hasDeadline = ctx.Deadline()
+	if d.opts.ReplyRoom != nil {
+		c.room = d.opts.ReplyRoom(ctx)
+	}
 	for {
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)
@@ -133,6 +155,10 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	}
 	select {
 	case a := <-c.ended:
+		if a.dropped > 0 {
+			c.maybeApplied = c.wire.Command != nil
+			return nil, c.room.Await(ctx, a.dropped)
+		}
 		return d.replyOf(lane, c, a), nil
 	case <-ctx.Done():
 		c.maybeApplied = c.wire.Command != nil

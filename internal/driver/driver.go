@@ -37,6 +37,17 @@ type Options struct {
 	Client trust.Client
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
+	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
+	ReplyRoom func(context.Context) ReplyRoom
+}
+
+// ReplyRoom bounds the memory that replies take. One that it does not admit is dropped as it arrives, and is
+// asked for again once there is room.
+type ReplyRoom interface {
+	// Admit reserves the memory for a reply of this size, or reports false. It must not block.
+	Admit(reply int) bool
+	// Await returns once Admit would accept a reply of this size.
+	Await(ctx context.Context, reply int) error
 }
 
 // Driver sends commands and queries. It is safe for concurrent use.

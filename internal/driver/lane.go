@@ -73,7 +73,7 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	delete(l.pending, tag)
 	l.mu.Unlock()
 	if c != nil {
-		c.ended <- a
+		c.ended <- c.admit(a)
 	}
 }
 

@@ -1,6 +1,12 @@
 package node
 
-import "keelson.dev/keelson/internal/node/access"
+import (
+	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/lobby"
+)
 
 // Needs lists all that the node serves.
 func (n *Node) Needs() map[string]access.Need { return n.routes().Needs() }
+
+// Clients is what the node's clients hold.
+func (n *Node) Clients() lobby.Usage { return n.lobby.Usage() }

@@ -112,9 +112,6 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	if cfg.Certs != nil {
-		cfg.Listener = cfg.Certs.Listen(cfg.Listener)
-	}
 	n := &Node{
 		cfg:    cfg,
 		folder: folder.Folder{FS: cfg.FS, Dir: cfg.Dir},
@@ -122,12 +119,17 @@ func Start(cfg Config) (*Node, error) {
 		peers:  peers.Client{Client: trust.Client{Certs: cfg.Certs, Network: cfg.Dial}},
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.lobby = n.newLobby()
 	n.server = n.newServer()
+	listener := n.lobby.Listen(cfg.Listener)
+	if cfg.Certs != nil {
+		listener = cfg.Certs.Listen(listener)
+	}
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, n.Close(), cfg.Listener.Close())
 	}
 	n.running.Go(func() {
-		if err := n.server.Serve(cfg.Listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := n.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.logger.Error("the node no longer listens", "error", err)
 		}
 	})

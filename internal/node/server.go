@@ -29,6 +29,12 @@ const (
 	defaultClientBytes = 384 << 20
 )
 
+func (n *Node) newLobby() *lobby.Lobby {
+	return lobby.New(n.ctx, cmp.Or(n.cfg.ClientBytes, defaultClientBytes), func(guests int) {
+		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
+	})
+}
+
 // newServer puts everything on one port: HTTP/1.1, and HTTP/2 for gRPC, with or without TLS.
 func (n *Node) newServer() *http.Server {
 	var protocols http.Protocols
@@ -44,9 +50,6 @@ func (n *Node) newServer() *http.Server {
 	if n.cfg.Wrap != nil {
 		server.Handler = n.cfg.Wrap(server.Handler)
 	}
-	n.lobby = lobby.New(cmp.Or(n.cfg.ClientBytes, defaultClientBytes), func(guests int) {
-		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
-	})
 	n.lobby.Watch(server)
 	return server
 }
@@ -90,10 +93,9 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 	if r.TLS != nil {
 		guest.Hold(lobby.TLSBytes)
 	}
-	conn.Meter(guest.Hold)
 	caller := access.CallerOf(r.Context())
 	go func() {
 		defer guest.Leave()
-		m.Gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals})
+		m.Gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest})
 	}()
 }

@@ -15,24 +15,17 @@ var (
 
 // Decode needs no partition, so that connections can do this work beside its loop.
 func Decode(caller Caller, call *api.Call) *Request {
-	r := &Request{caller: caller, tag: call.Tag}
+	if len(call.Command) > 0 {
+		return decodeCommand(caller, call)
+	}
+	r := &Request{caller: caller, tag: call.Tag, client: call.Client}
 	switch {
-	case len(call.Command) > api.MaxCommandBytes:
-		r.refusal = api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d",
-			len(call.Command), api.MaxCommandBytes)
-	case len(call.Command) > 0:
-		command := new(api.Command)
-		var needs format.Needs
-		needs, r.refusal = decode(call.Command, commandShape, command, call)
-		if r.refusal == nil {
-			r.command, r.body, r.line = command, call.Command, lineOf(command)
-			r.format, r.weight = needs.Format, max(len(r.body), needs.Fields*api.FieldBytes)
-		}
 	case len(call.Query) > 0:
 		query := new(api.Query)
-		_, r.refusal = decode(call.Query, queryShape, query, call)
+		var needs format.Needs
+		needs, r.refusal = decode(call.Query, queryShape, query, call)
 		if r.refusal == nil {
-			r.query = query
+			r.query, r.waitingWeight = query, waitingWeight(len(call.Query), needs.Fields)
 		}
 	case len(call.Relay) > 0:
 		r.isRelay, r.body, r.line = true, call.Relay, runsLine
@@ -42,6 +35,29 @@ func Decode(caller Caller, call *api.Call) *Request {
 		if err := r.cutOrder.UnmarshalVT(call.Cut); err != nil {
 			r.refusal = api.Errorf(api.Code_CODE_INVALID, "the order cannot be decoded: %v", err)
 		}
+	}
+	return r
+}
+
+func decodeCommand(caller Caller, call *api.Call) *Request {
+	// Every write comes through here, so its parts share one allocation.
+	parts := new(struct {
+		request Request
+		command api.Command
+		id      api.RequestId
+	})
+	r, command := &parts.request, &parts.command
+	r.caller, r.tag, r.client, command.Id = caller, call.Tag, call.Client, &parts.id
+	if len(call.Command) > api.MaxCommandBytes {
+		r.refusal = api.Errorf(api.Code_CODE_TOO_LARGE, "the command has %d bytes, and the limit is %d",
+			len(call.Command), api.MaxCommandBytes)
+		return r
+	}
+	var needs format.Needs
+	if needs, r.refusal = decode(call.Command, commandShape, command, call); r.refusal == nil {
+		r.command, r.body, r.line = command, call.Command, lineOf(command)
+		r.format, r.weight = needs.Format, max(len(r.body), needs.Fields*api.FieldBytes)
+		r.waitingWeight = waitingWeight(len(r.body), needs.Fields)
 	}
 	return r
 }

@@ -12,7 +12,7 @@
 //	a call comes in        decode.go, request.go
 //	a command's way        queue.go, batch.go, leader.go, machine.go, answers.go
 //	queries                reads.go; browse.go for many rows, turns.go for busy keys
-//	what waits             parking.go; polls.go for pops and claims, ration.go for waves of deadlines
+//	what waits             parking.go, waiting.go; polls.go for pops and claims, ration.go for waves of deadlines
 //	other partitions       courier.go carries the outbox; remote.go answers steps that ran elsewhere
 //	fewer messages         piggyback.go
 //	splits and backups     split.go, cut.go

@@ -62,7 +62,7 @@ func newLeader(p *Partition) *leader {
 	return &leader{
 		Partition:   p,
 		queue:       queue{lines: map[lineName]*line{}},
-		polls:       newParkingLot(),
+		polls:       newSharedLot(),
 		served:      map[uint64]bool{},
 		withdrawn:   map[callerTag]bool{},
 		remoteSteps: newParkingLot(),

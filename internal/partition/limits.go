@@ -36,10 +36,14 @@ const (
 	queueDelay = time.Second
 	// runsWeight is how many requests that move runs on go into a crowded entry, for each other one.
 	runsWeight = 3
-	// Past this many parked reads, another that could wait is refused as OVERLOADED. Parked polls, and
-	// reads that are on their way to an answer, each have as many. Parked requests also sit in their
-	// gateway's route, and must leave room there for the writes that they wait for.
+	// parkedRequests bounds each kind of request that is held: reads on their way to an answer, reads that
+	// wait, polls, and steps whose replies are held back.
 	parkedRequests = 64 << 10
+	// Parked reads may count for maxWaitingBytes, where each counts for at least waitingRequestBytes, and so may
+	// parked polls. A node's budget can lower that, but not below minWaitingBytes. See waiting.go.
+	waitingRequestBytes = 1 << 10
+	minWaitingBytes     = 256 << 10
+	maxWaitingBytes     = parkedRequests * waitingRequestBytes
 	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
 	readBytesPerRound = 16 << 20
 

@@ -17,6 +17,8 @@ type parkingLot struct {
 	lines      map[state.Topic]*list.List
 	byTag      map[callerTag]*Request
 	byDeadline deadlines
+	// shares is nil unless the lot is for requests that wait as long as their clients like.
+	shares *shares
 }
 
 type callerTag struct {
@@ -26,6 +28,13 @@ type callerTag struct {
 
 func newParkingLot() *parkingLot {
 	return &parkingLot{lines: map[state.Topic]*list.List{}, byTag: map[callerTag]*Request{}}
+}
+
+// newSharedLot makes a lot that counts what each client has in it.
+func newSharedLot() *parkingLot {
+	l := newParkingLot()
+	l.shares = &shares{byClient: map[clientID]share{}}
+	return l
 }
 
 func (l *parkingLot) len() int { return len(l.byDeadline) }
@@ -41,6 +50,9 @@ func (l *parkingLot) park(r *Request) {
 	r.inLine = line.PushBack(r)
 	l.byTag[callerTag{r.caller, r.tag}] = r
 	heap.Push(&l.byDeadline, r)
+	if l.shares != nil {
+		l.shares.add(r)
+	}
 }
 
 func (l *parkingLot) remove(r *Request) {
@@ -51,6 +63,9 @@ func (l *parkingLot) remove(r *Request) {
 	}
 	delete(l.byTag, callerTag{r.caller, r.tag})
 	heap.Remove(&l.byDeadline, r.inHeap)
+	if l.shares != nil {
+		l.shares.remove(r)
+	}
 }
 
 // take moves the requests of a topic that pick chooses to the end of taken.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -33,6 +34,8 @@ type Partition struct {
 	reads  reads
 	leader *leader // nil on a follower
 	out    answers
+	// waitingLimit is what LimitWaiting was last told.
+	waitingLimit int
 
 	store    *store.Store
 	commands uint64
@@ -45,8 +48,8 @@ type Partition struct {
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
 	p := &Partition{
-		id: cfg.Group, host: host, layout: layout,
-		reads: reads{parked: newParkingLot(), browsing: newParkingLot()},
+		id: cfg.Group, host: host, layout: layout, waitingLimit: math.MaxInt,
+		reads: reads{parked: newSharedLot(), browsing: newParkingLot()},
 		out:   answers{partition: cfg.Group},
 	}
 	p.supervisor = supervisor{progress: new(witness.Progress), refused: layout.Partition(p.id).GetRefused()}

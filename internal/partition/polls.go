@@ -19,10 +19,6 @@ import (
 // would be wrong, since another copy of the request might still find work.
 
 func (l *leader) submitPoll(r *Request) {
-	if l.polls.len()+len(l.newPolls) >= parkedRequests {
-		l.refuse(r, errOverloaded)
-		return
-	}
 	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
 	r.topic, r.limit = view.PollTopic(r.command)
 	r.sourceHash, r.bodyHash = sourceHash(r.command.Effects[0]), xxhash.Sum64(r.body)
@@ -46,7 +42,7 @@ func (l *leader) admitPolls() {
 		if l.views.HasAnswer(r.command) {
 			l.enqueue(r)
 		} else {
-			l.polls.park(r)
+			l.parkWithinLimit(l.polls, r)
 			l.markPromising(r.topic)
 		}
 	}

@@ -54,8 +54,7 @@ func (p *Partition) admitReads() {
 			p.leader.turns.end(r.query.Namespace, r.query.EndsTurn)
 		}
 		switch consistency := r.query.Consistency; {
-		case rs.confirming+len(linearizable)+len(rs.early)+waiting >= parkedRequests,
-			r.query.WaitMs > 0 && rs.parked.len() >= parkedRequests:
+		case rs.confirming+len(linearizable)+len(rs.early)+waiting >= parkedRequests:
 			p.refuse(r, errOverloaded)
 		case r.query.Partition != 0 && r.query.Partition != p.id:
 			p.refuse(r, api.Errorf(api.Code_CODE_MOVED, "the read is for partition %d, and came to %d", r.query.Partition, p.id))
@@ -176,7 +175,7 @@ func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
 	r.topic = topic
 	if topic != 0 && now < r.deadline {
-		p.reads.parked.park(r)
+		p.parkWithinLimit(p.reads.parked, r)
 		return
 	}
 	reply.Busy = r.keyIsBusy

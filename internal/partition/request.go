@@ -13,6 +13,8 @@ import (
 type Request struct {
 	caller Caller
 	tag    uint64
+	// client is the number that the caller, a gateway, has for the client.
+	client uint64
 	// body is a command or a relay batch as it goes into the log.
 	body []byte
 	// format is the oldest that has all which the command uses.
@@ -49,6 +51,9 @@ type Request struct {
 	topic  state.Topic
 	inLine *list.Element
 	inHeap int
+	// What it counts for there, and its neighbours among its client's requests. See shares.
+	waitingWeight int
+	older, newer  *Request
 
 	// For a poll: how much work it would take. Polls that are after the same work have the same
 	// sourceHash, and a poll that was sent twice has the same bodyHash both times.

@@ -49,6 +49,10 @@ type Conn struct {
 	in       reader                      // belongs to the goroutine that calls Receive
 	patience int                         // in beats
 	unneeded atomic.Pointer[func() bool] // see RestWhen
+	// These are nil unless SetMeter was called.
+	meter   Meter
+	life    context.Context
+	endLife context.CancelFunc
 
 	mu          sync.Mutex
 	out         []byte        // encoded, and not yet claimed
@@ -62,7 +66,6 @@ type Conn struct {
 	gathering   bool          // gather is running
 	sent        bool          // a message was queued since the last beat
 	progress    chan struct{} // if not nil, closed when queued falls or err is set
-	meter       func(int)     // see Meter
 	pinger      *time.Timer   // nil in a Pipe
 	pace        pace
 	rest        rest
@@ -78,15 +81,7 @@ func Pipe() (*Conn, *Conn) {
 
 // newConn wraps a socket from which the bytes in early were already read.
 func newConn(socket net.Conn, early []byte) *Conn {
-	return &Conn{socket: eager(socket), in: newReader(early), meter: func(int) {}}
-}
-
-// Meter has hold called with each change in the size of the connection's buffers. It is also called with 0
-// when the peer has taken a batch, as a sign of progress. It must come before any other call, and hold must not block.
-func (c *Conn) Meter(hold func(bytes int)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.meter = hold
+	return &Conn{socket: eager(socket), in: newReader(early)}
 }
 
 // Close gives queued messages a moment to leave, then ends the connection and
@@ -112,6 +107,9 @@ func (c *Conn) fail(err error) {
 	if c.pinger != nil {
 		c.pinger.Stop()
 	}
+	if c.endLife != nil {
+		c.endLife()
+	}
 	c.dropBuffers()
 	c.wake()
 }
@@ -119,7 +117,7 @@ func (c *Conn) fail(err error) {
 // dropBuffers is for a caller who holds mu.
 func (c *Conn) dropBuffers() {
 	if held := cap(c.out) + cap(c.ahead) + cap(c.spare); held > 0 {
-		c.meter(-held)
+		c.hold(-held)
 	}
 	c.out, c.ahead, c.spare = nil, nil, nil
 }

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -288,8 +287,8 @@ func TestMessageThatArrivesWithTheHandshakeIsKept(t *testing.T) {
 func TestMeterFollowsTheBuffers(t *testing.T) {
 	a, b := Pipe()
 	defer b.Close()
-	var held atomic.Int64
-	a.Meter(func(bytes int) { held.Add(int64(bytes)) })
+	held := new(testMeter)
+	a.SetMeter(held)
 	const size = 3 << 20
 	if err := a.Send(make(blob, size)); err != nil || held.Load() < size {
 		t.Fatalf("%d bytes are held for an unread message: %v", held.Load(), err)

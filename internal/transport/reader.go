@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
+	"time"
 )
 
 const (
@@ -11,6 +13,12 @@ const (
 	minReadBytes = 1 << 10
 	// maxReadBytes is the read buffer of a busy one, unless one message needs more.
 	maxReadBytes = 256 << 10
+	// LargeBytes is the size above which a message is read into a buffer of its own.
+	LargeBytes = maxReadBytes
+	// borrowedMessages bounds what a batch of tiny messages takes once they are decoded.
+	borrowedMessages = 1024
+	// keptMessages bounds the list of borrowed messages that is kept for the next batch.
+	keptMessages = 64
 )
 
 var errBadLength = errors.New("peer sent a malformed message length")
@@ -20,7 +28,8 @@ var errBadLength = errors.New("peer sent a malformed message length")
 // It reads into one buffer again and again, and copies each batch out at its
 // exact size, so a caller who keeps a few bytes does not pin a large buffer.
 // The buffer doubles only when it has been filled: a peer must send bytes, not
-// just announce them, to make us spend memory.
+// just announce them, to make us spend memory. On a metered connection the meter
+// decides that instead.
 type reader struct {
 	buf     []byte // read, and not yet delivered
 	awaited int    // the size, with its prefix, of the message that buf starts with, if known
@@ -29,37 +38,66 @@ type reader struct {
 	resting bool   // the last that came was restBytes
 	slow    bool   // the last ping was slowPingBytes
 	err     error  // what ended the stream
+
+	// lent is how much of buf the last batch has borrowed, and list is that batch.
+	lent int
+	list [][]byte
+	// progress is how much of an unfinished message had come at progressAt.
+	progress   int
+	progressAt time.Time
 }
 
 func newReader(early []byte) reader { return reader{buf: bytes.Clone(early)} }
 
-// space returns where the next read goes.
-func (r *reader) space() []byte {
+// wantedSize is how large the buffer should be for the next read.
+func (r *reader) wantedSize() int {
 	size := max(cap(r.buf), minReadBytes)
 	if r.filled || len(r.buf) == size {
 		size = max(size, min(2*size, max(maxReadBytes, r.awaited)))
 	}
+	return size
+}
+
+// space gives the buffer a size, and returns where the next read goes.
+func (r *reader) space(size int) []byte {
 	if size > cap(r.buf) {
 		r.buf = append(make([]byte, 0, size), r.buf...)
 	}
 	return r.buf[len(r.buf):size]
 }
 
-// split removes the whole messages from buf, and returns those that are not pings.
-func (r *reader) split() ([][]byte, error) {
-	count, end, err := r.measure()
+// split takes whole messages from buf, and returns those that are not pings. If they are borrowed, they stay in buf until the next call.
+func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
+	if r.lent > 0 {
+		r.drop(r.lent, false)
+		clear(r.list)
+		r.lent = 0
+	}
+	limit := math.MaxInt
+	if borrow {
+		limit = borrowedMessages
+	}
+	count, end, err := r.measure(limit)
 	if end == 0 {
 		return nil, err
 	}
-	batch, rest := r.buf[:end], r.buf[end:]
-	if cap(r.buf) > maxReadBytes || count == 0 && cap(r.buf) > minReadBytes {
-		// A buffer that grew for one message goes with it, and an idle peer needs no large one.
-		r.buf = append([]byte(nil), rest...)
-	} else {
+	batch := r.buf[:end]
+	r.progressAt = time.Time{}
+	switch {
+	case count == 0:
+		r.drop(end, true)
+		return nil, err
+	case borrow:
+		r.lent = end
+	case cap(r.buf) > maxReadBytes:
+		r.drop(end, false)
+	default:
 		batch = bytes.Clone(batch)
-		r.buf = r.buf[:copy(r.buf, rest)]
+		r.drop(end, false)
 	}
-	msgs := make([][]byte, 0, count)
+	if msgs = r.list[:0]; !borrow || cap(msgs) < count {
+		msgs = make([][]byte, 0, count)
+	}
 	for len(msgs) < count {
 		size, n := binary.Uvarint(batch)
 		batch = batch[n:]
@@ -67,12 +105,24 @@ func (r *reader) split() ([][]byte, error) {
 			msgs, batch = append(msgs, batch[:size:size]), batch[size:]
 		}
 	}
+	if borrow && count <= keptMessages {
+		r.list = msgs
+	}
 	return msgs, err
 }
 
-// measure counts the whole messages in buf, and finds where they end.
-func (r *reader) measure() (count, end int, err error) {
-	for {
+// drop removes the first n bytes. A buffer that grew for one message goes with it, and an idle peer needs no large one.
+func (r *reader) drop(n int, idle bool) {
+	if rest := r.buf[n:]; cap(r.buf) > maxReadBytes || idle && cap(r.buf) > minReadBytes {
+		r.buf = append([]byte(nil), rest...)
+	} else {
+		r.buf = r.buf[:copy(r.buf, rest)]
+	}
+}
+
+// measure counts the whole messages in buf, up to a limit, and finds where they end.
+func (r *reader) measure(limit int) (count, end int, err error) {
+	for count < limit {
 		size, n := binary.Uvarint(r.buf[end:])
 		r.awaited = 0
 		if n > 0 {
@@ -95,6 +145,7 @@ func (r *reader) measure() (count, end int, err error) {
 			count++
 		}
 	}
+	return count, end, nil
 }
 
 // noteSignal takes a length that was written in n bytes, which is how the kinds of ping differ.

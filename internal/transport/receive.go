@@ -12,10 +12,17 @@ import (
 // Not calling it for a while is how a receiver slows the sender down, and is
 // not mistaken for a failure on either side. Any error is final; io.EOF means
 // that the peer closed the connection between two messages.
-func (c *Conn) Receive() ([][]byte, error) {
+func (c *Conn) Receive() ([][]byte, error) { return c.receive(false) }
+
+// Borrow is Receive for a caller who copies whatever it keeps, so that a small message which is kept for long
+// does not pin all that came along with it. The list and its messages are valid only until the next call, except
+// for a message of more than LargeBytes, which has its memory to itself. It returns at most borrowedMessages.
+func (c *Conn) Borrow() ([][]byte, error) { return c.receive(true) }
+
+func (c *Conn) receive(borrow bool) ([][]byte, error) {
 	for {
 		resting, slow := c.in.resting, c.in.slow
-		msgs, err := c.in.split()
+		msgs, err := c.in.split(borrow)
 		if c.in.resting != resting {
 			c.hearRest(c.in.resting)
 		}
@@ -45,11 +52,14 @@ func (c *Conn) Receive() ([][]byte, error) {
 // as one beat, however long it was, and the next beat starts with a look at the
 // socket. It also spares busy connections from setting a deadline for each read.
 func (c *Conn) read() error {
-	space := c.in.space()
-	if change := cap(c.in.buf) - c.in.metered; change != 0 {
-		c.in.metered += change
-		c.meter(change)
+	size := c.in.wantedSize()
+	if c.meter != nil {
+		var err error
+		if size, err = c.meteredSize(); err != nil {
+			return err
+		}
 	}
+	space := c.in.space(size)
 	if c.in.slow {
 		c.hearPace(true)
 	}

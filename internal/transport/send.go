@@ -112,7 +112,7 @@ func (c *Conn) enqueueIn(buffer *[]byte, msgs []Message) (err error) {
 // replace gives a buffer more contents, and the meter what that has cost.
 func (c *Conn) replace(buffer *[]byte, longer []byte) {
 	if grown := cap(longer) - cap(*buffer); grown > 0 {
-		c.meter(grown)
+		c.hold(grown)
 	}
 	*buffer = longer
 }
@@ -199,11 +199,11 @@ func (c *Conn) release(done []byte, err error) (next []byte) {
 	c.queued -= len(done)
 	c.wake()
 	switch {
-	case cap(done) > maxReusedBytes:
-		c.meter(-cap(done))
+	case cap(done) > maxReusedBytes || c.shouldShed(done):
+		c.hold(-cap(done))
 	case done != nil: // and not a ping
 		c.spare = done[:0]
-		c.meter(0)
+		c.hold(0)
 	}
 	if c.hurry {
 		return c.claim()

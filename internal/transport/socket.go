@@ -21,10 +21,19 @@ func (plainSocket) tryWrite([]byte) int { return 0 }
 func eager(socket net.Conn) eagerSocket {
 	if secured, ok := socket.(*tls.Conn); ok {
 		if c, ok := secured.NetConn().(*carrier); ok {
-			under := bare(c.Conn)
+			under := bare(unwrapped(c.Conn))
 			c.in, c.keeping = under, true
 			return &sealedSocket{eagerSocket: under, tls: secured, carrier: c}
 		}
+		return bare(socket)
 	}
-	return bare(socket)
+	return bare(unwrapped(socket))
+}
+
+// unwrapped looks below a listener's wrapper, which only watches a connection until it is taken over.
+func unwrapped(socket net.Conn) net.Conn {
+	if wrapper, ok := socket.(interface{ NetConn() net.Conn }); ok {
+		return wrapper.NetConn()
+	}
+	return socket
 }

@@ -79,6 +79,9 @@ type carrier struct {
 	kept    *[]byte // from recordBuffers, or nil
 }
 
+// NetConn is the socket below.
+func (c *carrier) NetConn() net.Conn { return c.Conn }
+
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c *carrier) Read(buf []byte) (int, error) {

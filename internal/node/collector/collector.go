@@ -53,16 +53,18 @@ func Run(ctx context.Context) {
 	defer runtime.KeepAlive(ballast)
 	ground := newGround()
 	defer debug.SetGCPercent(debug.SetGCPercent(idlePercent))
+	setPercent(idlePercent)
+	defer setPercent(0)
 	for {
 		awaitWork(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		debug.SetGCPercent(backstopPercent)
+		setPercent(backstopPercent)
 		ground.take()
 		collectEarly(ctx, ground)
 		ground.leave()
-		debug.SetGCPercent(idlePercent)
+		setPercent(idlePercent)
 	}
 }
 

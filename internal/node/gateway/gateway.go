@@ -35,6 +35,8 @@ type Sender interface {
 type Gateway struct {
 	dial   Dial
 	layout atomic.Pointer[api.Layout]
+	// lastClient numbers the clients' connections.
+	lastClient atomic.Uint64
 
 	ctx     context.Context
 	cancel  context.CancelFunc

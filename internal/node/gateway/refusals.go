@@ -17,18 +17,3 @@ func (r *Refusals) Add(code api.Code) { r.byCode[uint(code)%maxCodes].Add(1) }
 
 // Of is the count for a code.
 func (r *Refusals) Of(code api.Code) uint64 { return r.byCode[code].Load() }
-
-// counted is a client's Answers that counts its refusals.
-type counted struct {
-	Answers
-	refusals *Refusals
-}
-
-func (c counted) Answer(answers []*api.Answer) {
-	c.Answers.Answer(answers) // which may turn some into refusals
-	for _, answer := range answers {
-		if code := api.CodeOf(answer.Reply); code != 0 {
-			c.refusals.Add(code)
-		}
-	}
-}

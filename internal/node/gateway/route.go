@@ -15,6 +15,9 @@ import (
 const (
 	routeCalls = 512 << 10
 	routeBytes = transport.MaxQueuedBytes * 3 / 4
+	// Past sharedBytes, a route takes a client's call only if it then still has as much room as all of that client's
+	// calls take. So the heaviest clients are refused first. One SDK by itself keeps below this.
+	sharedBytes = routeBytes * 2 / 3
 	// The fields of a command of up to shortCommandBytes are not counted.
 	shortCommandBytes = 4 << 10
 )
@@ -101,6 +104,9 @@ func weigh(call *api.Call) uint32 {
 
 func (p *pending) call(tag uint64) *api.Call {
 	call := &api.Call{Tag: tag, Slot: p.slot, Grant: p.grant}
+	if client, ok := p.from.(*served); ok {
+		call.Client = client.number
+	}
 	switch p.kind {
 	case commandBody:
 		call.Command = p.body
@@ -112,6 +118,22 @@ func (p *pending) call(tag uint64) *api.Call {
 		call.Cut = p.body
 	}
 	return call
+}
+
+// settle is for a call that is about to be answered.
+func (p *pending) settle() {
+	if client, ok := p.from.(*served); ok {
+		client.settled.Add(int64(costOf(p.body)))
+	}
+}
+
+// hasRoom is for a caller who holds mu.
+func (r *route) hasRoom(p *pending) bool {
+	bytes := r.bytes + int(p.weight)
+	if client, ok := p.from.(*served); ok && bytes > sharedBytes {
+		bytes += max(int(client.unanswered.Load()), int(p.weight))
+	}
+	return len(r.pending) < routeCalls && bytes <= routeBytes
 }
 
 // add reports false if the route has ended.
@@ -132,7 +154,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	for i, call := range batch {
 		p := pending{grant: call.Grant, slot: call.Slot, weight: weights[i], from: from, tag: call.Tag, abandonOnClose: call.AbandonOnClose}
 		p.body, p.kind = bodyOf(call)
-		if len(r.pending) >= routeCalls || r.bytes+int(p.weight) > routeBytes {
+		if !r.hasRoom(&p) {
 			refused = append(refused, p)
 			continue
 		}
@@ -165,6 +187,7 @@ func refuse(calls []pending, err *api.Error) {
 	reply := err.Encoded()
 	var answers grouped[Sender, *api.Answer]
 	for _, p := range calls {
+		p.settle()
 		answers.add(p.from, &api.Answer{Tag: p.tag, Reply: reply, Resent: p.sends > 0})
 	}
 	answers.drain(Sender.Answer)
@@ -247,6 +270,7 @@ func (r *route) receive(link *transport.Conn) error {
 			behind = append(behind, p)
 			continue
 		}
+		p.settle()
 		answer.Tag, answer.Resent = p.tag, answer.Resent || p.sends > 1
 		r.answers.add(p.from, answer)
 	}

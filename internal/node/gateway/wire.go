@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -17,11 +18,22 @@ type Calls struct {
 // Receive waits for the next calls. Their bodies may be kept, but not the calls themselves. One that
 // cannot be decoded ends the connection, with an error under tag 0.
 func (c *Calls) Receive() ([]*api.Call, error) {
-	c.room, c.list = emptied(c.room), emptied(c.list)
-	messages, err := c.Conn.Receive()
+	messages, err := c.next()
 	if err != nil {
 		return nil, err
 	}
+	return c.decode(messages)
+}
+
+// next lets go of the last calls, and waits for the messages of the next.
+func (c *Calls) next() ([][]byte, error) {
+	c.room, c.list = emptied(c.room), emptied(c.list)
+	return c.Conn.Borrow()
+}
+
+// decode gives each body memory of its own. One that is kept for long then holds no more than its own length,
+// which is what it is weighed by.
+func (c *Calls) decode(messages [][]byte) ([]*api.Call, error) {
 	c.room, c.list = resized(c.room, len(messages)), resized(c.list, len(messages))
 	for i, message := range messages {
 		call := &c.room[i]
@@ -30,10 +42,18 @@ func (c *Calls) Receive() ([]*api.Call, error) {
 			Answers{c.Conn}.Answer([]*api.Answer{{Reply: refusal.Encoded()}})
 			return nil, refusal
 		}
+		for _, body := range [...]*[]byte{&call.Command, &call.Query, &call.Relay, &call.Cut} {
+			if size := len(*body); size <= transport.LargeBytes || len(message)-size > maxFramingBytes {
+				*body = bytes.Clone(*body)
+			}
+		}
 		c.list[i] = call
 	}
 	return c.list, nil
 }
+
+// maxFramingBytes is more than an honest call has besides its body.
+const maxFramingBytes = 1 << 10
 
 // Answers is the Sender at the other end of a connection.
 type Answers struct{ Conn *transport.Conn }
@@ -45,7 +65,7 @@ const (
 	smallReplyBytes = 512
 )
 
-var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "the connection has too many answers waiting to be read").Encoded()
+var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "too many answers are waiting to be read: try again").Encoded()
 
 // Answer closes a connection that has no room left at all.
 func (a Answers) Answer(answers []*api.Answer) {

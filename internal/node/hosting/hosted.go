@@ -39,6 +39,8 @@ type Config struct {
 	Progress *witness.Progress
 	// Gateway carries its messages to other partitions.
 	Gateway *gateway.Gateway
+	// Waiting is shared by all of the node's replicas.
+	Waiting *WaitingBudget
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
 	Deliver func(context.Context, *replica.Offspring) error
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.

@@ -21,7 +21,7 @@ func TestClosingDoesNotWaitForARestToEnd(t *testing.T) {
 			t.Fatal(err)
 		}
 		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
-		h := Start(Config{Replica: cfg, Now: time.Now}, layout)
+		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget)}, layout)
 		for rest := time.Duration(0); rest < replica.RestTime/2; {
 			time.Sleep(replica.TickInterval)
 			_ = h.call(t.Context(), func(l *loop) { rest = l.partition.Rest() }) // it may not be open yet

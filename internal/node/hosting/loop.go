@@ -41,6 +41,7 @@ type loop struct {
 	alarmAt, tickAt time.Duration
 	layoutInUse     *api.Layout
 	failure         error // why the replica has stopped
+	waitingBytes    int   // what this replica has of Config.Waiting
 
 	peers map[uint32]*peer
 	// relays holds the callbacks of the batches that the gateway has not answered.
@@ -79,6 +80,7 @@ func (l *loop) run() (err error) {
 	l.cancel()
 	l.change(func() { l.loop, l.problem = nil, err })
 	l.working.Wait()
+	l.countWaiting(0)
 	if l.partition != nil {
 		err = errors.Join(err, l.partition.Close())
 	}
@@ -131,7 +133,9 @@ func (l *loop) turn() (again bool) {
 		l.partition.SetLayout(newest)
 		l.dropRemovedPeers()
 	}
+	l.partition.LimitWaiting(l.cfg.Waiting.left() + l.waitingBytes)
 	wait, err := l.partition.Advance()
+	l.countWaiting(l.partition.WaitingBytes())
 	l.failure = cmp.Or(err, l.ctx.Err())
 	if l.failure != nil {
 		return false

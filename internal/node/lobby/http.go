@@ -3,83 +3,242 @@ package lobby
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
-	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 const (
-	// requestBytes is about what a request adds to its connection while it is handled.
+	// requestBytes is about what a request adds to its connection while it is handled, apart from its headers.
 	requestBytes = 16 << 10
-	// copies is how often a body is in memory at once: as it is on the wire, decoded, and as a call or reply.
-	copies = 3
+	// bodyCopies is how often a request's body is in memory at once: as it was read, in the RPC library's
+	// buffer, decoded, and as a call.
+	bodyCopies = 4
+	// encodedCopies is how often a reply is in memory while it is encoded and written, besides the reply itself.
+	encodedCopies = 5
+	// The memory for a body of unknown length is reserved in steps that double, from firstStep on. No length
+	// that a client announces counts for more than maxStep.
+	firstStep = 1 << 10
+	maxStep   = 2*api.MaxCommandBytes + firstStep
+	// bodyPatience is how long a request waits for the memory to read its body.
+	bodyPatience = 10 * time.Second
+	// envelopeBytes stand before each message in gRPC, and in any stream. They end with its length.
+	envelopeBytes = 5
+
 	// TLSBytes is about what TLS adds to a connection, be it in the handshake or after.
 	TLSBytes = 48 << 10
+	// windowBytes is how much a client can send over HTTP/2 that no handler has read, and frameBytes the largest
+	// frame. net/http keeps both for each connection, and would allow a mebibyte of each.
+	windowBytes = 128 << 10
+	frameBytes  = 16 << 10
 )
 
-type guestKey struct{}
+var errNoRoom = api.Errorf(api.Code_CODE_OVERLOADED, "the node has no memory to spare for a request of this size: try again")
 
-// Watch makes each of a server's connections a guest, and counts the bodies of its requests and
-// responses. A connection leaves if a handler takes it over.
+type (
+	socketKey  struct{}
+	requestKey struct{}
+)
+
+// Watch counts the requests and responses of a server whose listener comes from Listen. A connection
+// leaves the lobby if a handler takes it over.
 func (l *Lobby) Watch(server *http.Server) {
-	var guests sync.Map
-	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		g := l.Enter(func() { go socket.Close() }) // TLS says goodbye, which may block
-		if _, secure := socket.(*tls.Conn); secure {
-			g.Hold(TLSBytes)
-		}
-		guests.Store(socket, g)
-		return context.WithValue(ctx, guestKey{}, g)
+	server.HTTP2 = &http.HTTP2Config{
+		MaxReceiveBufferPerConnection: windowBytes, MaxReceiveBufferPerStream: windowBytes, MaxReadFrameSize: frameBytes,
 	}
-	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if state != http.StateClosed && state != http.StateHijacked {
-			return
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		s := socketOf(conn)
+		if _, secure := conn.(*tls.Conn); secure {
+			s.guest.Hold(TLSBytes)
 		}
-		if g, ok := guests.LoadAndDelete(socket); ok {
-			g.(*Guest).Leave()
+		return context.WithValue(ctx, socketKey{}, s)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			socketOf(conn).leave()
 		}
 	}
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		g := r.Context().Value(guestKey{}).(*Guest)
-		body := &countedBody{ReadCloser: r.Body, guest: g}
-		g.Hold(requestBytes)
-		defer func() { g.Hold(-requestBytes - int(body.held.Load())) }()
-		r.Body = body
-		next.ServeHTTP(countedWriter{w, g}, r)
+		s := r.Context().Value(socketKey{}).(*socket)
+		s.seen()
+		request := &Request{guest: s.guest, socket: s}
+		defer request.end()
+		request.held = requestBytes + sizeOfHeaders(r)
+		request.guest.Hold(request.held)
+		r = r.WithContext(context.WithValue(r.Context(), requestKey{}, request))
+		r.Body = &countedBody{ReadCloser: r.Body, of: r, request: request}
+		next.ServeHTTP(countedWriter{w, request}, r)
 	})
 }
 
-// countedBody is held until its handler returns.
+func sizeOfHeaders(r *http.Request) int {
+	const perValue = 64
+	bytes := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			bytes += len(name) + len(value) + perValue
+		}
+	}
+	return bytes
+}
+
+// Request is what one HTTP request holds of its connection's memory. It is safe for concurrent use.
+type Request struct {
+	guest  *Guest
+	socket *socket
+
+	mu sync.Mutex
+	// held is kept until the handler returns, and forReplies until the response, or the next message of a stream, has been written.
+	held, forReplies int
+	// replies is the size of all the replies that the response is being made from, and largest that of the largest.
+	replies, largest int
+	ended            bool
+}
+
+// RequestOf is the request that a context belongs to, or nil.
+func RequestOf(ctx context.Context) *Request {
+	r, _ := ctx.Value(requestKey{}).(*Request)
+	return r
+}
+
+// lacking is how much more the request must reserve to take a reply. However many partitions reply, only about
+// one page is encoded. The caller holds mu.
+func (r *Request) lacking(reply int) int {
+	return max(r.replies+reply+encodedCopies*max(r.largest, reply)-r.forReplies, 0)
+}
+
+// Admit reserves the memory to keep, decode and encode a reply of this size, or reports false.
+func (r *Request) Admit(reply int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lacking := r.lacking(reply)
+	if r.ended || lacking > 0 && !r.guest.TryReserve(lacking) {
+		return false
+	}
+	r.forReplies += lacking
+	r.replies, r.largest = r.replies+reply, max(r.largest, reply)
+	return true
+}
+
+// Await waits until it has reserved the memory with which Admit will accept a reply of this size.
+func (r *Request) Await(ctx context.Context, reply int) error {
+	r.mu.Lock()
+	lacking := r.lacking(reply)
+	r.mu.Unlock()
+	return r.reserve(ctx, lacking, &r.forReplies)
+}
+
+// reserve adds to one of the request's accounts.
+func (r *Request) reserve(ctx context.Context, bytes int, account *int) error {
+	if err := r.guest.Reserve(ctx, bytes); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ended { // A goroutine of the request has outlived its handler.
+		r.guest.Release(bytes)
+		return net.ErrClosed
+	}
+	*account += bytes
+	return nil
+}
+
+// written frees what was reserved for replies.
+func (r *Request) written() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.guest.Hold(-r.forReplies)
+	r.forReplies, r.replies, r.largest = 0, 0, 0
+}
+
+func (r *Request) end() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.guest.Hold(-r.held - r.forReplies)
+	r.held, r.forReplies, r.ended = 0, 0, true
+}
+
+// countedBody reserves the memory for a body before it is read. If it can, it reserves for the whole at once,
+// since requests that each had a part, and waited for the rest, could fill the pool and never finish.
 type countedBody struct {
 	io.ReadCloser
-	guest *Guest
-	held  atomic.Int64
+	of      *http.Request
+	request *Request
+	// allowed is how many bytes memory has been reserved for.
+	read, allowed int
+	envelope      [envelopeBytes]byte
 }
 
 func (b *countedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if n > 0 {
-		b.held.Add(int64(n * copies))
-		b.guest.Hold(n * copies)
+	if b.read == b.allowed {
+		step := min(b.expected()-b.read, maxStep)
+		if err := b.reserve(step * bodyCopies); err != nil {
+			return 0, err
+		}
+		b.allowed += step
 	}
+	n, err := b.ReadCloser.Read(p[:min(len(p), b.allowed-b.read)])
+	if b.read < envelopeBytes {
+		copy(b.envelope[b.read:], p[:n])
+	}
+	b.read += n
+	b.request.socket.seen()
 	return n, err
 }
 
-// countedWriter holds each write until the client has taken it.
+// expected is the best guess at the body's length, and a byte more for the read that finds its end.
+func (b *countedBody) expected() int {
+	if b.of.ContentLength >= int64(b.read) {
+		return int(min(b.of.ContentLength, int64(b.read+maxStep))) + 1
+	}
+	kind := b.of.Header.Get("Content-Type")
+	if strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect") {
+		if end := envelopeBytes + int(binary.BigEndian.Uint32(b.envelope[1:])); b.read >= envelopeBytes && end >= b.read {
+			return end + 1
+		}
+	}
+	return max(2*b.read, firstStep)
+}
+
+func (b *countedBody) reserve(bytes int) error {
+	ctx, cancel := context.WithTimeout(b.of.Context(), bodyPatience)
+	defer cancel()
+	if b.request.reserve(ctx, bytes, &b.request.held) != nil {
+		return errNoRoom
+	}
+	return nil
+}
+
+// countedWriter holds each write until the client has taken it, unless its memory was reserved along with a reply.
 type countedWriter struct {
 	http.ResponseWriter
-	guest *Guest
+	request *Request
 }
 
 func (w countedWriter) Write(p []byte) (int, error) {
-	w.guest.Hold(len(p) * copies)
-	defer w.guest.Hold(-len(p) * copies)
+	r := w.request
+	r.socket.seen()
+	r.mu.Lock()
+	unreserved := max(2*len(p)-r.forReplies, 0)
+	r.mu.Unlock()
+	if unreserved > 0 {
+		r.guest.Hold(unreserved)
+	}
+	defer r.guest.Hold(-unreserved)
 	return w.ResponseWriter.Write(p)
 }
 
-func (w countedWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() } // the next write fails too
+// Flush follows each message of a stream.
+func (w countedWriter) Flush() {
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
+	w.request.written()
+}
 
 func (w countedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

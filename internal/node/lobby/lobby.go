@@ -1,16 +1,22 @@
 // Package lobby bounds the memory that all of a node's clients hold together.
+//
+// lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
+// give it back. socket.go and http.go apply all that to HTTP and gRPC requests.
 package lobby
 
 import (
-	"cmp"
-	"slices"
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// connectionBytes is about what an open connection costs in stacks and small buffers.
-const connectionBytes = 32 << 10
+const (
+	// connectionBytes is about what an open connection costs in stacks and small buffers.
+	connectionBytes = 32 << 10
+	// lightBytes is what a guest may hold on top of that without competing with others for it.
+	lightBytes = 192 << 10
+)
 
 // Lobby keeps the sum of what its guests hold within a budget. A guest is one connection.
 //
@@ -19,32 +25,49 @@ const connectionBytes = 32 << 10
 // their bytes times the time since they last made progress. Whoever trickles a request in, leaves
 // answers unread or only sits there goes first, and a busy client last. Closing is always safe,
 // since any connection may break.
+//
+// Closing alone would come too late for large requests and answers, which can be allocated faster than
+// connections are closed. So a guest that wants more than lightBytes is heavy, and must reserve
+// its memory beforehand, from a pool that is a third of the budget.
 type Lobby struct {
-	budget int64
+	budget, pool int64
 	// fee is what a guest holds just by being there.
-	fee     int
+	fee     int64
 	onEvict func(guests int)
 	began   time.Time
-	held    atomic.Int64
-	evicted atomic.Uint64
-	// evicting is set while one goroutine makes room.
-	evicting atomic.Bool
+	// life ends the goroutine that runs while memory is scarce.
+	life context.Context
+	// held is what all guests hold, and pooled is the part of that which comes from the pool.
+	held, pooled atomic.Int64
+	evicted      atomic.Uint64
+	// evicting is set while a goroutine makes room in the background, and relieving while one watches over the pool.
+	evicting, relieving atomic.Bool
+	makingRoom          sync.Mutex
+	// short is set whenever the pool has no room for a guest, or the budget is passed.
+	short atomic.Bool
+	// waiting is the length of waiters, which can be read without the lock.
+	waiting atomic.Int64
 
-	mu     sync.Mutex
-	guests map[*Guest]struct{}
+	// mu is taken before that of any guest.
+	mu      sync.Mutex
+	guests  map[*Guest]struct{}
+	waiters []*waiter // the lightest first
 }
 
 // New makes a lobby, which tells onEvict each time that it has made room.
-func New(budget int64, onEvict func(guests int)) *Lobby {
+func New(life context.Context, budget int64, onEvict func(guests int)) *Lobby {
 	// Connections may use only half of the process's file descriptors, since the disk needs some too.
-	fee := int(max(connectionBytes, 2*budget/openFiles()))
-	return &Lobby{budget: budget, fee: fee, onEvict: onEvict, began: time.Now(), guests: map[*Guest]struct{}{}}
+	fee := max(connectionBytes, 2*budget/openFiles())
+	return &Lobby{
+		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life, guests: map[*Guest]struct{}{},
+	}
 }
 
 // Usage is a lobby at one moment.
 type Usage struct {
-	Guests       int
-	Held, Budget int64
+	// Waiting counts the requests that wait for memory.
+	Guests, Waiting int
+	Held, Budget    int64
 	// Evicted counts from the start.
 	Evicted uint64
 }
@@ -53,13 +76,15 @@ type Usage struct {
 func (l *Lobby) Usage() Usage {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Usage{len(l.guests), l.held.Load(), l.budget, l.evicted.Load()}
+	return Usage{len(l.guests), len(l.waiters), l.held.Load(), l.budget, l.evicted.Load()}
 }
 
 // Guest is safe for concurrent use.
 type Guest struct {
 	lobby *Lobby
 	evict func()
+	// left is closed by Leave.
+	left chan struct{}
 
 	mu      sync.Mutex
 	held    int64
@@ -69,74 +94,72 @@ type Guest struct {
 
 // Enter adds a guest. evict must close its connection, and not block.
 func (l *Lobby) Enter(evict func()) *Guest {
-	g := &Guest{lobby: l, evict: evict, movedAt: time.Since(l.began)}
+	g := &Guest{lobby: l, evict: evict, left: make(chan struct{}), movedAt: time.Since(l.began)}
 	l.mu.Lock()
 	l.guests[g] = struct{}{}
 	l.mu.Unlock()
-	g.Hold(l.fee)
+	g.Hold(int(l.fee))
 	return g
 }
 
-// Hold changes what the guest holds. Anything but an increase counts as progress. It never blocks.
-func (g *Guest) Hold(bytes int) {
-	l := g.lobby
+// Hold changes what the guest holds, whether or not there is room. It is for memory that is small or that replaces
+// a reservation, and for giving memory back. Anything but an increase counts as progress. It never blocks.
+func (g *Guest) Hold(bytes int) { g.change(int64(bytes), bytes <= 0) }
+
+// Release gives memory back without counting that as progress. It is for what the node has finished with by
+// itself, as when it has answered a call: the client may never read the answer.
+func (g *Guest) Release(bytes int) { g.change(-int64(bytes), false) }
+
+func (g *Guest) change(bytes int64, progress bool) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.gone {
-		return
+	if progress {
+		g.movedAt = time.Since(g.lobby.began)
 	}
-	g.held += int64(bytes)
-	if bytes <= 0 {
-		g.movedAt = time.Since(l.began)
-	}
-	if bytes != 0 && l.held.Add(int64(bytes)) > l.budget && l.evicting.CompareAndSwap(false, true) {
-		go l.makeRoom()
+	g.add(bytes)
+	g.mu.Unlock()
+	if bytes < 0 {
+		g.lobby.admitWaiters()
 	}
 }
+
+// add keeps the guest's and the lobby's accounts. The caller holds g.mu.
+func (g *Guest) add(bytes int64) {
+	if g.gone || bytes == 0 {
+		return
+	}
+	l := g.lobby
+	before, after := l.fromPool(g.held), l.fromPool(g.held+bytes)
+	g.held += bytes
+	if before != after {
+		l.pooled.Add(after - before)
+	}
+	if before == 0 && after > 0 {
+		g.movedAt = time.Since(l.began) // The time for which it was idle is not time for which its request has been stuck.
+	}
+	if l.held.Add(bytes) > l.budget && l.evicting.CompareAndSwap(false, true) {
+		go func() {
+			l.makeRoom()
+			l.evicting.Store(false)
+			l.awaitBudget() // Whoever passed the budget just now has left that to this goroutine.
+		}()
+	}
+}
+
+// fromPool is how much of a guest's memory comes from the pool.
+func (l *Lobby) fromPool(held int64) int64 { return max(held-l.fee-lightBytes, 0) }
 
 // Leave stops counting the guest. It may be called again.
 func (g *Guest) Leave() {
-	g.lobby.mu.Lock()
-	delete(g.lobby.guests, g)
-	g.lobby.mu.Unlock()
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.lobby.held.Add(-g.held)
-	g.held, g.gone = 0, true
-}
-
-// makeRoom frees an eighth of the budget, so that guests are not sorted for each newcomer.
-func (l *Lobby) makeRoom() {
-	for {
-		var evicted int
-		for _, g := range l.worstFirst() {
-			if l.held.Load() <= l.budget-l.budget/8 {
-				break
-			}
-			g.Leave()
-			g.evict()
-			evicted++
-		}
-		l.evicted.Add(uint64(evicted))
-		l.onEvict(evicted)
-		l.evicting.Store(false)
-		// Whoever passed the budget meanwhile has left that to this goroutine.
-		if l.held.Load() <= l.budget || !l.evicting.CompareAndSwap(false, true) {
-			return
-		}
-	}
-}
-
-func (l *Lobby) worstFirst() []*Guest {
+	l := g.lobby
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := time.Since(l.began)
-	guests, cost := make([]*Guest, 0, len(l.guests)), make(map[*Guest]float64, len(l.guests))
-	for g := range l.guests {
-		g.mu.Lock()
-		guests, cost[g] = append(guests, g), float64(g.held)*(now-g.movedAt).Seconds()
-		g.mu.Unlock()
+	delete(l.guests, g)
+	g.mu.Lock()
+	if !g.gone {
+		g.add(-g.held)
+		g.gone = true
+		close(g.left)
 	}
-	slices.SortFunc(guests, func(a, b *Guest) int { return cmp.Compare(cost[b], cost[a]) })
-	return guests
+	g.mu.Unlock()
+	l.mu.Unlock()
+	l.admitWaiters()
 }

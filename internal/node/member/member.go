@@ -18,6 +18,7 @@ import (
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/gossip"
+	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/replicas"
@@ -123,6 +124,12 @@ func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 			near, far := transport.Pipe()
 			go m.Gateway.Serve(context.Background(), far, client)
 			return near, nil
+		},
+		ReplyRoom: func(ctx context.Context) driver.ReplyRoom {
+			if request := lobby.RequestOf(ctx); request != nil && !client.Trusted {
+				return request
+			}
+			return nil
 		},
 	})
 }

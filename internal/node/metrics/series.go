@@ -14,6 +14,7 @@ func (s series) node(n *Node) {
 	s.gauge("client_connections", float64(n.Clients.Guests), "Open connections of clients.")
 	s.gauge("client_memory_bytes", float64(n.Clients.Held), "What clients' connections hold together.")
 	s.gauge("client_memory_limit_bytes", float64(n.Clients.Budget), "Past this, the idlest and slowest connections are closed.")
+	s.gauge("client_memory_waits", float64(n.Clients.Waiting), "Large requests and answers that wait for memory.")
 	s.counter("client_evictions_total", n.Clients.Evicted, "Connections that were closed for that.")
 	for number := range api.Code_name {
 		if code := api.Code(number); code != api.Code_CODE_UNSPECIFIED {

@@ -78,6 +78,7 @@ type Set struct {
 	cfg        Config
 	blockCache *pebble.Cache
 	rowCache   *store.RowCache
+	waiting    hosting.WaitingBudget
 
 	// turn is full during a turn.
 	turn      chan struct{}
@@ -163,7 +164,7 @@ func (s *Set) start(partition uint32) {
 		return
 	}
 	cfg := hosting.Config{
-		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Deliver: s.deliver,
+		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: &s.waiting, Deliver: s.deliver,
 		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
 			return s.cfg.DialPeer(ctx, node, partition)
 		},

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -43,6 +44,10 @@ func (b bulkRoom) guard(next http.Handler) http.Handler {
 			return
 		}
 		body, err := io.ReadAll(io.LimitReader(r.Body, envelopeBytes+maxRequestBytes))
+		if refusal, ok := errors.AsType[*api.Error](err); ok { // The lobby had no room for it.
+			Refuse(w, r, refusal)
+			return
+		}
 		if err != nil { // The next read might report a clean end, and half of a transaction can be a valid one.
 			Refuse(w, r, api.Errorf(api.Code_CODE_INVALID, "the request broke off: %v", err))
 			return

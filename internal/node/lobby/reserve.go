@@ -1,0 +1,116 @@
+package lobby
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sort"
+	"time"
+)
+
+// waiter is a call of Reserve that has found no room.
+type waiter struct {
+	guest *Guest
+	bytes int64
+	// total is what its guest would hold with those bytes, as of when it began to wait.
+	total   int64
+	since   time.Duration
+	granted chan struct{}
+}
+
+// fits tells whether the guest may have more. The caller holds g.mu.
+//
+// A guest must leave as much of the pool free as it would then have of it, up to a quarter. So the heaviest guests
+// are the first to be stopped, and what they leave is enough for any guest that is lighter. A request that is too
+// large for that rule can still have the pool to itself.
+func (g *Guest) fits(bytes int64) bool {
+	l := g.lobby
+	before, after := l.fromPool(g.held), l.fromPool(g.held+bytes)
+	if after == 0 {
+		return true
+	}
+	pooled := l.pooled.Load()
+	if pooled == 0 || pooled+after-before+min(after, l.pool/4) <= l.pool {
+		return true
+	}
+	l.noteShortage()
+	return false
+}
+
+// Fits tells whether the guest could reserve so much now. It is for memory that will be counted by Hold at once.
+func (g *Guest) Fits(bytes int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.fits(int64(bytes))
+}
+
+// Scarce tells whether memory has lately been short.
+func (g *Guest) Scarce() bool { return g.lobby.relieving.Load() }
+
+// TryReserve is Hold if there is room, and otherwise reports false.
+func (g *Guest) TryReserve(bytes int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gone || !g.fits(int64(bytes)) {
+		return false
+	}
+	g.add(int64(bytes))
+	return true
+}
+
+// Reserve waits until there is room, and then holds the bytes. It fails if ctx ends or the guest leaves first.
+func (g *Guest) Reserve(ctx context.Context, bytes int) error {
+	l := g.lobby
+	if l.awaitBudget(); g.TryReserve(bytes) {
+		return nil
+	}
+	w := &waiter{guest: g, bytes: int64(bytes), since: time.Since(l.began), granted: make(chan struct{})}
+	g.mu.Lock()
+	w.total = g.held + w.bytes
+	g.mu.Unlock()
+	l.mu.Lock()
+	l.waiters = slices.Insert(l.waiters, sort.Search(len(l.waiters), func(i int) bool { return l.waiters[i].total > w.total }), w)
+	l.waiting.Add(1)
+	l.mu.Unlock()
+	l.admitWaiters() // Memory may have been given back since the first try.
+
+	err := net.ErrClosed
+	select {
+	case <-w.granted:
+		return nil
+	case <-g.left:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if !l.stopWaiting(w) {
+		return nil
+	}
+	l.admitWaiters()
+	return err
+}
+
+// stopWaiting reports false if it comes too late, and the waiter has got its memory.
+func (l *Lobby) stopWaiting(w *waiter) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(l.waiters, w)
+	if i >= 0 {
+		l.waiters = slices.Delete(l.waiters, i, i+1)
+		l.waiting.Add(-1)
+	}
+	return i >= 0
+}
+
+// admitWaiters gives memory to the lightest waiters, for as long as there is room.
+func (l *Lobby) admitWaiters() {
+	if l.waiting.Load() == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.waiters) > 0 && l.waiters[0].guest.TryReserve(int(l.waiters[0].bytes)) {
+		close(l.waiters[0].granted)
+		l.waiters[0], l.waiters = nil, l.waiters[1:]
+		l.waiting.Add(-1)
+	}
+}

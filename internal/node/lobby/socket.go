@@ -1,0 +1,100 @@
+package lobby
+
+import (
+	"net"
+	"sync"
+)
+
+const (
+	// What net/http has read, and no handler has seen, is in its buffers: the headers of a request that has not
+	// ended, or the frames that HTTP/2 takes in ahead. The first freeBytes are part of the connection's cost.
+	freeBytes = 4 << 10
+	// headerCopies allows for a buffer that grows by copying.
+	headerCopies = 3
+)
+
+// Listen makes each of a listener's connections a guest. It must lie below TLS, and its server needs Watch.
+func (l *Lobby) Listen(inner net.Listener) net.Listener { return listener{inner, l} }
+
+type listener struct {
+	net.Listener
+	lobby *Lobby
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &socket{Conn: conn, guest: l.lobby.Enter(func() { go conn.Close() })}, nil
+}
+
+// socket counts what the HTTP server has read for as long as no handler has taken it.
+type socket struct {
+	net.Conn
+	guest *Guest
+
+	mu sync.Mutex
+	// unseen is what was read since a handler last did anything, and held is the memory that was reserved for it.
+	unseen, held int
+	left         bool
+}
+
+// socketOf looks below TLS.
+func socketOf(conn net.Conn) *socket {
+	for {
+		if s, ok := conn.(*socket); ok {
+			return s
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
+}
+
+// NetConn lets whoever takes the connection over do without the counting.
+func (s *socket) NetConn() net.Conn { return s.Conn }
+
+// CloseWrite is used by net/http, so that a refusal is not lost when the rest of its request is left unread.
+func (s *socket) CloseWrite() error {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// Read gives the server nothing more to keep while the lobby is over its budget.
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.mu.Lock()
+	s.unseen += n
+	lacking := min(headerCopies*(s.unseen-freeBytes), windowBytes) - s.held
+	if lacking <= 0 || s.left {
+		s.mu.Unlock()
+		return n, err
+	}
+	s.mu.Unlock()
+	// It does not wait for room in the pool, which would hold up all the requests of an HTTP/2 connection.
+	s.guest.lobby.awaitBudget()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.guest.Hold(lacking)
+	s.held += lacking
+	return n, err
+}
+
+// seen is called when a handler begins, reads or writes.
+func (s *socket) seen() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held > 0 {
+		s.guest.Release(s.held)
+	}
+	s.unseen, s.held = 0, 0
+}
+
+// leave is for a connection that is closed, or has been taken over by a handler.
+func (s *socket) leave() {
+	s.mu.Lock()
+	s.left = true
+	s.mu.Unlock()
+	s.guest.Leave()
+}
