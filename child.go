@@ -6,19 +6,22 @@ import (
 
 // Child is a run that another has started.
 type Child[Out any] struct {
-	name, id string
-	err      error
+	name, id, uid string
+	err           error
 }
 
 // StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
 // parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
 func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
 	start := wf.start(id, input, options)
-	err := start.err
+	err, uid := start.err, ""
 	if err == nil {
-		err = decodeFailure(run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect).Failure)
+		event := run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect)
+		if err = decodeFailure(event.Failure); err == nil {
+			id, uid = event.Effects[0].Name, event.Effects[0].Uid
+		}
 	}
-	return Child[Out]{name, id, err}, err
+	return Child[Out]{name, id, uid, err}, err
 }
 
 // Wait is a step that ends with the child's result or error. If the parent is canceled while it
@@ -27,5 +30,5 @@ func (c Child[Out]) Wait(run *Run) (out Out, err error) {
 	if c.err != nil {
 		return out, c.err
 	}
-	return outcomeOf[Out](run, run.branch.Wait(c.name, &api.Wait{ChildRunId: c.id}))
+	return outcomeOf[Out](run, run.branch.Wait(c.name, &api.Wait{ChildRunId: c.id, ChildUid: c.uid}))
 }

@@ -160,7 +160,7 @@ func (c *Client) awaitRun(ctx context.Context, id string) (*api.RunInfo, error) 
 			return nil, err
 		}
 	}
-	info, err := c.driver.AwaitRun(ctx, c.namespace, id)
+	info, err := c.driver.AwaitRun(ctx, c.namespace, id, "")
 	return info, publicError(err)
 }
 

@@ -17,7 +17,12 @@ func (e *Effect) Needs() Right {
 	switch kind := e.GetKind().(type) {
 	case *Effect_Put, *Effect_Delete, *Effect_Add, *Effect_Append, *Effect_SyncGroup,
 		*Effect_Push, *Effect_Pop, *Effect_Ack, *Effect_Extend, *Effect_Release,
-		*Effect_Start, *Effect_Signal, *Effect_Schedule:
+		*Effect_Signal, *Effect_Schedule:
+		return Right_RIGHT_WRITE
+	case *Effect_Start:
+		if kind.Start.GetIfRunning() == IdPolicy_ID_POLICY_REPLACE { // it terminates a run
+			return Right_RIGHT_ADMIN
+		}
 		return Right_RIGHT_WRITE
 	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish, *Effect_Probation:
 		return Right_RIGHT_WORKER

@@ -96,6 +96,10 @@ func (k *checker) queryKind(q *Query) {
 	case *Query_ListDead:
 		k.name("queue", kind.ListDead.Queue)
 		k.optionalJobID(kind.ListDead.After)
+	case *Query_DescribeRun:
+		k.uid(kind.DescribeRun.Uid)
+	case *Query_History:
+		k.uid(kind.History.Uid)
 	case *Query_AwaitStep:
 		k.place(kind.AwaitStep.Place)
 	case *Query_ListRuns:

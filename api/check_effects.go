@@ -1,5 +1,7 @@
 package api
 
+import "strings"
+
 func (k *checker) condition(c *Condition) {
 	switch kind := c.GetKind().(type) {
 	case *Condition_Key:
@@ -50,15 +52,9 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 		k.text("error", kind.Release.Error)
 	case *Effect_Start:
 		k.name("run id", kind.Start.RunId)
-		k.name("workflow", kind.Start.Workflow)
-		k.value("input", kind.Start.Input)
-		k.duration("delay", kind.Start.DelayMs)
-		k.optionalName("fairness key", kind.Start.FairnessKey)
+		k.start(kind.Start)
 	case *Effect_Signal:
-		k.name("run id", kind.Signal.RunId)
-		k.name("signal's name", kind.Signal.Name)
-		k.value("signal's payload", kind.Signal.Payload)
-		k.optionalName("signal's key", kind.Signal.Key)
+		k.signal(kind.Signal)
 	default:
 		k.loneEffect(namespace, e)
 		if !alone {
@@ -66,6 +62,38 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 			k.fail(Code_CODE_INVALID, "%s cannot be part of a transaction or a step", what)
 		}
 	}
+}
+
+// start checks all but the run id, which a signal's start may leave out.
+func (k *checker) start(s *Start) {
+	k.name("workflow", s.Workflow)
+	k.value("input", s.Input)
+	k.atMost("bytes of the input's digest", len(s.InputDigest), MaxDigestBytes)
+	k.duration("delay", s.DelayMs)
+	k.optionalName("fairness key", s.FairnessKey)
+	k.require(s.IfRunning >= 0 && s.IfRunning <= IdPolicy_ID_POLICY_REPLACE,
+		"the policy for a running id must be to use the existing run, to fail, or to replace it")
+	k.require(s.IfEnded >= 0 && s.IfEnded <= IdPolicy_ID_POLICY_REPLACE_IF_FAILED, "the policy for an ended id is unknown")
+}
+
+func (k *checker) signal(s *Signal) {
+	k.name("run id", s.RunId)
+	k.name("signal's name", s.Name)
+	k.value("signal's payload", s.Payload)
+	k.optionalName("signal's key", s.Key)
+	k.uid(s.Uid)
+	k.require(s.Uid == "" || !s.BeforeStart && s.Start == nil, "a signal with a uid is for a run that has started, so it cannot start one or come before it")
+	if start := s.Start; start != nil {
+		k.start(start)
+		k.require(start.RunId == "" || start.RunId == s.RunId, "a signal's start must be for the signal's run id")
+		k.require(start.IfRunning == 0 && start.IfEnded == 0,
+			"a signal's start takes no policies: it uses a run that is live, and replaces one that has ended")
+	}
+}
+
+func (k *checker) uid(uid string) {
+	k.require(uid == "" || len(uid) == UIDLength && strings.Trim(uid, "0123456789abcdef") == "",
+		"a run's uid is 32 hexadecimal digits in lower case: take it from the run's start or its description")
 }
 
 func (k *checker) loneEffect(namespace string, e *Effect) {
@@ -110,6 +138,7 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Control:
 		k.name("run id", kind.Control.RunId)
 		k.text("reason", kind.Control.Reason)
+		k.uid(kind.Control.Uid)
 		k.require(kind.Control.Action >= Control_ACTION_CANCEL && kind.Control.Action <= Control_ACTION_RESUME,
 			"the action must be cancel, terminate, pause or resume")
 	case *Effect_Fork:
@@ -185,6 +214,7 @@ func (k *checker) step(c *Command) {
 	if s.Wait != nil {
 		k.optionalName("signal's name", s.Wait.Signal)
 		k.optionalName("child's run id", s.Wait.ChildRunId)
+		k.uid(s.Wait.ChildUid)
 		k.time("the deadline", s.Wait.GetUntilMs())
 		k.duration("time-out", s.Wait.GetForMs())
 	}
@@ -210,6 +240,13 @@ func (k *checker) step(c *Command) {
 		k.require(len(s.Sent) == 1 && s.Sent[0].GetStart() != nil, "a child step sends exactly one start")
 	} else {
 		k.require(s.Kind == StepKind_STEP_KIND_COMMIT || len(s.Sent) == 0, "only a commit step sends effects")
+	}
+	k.require(s.Kind != StepKind_STEP_KIND_SET_ASIDE || s.Failure != nil && s.Retry == nil && s.Place.GetNumber() > 0,
+		"a step that sets a signal aside follows the wait for it, and has a failure that says why")
+	for _, effect := range c.Effects {
+		start := effect.GetStart()
+		k.require(start.GetIfRunning() != IdPolicy_ID_POLICY_REPLACE || start.RunId != s.Hold.GetRunId(),
+			"a step cannot replace its own run: continue as new")
 	}
 	for _, effect := range s.Sent {
 		k.effect(c.Namespace, effect, false)

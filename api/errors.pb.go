@@ -59,6 +59,10 @@ const (
 	Code_CODE_UNAUTHENTICATED Code = 16
 	// The token does not allow this.
 	Code_CODE_DENIED Code = 17
+	// The run id belongs to another run, and the start's policy does not allow using or replacing that one.
+	Code_CODE_ALREADY_EXISTS Code = 20
+	// The signal is too late: its run has ended, and has not read it.
+	Code_CODE_RUN_ENDED Code = 21
 )
 
 // Enum value maps for Code.
@@ -82,6 +86,8 @@ var (
 		15: "CODE_INTERNAL",
 		16: "CODE_UNAUTHENTICATED",
 		17: "CODE_DENIED",
+		20: "CODE_ALREADY_EXISTS",
+		21: "CODE_RUN_ENDED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":          0,
@@ -102,6 +108,8 @@ var (
 		"CODE_INTERNAL":             15,
 		"CODE_UNAUTHENTICATED":      16,
 		"CODE_DENIED":               17,
+		"CODE_ALREADY_EXISTS":       20,
+		"CODE_RUN_ENDED":            21,
 	}
 )
 
@@ -232,7 +240,7 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x03 \x01(\bR\x0eoutcomeUnknown\x12.\n" +
 	"\acurrent\x18\x04 \x01(\v2\x14.keelson.v1.KeyValueR\acurrent\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x17\n" +
-	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs*\x81\x03\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +
@@ -253,7 +261,9 @@ const file_api_errors_proto_rawDesc = "" +
 	"CODE_MOVED\x10\x0e\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x0f\x12\x18\n" +
 	"\x14CODE_UNAUTHENTICATED\x10\x10\x12\x0f\n" +
-	"\vCODE_DENIED\x10\x11B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\vCODE_DENIED\x10\x11\x12\x17\n" +
+	"\x13CODE_ALREADY_EXISTS\x10\x14\x12\x12\n" +
+	"\x0eCODE_RUN_ENDED\x10\x15B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_errors_proto_rawDescOnce sync.Once

@@ -79,6 +79,12 @@ const (
 	MaxUnreadSignalBytes = 2 << 20
 	// SignalKeysKept is how many of its latest signals' keys a run remembers, to drop duplicates.
 	SignalKeysKept = 16384
+	// MaxUndelivered and MaxUndeliveredBytes bound the dead letters of a namespace's UndeliveredQueue in one
+	// partition. Beyond them the oldest are deleted, and counted.
+	MaxUndelivered      = 100_000
+	MaxUndeliveredBytes = 256 << 20
+	// MaxDigestBytes bounds the digest of a start's input.
+	MaxDigestBytes = 64
 	// CrewSize is how many workers of one kind a partition keeps while it has no work for them.
 	CrewSize = 3
 	// MaxFollowers bounds the runs that wait for the end of one run.

@@ -21,6 +21,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Undelivered_Reason int32
+
+const (
+	Undelivered_REASON_UNSPECIFIED Undelivered_Reason = 0
+	// A signal's run ended without reading it.
+	Undelivered_REASON_UNREAD Undelivered_Reason = 1
+	// A signal from a step's outbox arrived after its run had ended.
+	Undelivered_REASON_RUN_ENDED Undelivered_Reason = 2
+	// A signal came before its run, which did not start within the retention of runs.
+	Undelivered_REASON_NEVER_STARTED Undelivered_Reason = 3
+	// The run's code could not decode a signal's payload.
+	Undelivered_REASON_UNDECODABLE Undelivered_Reason = 4
+	// A job, a schedule, a child or a start from an outbox found that another run had its id.
+	Undelivered_REASON_ID_TAKEN Undelivered_Reason = 5
+	// Another write from an outbox failed, such as an add to a key that holds no number.
+	Undelivered_REASON_FAILED Undelivered_Reason = 6
+)
+
+// Enum value maps for Undelivered_Reason.
+var (
+	Undelivered_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_UNREAD",
+		2: "REASON_RUN_ENDED",
+		3: "REASON_NEVER_STARTED",
+		4: "REASON_UNDECODABLE",
+		5: "REASON_ID_TAKEN",
+		6: "REASON_FAILED",
+	}
+	Undelivered_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED":   0,
+		"REASON_UNREAD":        1,
+		"REASON_RUN_ENDED":     2,
+		"REASON_NEVER_STARTED": 3,
+		"REASON_UNDECODABLE":   4,
+		"REASON_ID_TAKEN":      5,
+		"REASON_FAILED":        6,
+	}
+)
+
+func (x Undelivered_Reason) Enum() *Undelivered_Reason {
+	p := new(Undelivered_Reason)
+	*p = x
+	return p
+}
+
+func (x Undelivered_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Undelivered_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_queues_proto_enumTypes[0].Descriptor()
+}
+
+func (Undelivered_Reason) Type() protoreflect.EnumType {
+	return &file_api_queues_proto_enumTypes[0]
+}
+
+func (x Undelivered_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Undelivered_Reason.Descriptor instead.
+func (Undelivered_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "NUMBER@ROUTE".
@@ -41,6 +108,8 @@ type Job struct {
 	LastError string `protobuf:"bytes,11,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// Only in a list of leased jobs, which leaves out the lease itself: when that will run out.
 	LeaseEndsAtMs int64 `protobuf:"varint,40,opt,name=lease_ends_at_ms,json=leaseEndsAtMs,proto3" json:"lease_ends_at_ms,omitempty"`
+	// Only in the queue "keelson.undelivered".
+	Undelivered   *Undelivered `protobuf:"bytes,50,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +228,111 @@ func (x *Job) GetLeaseEndsAtMs() int64 {
 	return 0
 }
 
+func (x *Job) GetUndelivered() *Undelivered {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
+// Undelivered describes something that Keelson accepted and then could not deliver. Its job's last_error says why
+// in words. The job's payload is a signal's payload or a start's input, and for any other kind the encoded Effect.
+type Undelivered struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Undelivered_Reason     `protobuf:"varint,1,opt,name=reason,proto3,enum=keelson.v1.Undelivered_Reason" json:"reason,omitempty"`
+	// The effect's field name, such as "signal" or "start".
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The run id, or else the key, stream or queue, that it was for.
+	Target string `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	// The name and key of a signal.
+	Signal    string `protobuf:"bytes,4,opt,name=signal,proto3" json:"signal,omitempty"`
+	SignalKey string `protobuf:"bytes,5,opt,name=signal_key,json=signalKey,proto3" json:"signal_key,omitempty"`
+	// The workflow of a start, and the queue if it was a job.
+	Workflow      string `protobuf:"bytes,6,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Queue         string `protobuf:"bytes,7,opt,name=queue,proto3" json:"queue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undelivered) Reset() {
+	*x = Undelivered{}
+	mi := &file_api_queues_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undelivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undelivered) ProtoMessage() {}
+
+func (x *Undelivered) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undelivered.ProtoReflect.Descriptor instead.
+func (*Undelivered) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Undelivered) GetReason() Undelivered_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Undelivered_REASON_UNSPECIFIED
+}
+
+func (x *Undelivered) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Undelivered) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Undelivered) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *Undelivered) GetSignalKey() string {
+	if x != nil {
+		return x.SignalKey
+	}
+	return ""
+}
+
+func (x *Undelivered) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Undelivered) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
 type Push struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Queue   string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
@@ -185,7 +359,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_api_queues_proto_msgTypes[1]
+	mi := &file_api_queues_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +371,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[1]
+	mi := &file_api_queues_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +384,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{1}
+	return file_api_queues_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Push) GetQueue() string {
@@ -285,7 +459,7 @@ type PushResult struct {
 
 func (x *PushResult) Reset() {
 	*x = PushResult{}
-	mi := &file_api_queues_proto_msgTypes[2]
+	mi := &file_api_queues_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +471,7 @@ func (x *PushResult) String() string {
 func (*PushResult) ProtoMessage() {}
 
 func (x *PushResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[2]
+	mi := &file_api_queues_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +484,7 @@ func (x *PushResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResult.ProtoReflect.Descriptor instead.
 func (*PushResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{2}
+	return file_api_queues_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PushResult) GetJobId() string {
@@ -338,7 +512,7 @@ type Pop struct {
 
 func (x *Pop) Reset() {
 	*x = Pop{}
-	mi := &file_api_queues_proto_msgTypes[3]
+	mi := &file_api_queues_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +524,7 @@ func (x *Pop) String() string {
 func (*Pop) ProtoMessage() {}
 
 func (x *Pop) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[3]
+	mi := &file_api_queues_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +537,7 @@ func (x *Pop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pop.ProtoReflect.Descriptor instead.
 func (*Pop) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{3}
+	return file_api_queues_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pop) GetQueue() string {
@@ -403,7 +577,7 @@ type PopResult struct {
 
 func (x *PopResult) Reset() {
 	*x = PopResult{}
-	mi := &file_api_queues_proto_msgTypes[4]
+	mi := &file_api_queues_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +589,7 @@ func (x *PopResult) String() string {
 func (*PopResult) ProtoMessage() {}
 
 func (x *PopResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[4]
+	mi := &file_api_queues_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +602,7 @@ func (x *PopResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PopResult.ProtoReflect.Descriptor instead.
 func (*PopResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{4}
+	return file_api_queues_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PopResult) GetJobs() []*Job {
@@ -448,7 +622,7 @@ type LeaseCondition struct {
 
 func (x *LeaseCondition) Reset() {
 	*x = LeaseCondition{}
-	mi := &file_api_queues_proto_msgTypes[5]
+	mi := &file_api_queues_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +634,7 @@ func (x *LeaseCondition) String() string {
 func (*LeaseCondition) ProtoMessage() {}
 
 func (x *LeaseCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[5]
+	mi := &file_api_queues_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +647,7 @@ func (x *LeaseCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseCondition.ProtoReflect.Descriptor instead.
 func (*LeaseCondition) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{5}
+	return file_api_queues_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseCondition) GetLease() string {
@@ -492,7 +666,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_api_queues_proto_msgTypes[6]
+	mi := &file_api_queues_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +678,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[6]
+	mi := &file_api_queues_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +691,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{6}
+	return file_api_queues_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ack) GetLease() string {
@@ -538,7 +712,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_api_queues_proto_msgTypes[7]
+	mi := &file_api_queues_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +724,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[7]
+	mi := &file_api_queues_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +737,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{7}
+	return file_api_queues_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extend) GetLease() string {
@@ -596,7 +770,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_api_queues_proto_msgTypes[8]
+	mi := &file_api_queues_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +782,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[8]
+	mi := &file_api_queues_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +795,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{8}
+	return file_api_queues_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Release) GetLease() string {
@@ -654,17 +828,19 @@ func (x *Release) GetUnseen() bool {
 
 // Redrive makes dead letters ready again, with fresh attempts: one job, or up to limit of a partition's.
 type Redrive struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Queue         string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
-	JobId         string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Delete them instead.
+	Discard       bool `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Redrive) Reset() {
 	*x = Redrive{}
-	mi := &file_api_queues_proto_msgTypes[9]
+	mi := &file_api_queues_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +852,7 @@ func (x *Redrive) String() string {
 func (*Redrive) ProtoMessage() {}
 
 func (x *Redrive) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[9]
+	mi := &file_api_queues_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +865,7 @@ func (x *Redrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redrive.ProtoReflect.Descriptor instead.
 func (*Redrive) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{9}
+	return file_api_queues_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Redrive) GetQueue() string {
@@ -713,6 +889,13 @@ func (x *Redrive) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Redrive) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
 type RedriveResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          uint32                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
@@ -723,7 +906,7 @@ type RedriveResult struct {
 
 func (x *RedriveResult) Reset() {
 	*x = RedriveResult{}
-	mi := &file_api_queues_proto_msgTypes[10]
+	mi := &file_api_queues_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +918,7 @@ func (x *RedriveResult) String() string {
 func (*RedriveResult) ProtoMessage() {}
 
 func (x *RedriveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[10]
+	mi := &file_api_queues_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +931,7 @@ func (x *RedriveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedriveResult.ProtoReflect.Descriptor instead.
 func (*RedriveResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{10}
+	return file_api_queues_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RedriveResult) GetJobs() uint32 {
@@ -778,7 +961,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_api_queues_proto_msgTypes[11]
+	mi := &file_api_queues_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +973,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[11]
+	mi := &file_api_queues_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +986,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{11}
+	return file_api_queues_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EndLease) GetQueue() string {
@@ -837,7 +1020,7 @@ type DescribeQueue struct {
 
 func (x *DescribeQueue) Reset() {
 	*x = DescribeQueue{}
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1032,7 @@ func (x *DescribeQueue) String() string {
 func (*DescribeQueue) ProtoMessage() {}
 
 func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1045,7 @@ func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQueue.ProtoReflect.Descriptor instead.
 func (*DescribeQueue) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{12}
+	return file_api_queues_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeQueue) GetQueue() string {
@@ -882,14 +1065,17 @@ type QueueInfo struct {
 	// The counts may include jobs of other slots, as they do for a while around a split. Ask again.
 	Overcounted bool `protobuf:"varint,5,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
 	// Held back by a limit. ListUsage says whose they are, and why.
-	Held          uint64 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	Held uint64 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	// Only for "keelson.undelivered": the oldest dead letters that were deleted to keep within its limits, since the
+	// partition last had none. Both halves of a split count those from before it.
+	Dropped       uint64 `protobuf:"varint,50,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueueInfo) Reset() {
 	*x = QueueInfo{}
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1087,7 @@ func (x *QueueInfo) String() string {
 func (*QueueInfo) ProtoMessage() {}
 
 func (x *QueueInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1100,7 @@ func (x *QueueInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueInfo.ProtoReflect.Descriptor instead.
 func (*QueueInfo) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{13}
+	return file_api_queues_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QueueInfo) GetReady() uint64 {
@@ -959,6 +1145,13 @@ func (x *QueueInfo) GetHeld() uint64 {
 	return 0
 }
 
+func (x *QueueInfo) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
 // ListQueues lists by name the queues that have a job in one partition.
 type ListQueues struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -972,7 +1165,7 @@ type ListQueues struct {
 
 func (x *ListQueues) Reset() {
 	*x = ListQueues{}
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1177,7 @@ func (x *ListQueues) String() string {
 func (*ListQueues) ProtoMessage() {}
 
 func (x *ListQueues) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1190,7 @@ func (x *ListQueues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueues.ProtoReflect.Descriptor instead.
 func (*ListQueues) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{14}
+	return file_api_queues_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListQueues) GetPrefix() string {
@@ -1033,7 +1226,7 @@ type ListQueuesResult struct {
 
 func (x *ListQueuesResult) Reset() {
 	*x = ListQueuesResult{}
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1238,7 @@ func (x *ListQueuesResult) String() string {
 func (*ListQueuesResult) ProtoMessage() {}
 
 func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1251,7 @@ func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{15}
+	return file_api_queues_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListQueuesResult) GetQueues() []*ListQueuesResult_Entry {
@@ -1097,7 +1290,7 @@ type ListDead struct {
 
 func (x *ListDead) Reset() {
 	*x = ListDead{}
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1302,7 @@ func (x *ListDead) String() string {
 func (*ListDead) ProtoMessage() {}
 
 func (x *ListDead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1315,7 @@ func (x *ListDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDead.ProtoReflect.Descriptor instead.
 func (*ListDead) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{16}
+	return file_api_queues_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDead) GetQueue() string {
@@ -1165,7 +1358,7 @@ type ListDeadResult struct {
 
 func (x *ListDeadResult) Reset() {
 	*x = ListDeadResult{}
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1370,7 @@ func (x *ListDeadResult) String() string {
 func (*ListDeadResult) ProtoMessage() {}
 
 func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1383,7 @@ func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeadResult.ProtoReflect.Descriptor instead.
 func (*ListDeadResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{17}
+	return file_api_queues_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListDeadResult) GetJobs() []*Job {
@@ -1227,7 +1420,7 @@ type ListQueuesResult_Entry struct {
 
 func (x *ListQueuesResult_Entry) Reset() {
 	*x = ListQueuesResult_Entry{}
-	mi := &file_api_queues_proto_msgTypes[18]
+	mi := &file_api_queues_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1432,7 @@ func (x *ListQueuesResult_Entry) String() string {
 func (*ListQueuesResult_Entry) ProtoMessage() {}
 
 func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[18]
+	mi := &file_api_queues_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1445,7 @@ func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_queues_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *ListQueuesResult_Entry) GetQueue() string {
@@ -1281,7 +1474,7 @@ var File_api_queues_proto protoreflect.FileDescriptor
 const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/queues.proto\x12\n" +
-	"keelson.v1\"\xe0\x02\n" +
+	"keelson.v1\"\x9b\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
@@ -1297,7 +1490,25 @@ const file_api_queues_proto_rawDesc = "" +
 	" \x01(\tR\vfairnessKey\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12'\n" +
-	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\"\xfd\x01\n" +
+	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\x129\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x80\x03\n" +
+	"\vUndelivered\x126\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1e.keelson.v1.Undelivered.ReasonR\x06reason\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\tR\x06target\x12\x16\n" +
+	"\x06signal\x18\x04 \x01(\tR\x06signal\x12\x1d\n" +
+	"\n" +
+	"signal_key\x18\x05 \x01(\tR\tsignalKey\x12\x1a\n" +
+	"\bworkflow\x18\x06 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05queue\x18\a \x01(\tR\x05queue\"\xa3\x01\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rREASON_UNREAD\x10\x01\x12\x14\n" +
+	"\x10REASON_RUN_ENDED\x10\x02\x12\x18\n" +
+	"\x14REASON_NEVER_STARTED\x10\x03\x12\x16\n" +
+	"\x12REASON_UNDECODABLE\x10\x04\x12\x13\n" +
+	"\x0fREASON_ID_TAKEN\x10\x05\x12\x11\n" +
+	"\rREASON_FAILED\x10\x06\"\xfd\x01\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +
@@ -1330,11 +1541,12 @@ const file_api_queues_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\x03H\x00R\adelayMs\x88\x01\x01\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
 	"\x06unseen\x18\x04 \x01(\bR\x06unseenB\v\n" +
-	"\t_delay_ms\"L\n" +
+	"\t_delay_ms\"f\n" +
 	"\aRedrive\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"7\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
+	"\adiscard\x18\x04 \x01(\bR\adiscard\"7\n" +
 	"\rRedriveResult\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\\\n" +
@@ -1343,14 +1555,15 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12#\n" +
 	"\rfencing_token\x18\x03 \x01(\x04R\ffencingToken\"%\n" +
 	"\rDescribeQueue\x12\x14\n" +
-	"\x05queue\x18\x01 \x01(\tR\x05queue\"\x9d\x01\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\"\xb7\x01\n" +
 	"\tQueueInfo\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x04R\x05ready\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\x04R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x04 \x01(\x04R\x04dead\x12 \n" +
 	"\vovercounted\x18\x05 \x01(\bR\vovercounted\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\x04R\x04held\"P\n" +
+	"\x04held\x18\x06 \x01(\x04R\x04held\x12\x18\n" +
+	"\adropped\x182 \x01(\x04R\adropped\"P\n" +
 	"\n" +
 	"ListQueues\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1386,38 +1599,43 @@ func file_api_queues_proto_rawDescGZIP() []byte {
 	return file_api_queues_proto_rawDescData
 }
 
-var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_queues_proto_goTypes = []any{
-	(*Job)(nil),                    // 0: keelson.v1.Job
-	(*Push)(nil),                   // 1: keelson.v1.Push
-	(*PushResult)(nil),             // 2: keelson.v1.PushResult
-	(*Pop)(nil),                    // 3: keelson.v1.Pop
-	(*PopResult)(nil),              // 4: keelson.v1.PopResult
-	(*LeaseCondition)(nil),         // 5: keelson.v1.LeaseCondition
-	(*Ack)(nil),                    // 6: keelson.v1.Ack
-	(*Extend)(nil),                 // 7: keelson.v1.Extend
-	(*Release)(nil),                // 8: keelson.v1.Release
-	(*Redrive)(nil),                // 9: keelson.v1.Redrive
-	(*RedriveResult)(nil),          // 10: keelson.v1.RedriveResult
-	(*EndLease)(nil),               // 11: keelson.v1.EndLease
-	(*DescribeQueue)(nil),          // 12: keelson.v1.DescribeQueue
-	(*QueueInfo)(nil),              // 13: keelson.v1.QueueInfo
-	(*ListQueues)(nil),             // 14: keelson.v1.ListQueues
-	(*ListQueuesResult)(nil),       // 15: keelson.v1.ListQueuesResult
-	(*ListDead)(nil),               // 16: keelson.v1.ListDead
-	(*ListDeadResult)(nil),         // 17: keelson.v1.ListDeadResult
-	(*ListQueuesResult_Entry)(nil), // 18: keelson.v1.ListQueuesResult.Entry
+	(Undelivered_Reason)(0),        // 0: keelson.v1.Undelivered.Reason
+	(*Job)(nil),                    // 1: keelson.v1.Job
+	(*Undelivered)(nil),            // 2: keelson.v1.Undelivered
+	(*Push)(nil),                   // 3: keelson.v1.Push
+	(*PushResult)(nil),             // 4: keelson.v1.PushResult
+	(*Pop)(nil),                    // 5: keelson.v1.Pop
+	(*PopResult)(nil),              // 6: keelson.v1.PopResult
+	(*LeaseCondition)(nil),         // 7: keelson.v1.LeaseCondition
+	(*Ack)(nil),                    // 8: keelson.v1.Ack
+	(*Extend)(nil),                 // 9: keelson.v1.Extend
+	(*Release)(nil),                // 10: keelson.v1.Release
+	(*Redrive)(nil),                // 11: keelson.v1.Redrive
+	(*RedriveResult)(nil),          // 12: keelson.v1.RedriveResult
+	(*EndLease)(nil),               // 13: keelson.v1.EndLease
+	(*DescribeQueue)(nil),          // 14: keelson.v1.DescribeQueue
+	(*QueueInfo)(nil),              // 15: keelson.v1.QueueInfo
+	(*ListQueues)(nil),             // 16: keelson.v1.ListQueues
+	(*ListQueuesResult)(nil),       // 17: keelson.v1.ListQueuesResult
+	(*ListDead)(nil),               // 18: keelson.v1.ListDead
+	(*ListDeadResult)(nil),         // 19: keelson.v1.ListDeadResult
+	(*ListQueuesResult_Entry)(nil), // 20: keelson.v1.ListQueuesResult.Entry
 }
 var file_api_queues_proto_depIdxs = []int32{
-	0,  // 0: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
-	18, // 1: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
-	0,  // 2: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
-	13, // 3: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	2,  // 0: keelson.v1.Job.undelivered:type_name -> keelson.v1.Undelivered
+	0,  // 1: keelson.v1.Undelivered.reason:type_name -> keelson.v1.Undelivered.Reason
+	1,  // 2: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
+	20, // 3: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
+	1,  // 4: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
+	15, // 5: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_queues_proto_init() }
@@ -1425,19 +1643,20 @@ func file_api_queues_proto_init() {
 	if File_api_queues_proto != nil {
 		return
 	}
-	file_api_queues_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_queues_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_queues_proto_rawDesc), len(file_api_queues_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_queues_proto_goTypes,
 		DependencyIndexes: file_api_queues_proto_depIdxs,
+		EnumInfos:         file_api_queues_proto_enumTypes,
 		MessageInfos:      file_api_queues_proto_msgTypes,
 	}.Build()
 	File_api_queues_proto = out.File

@@ -20,8 +20,7 @@ const (
 
 	// DefaultAddr is where a node listens, and a client connects, unless told otherwise.
 	DefaultAddr = "localhost:7420"
-	// UndeliveredQueue gets a dead letter for each sent effect that failed when it arrived, such as
-	// an add to a key that holds no number. The payload is the encoded Effect.
+	// UndeliveredQueue gets a dead letter for everything that was accepted and could not be delivered. See Undelivered.
 	UndeliveredQueue = "keelson.undelivered"
 
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.

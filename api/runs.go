@@ -1,5 +1,15 @@
 package api
 
+import "strings"
+
+// UIDLength is the number of hexadecimal digits in a run's uid.
+const UIDLength = 32
+
+// Name is the reason as people see it, such as "never_started".
+func (r Undelivered_Reason) Name() string {
+	return strings.ToLower(strings.TrimPrefix(r.String(), "REASON_"))
+}
+
 // Ended tells whether a run with this status will never change again.
 func (s RunStatus) Ended() bool {
 	return s >= RunStatus_RUN_STATUS_COMPLETED
@@ -11,6 +21,9 @@ func RecordBytes(effects []*Effect) (size int) {
 	for _, effect := range effects {
 		_, name := effect.Describe()
 		size += framing + len(name)
+		if effect.GetStart() != nil {
+			size += framing + UIDLength
+		}
 	}
 	return size
 }

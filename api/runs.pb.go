@@ -107,18 +107,21 @@ const (
 	StepKind_STEP_KIND_CHILD StepKind = 6
 	// Recorded when the branches that began at this place have all ended.
 	StepKind_STEP_KIND_JOIN StepKind = 7
+	// The signal that ended the step before did not decode. This makes it a dead letter, and its failure says why.
+	StepKind_STEP_KIND_SET_ASIDE StepKind = 10
 )
 
 // Enum value maps for StepKind.
 var (
 	StepKind_name = map[int32]string{
-		0: "STEP_KIND_UNSPECIFIED",
-		1: "STEP_KIND_COMMIT",
-		2: "STEP_KIND_CALL",
-		3: "STEP_KIND_WAIT",
-		4: "STEP_KIND_VALUE",
-		6: "STEP_KIND_CHILD",
-		7: "STEP_KIND_JOIN",
+		0:  "STEP_KIND_UNSPECIFIED",
+		1:  "STEP_KIND_COMMIT",
+		2:  "STEP_KIND_CALL",
+		3:  "STEP_KIND_WAIT",
+		4:  "STEP_KIND_VALUE",
+		6:  "STEP_KIND_CHILD",
+		7:  "STEP_KIND_JOIN",
+		10: "STEP_KIND_SET_ASIDE",
 	}
 	StepKind_value = map[string]int32{
 		"STEP_KIND_UNSPECIFIED": 0,
@@ -128,6 +131,7 @@ var (
 		"STEP_KIND_VALUE":       4,
 		"STEP_KIND_CHILD":       6,
 		"STEP_KIND_JOIN":        7,
+		"STEP_KIND_SET_ASIDE":   10,
 	}
 )
 
@@ -156,6 +160,68 @@ func (x StepKind) Number() protoreflect.EnumNumber {
 // Deprecated: Use StepKind.Descriptor instead.
 func (StepKind) EnumDescriptor() ([]byte, []int) {
 	return file_api_runs_proto_rawDescGZIP(), []int{1}
+}
+
+// IdPolicy says what a start does if a run already has its id. Whatever refuses it is ALREADY_EXISTS.
+type IdPolicy int32
+
+const (
+	// A start with the same workflow and input is a repeat, and gives the existing run. Any other is refused.
+	// The start of a child is never repeated, so for a child this is FAIL.
+	IdPolicy_ID_POLICY_UNSPECIFIED IdPolicy = 0
+	// Give the existing run whatever its input, if it is of the same workflow.
+	IdPolicy_ID_POLICY_USE_EXISTING IdPolicy = 1
+	// Refuse, even a repeat.
+	IdPolicy_ID_POLICY_FAIL IdPolicy = 2
+	// Start a new run. One that has not ended is terminated, which needs the right to terminate.
+	IdPolicy_ID_POLICY_REPLACE IdPolicy = 3
+	// Only for if_ended: REPLACE a run that failed, was canceled or was terminated, and treat a completed one as UNSPECIFIED does.
+	IdPolicy_ID_POLICY_REPLACE_IF_FAILED IdPolicy = 4
+)
+
+// Enum value maps for IdPolicy.
+var (
+	IdPolicy_name = map[int32]string{
+		0: "ID_POLICY_UNSPECIFIED",
+		1: "ID_POLICY_USE_EXISTING",
+		2: "ID_POLICY_FAIL",
+		3: "ID_POLICY_REPLACE",
+		4: "ID_POLICY_REPLACE_IF_FAILED",
+	}
+	IdPolicy_value = map[string]int32{
+		"ID_POLICY_UNSPECIFIED":       0,
+		"ID_POLICY_USE_EXISTING":      1,
+		"ID_POLICY_FAIL":              2,
+		"ID_POLICY_REPLACE":           3,
+		"ID_POLICY_REPLACE_IF_FAILED": 4,
+	}
+)
+
+func (x IdPolicy) Enum() *IdPolicy {
+	p := new(IdPolicy)
+	*p = x
+	return p
+}
+
+func (x IdPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IdPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_runs_proto_enumTypes[2].Descriptor()
+}
+
+func (IdPolicy) Type() protoreflect.EnumType {
+	return &file_api_runs_proto_enumTypes[2]
+}
+
+func (x IdPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IdPolicy.Descriptor instead.
+func (IdPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{2}
 }
 
 type Failure_Kind int32
@@ -210,11 +276,11 @@ func (x Failure_Kind) String() string {
 }
 
 func (Failure_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[2].Descriptor()
+	return file_api_runs_proto_enumTypes[3].Descriptor()
 }
 
 func (Failure_Kind) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[2]
+	return &file_api_runs_proto_enumTypes[3]
 }
 
 func (x Failure_Kind) Number() protoreflect.EnumNumber {
@@ -267,11 +333,11 @@ func (x Control_Action) String() string {
 }
 
 func (Control_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[3].Descriptor()
+	return file_api_runs_proto_enumTypes[4].Descriptor()
 }
 
 func (Control_Action) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[3]
+	return &file_api_runs_proto_enumTypes[4]
 }
 
 func (x Control_Action) Number() protoreflect.EnumNumber {
@@ -452,7 +518,7 @@ func (x *Trace) GetTracestate() string {
 	return ""
 }
 
-// Start begins a run, unless one with this id exists.
+// Start begins a run.
 type Start struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RunId    string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -460,7 +526,13 @@ type Start struct {
 	Input    []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	DelayMs  int64                  `protobuf:"varint,4,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// Ready runs of one workflow take turns by this key.
-	FairnessKey   string `protobuf:"bytes,5,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
+	FairnessKey string `protobuf:"bytes,5,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
+	// What to do if the id's run has not ended, and if it has.
+	IfRunning IdPolicy `protobuf:"varint,6,opt,name=if_running,json=ifRunning,proto3,enum=keelson.v1.IdPolicy" json:"if_running,omitempty"`
+	IfEnded   IdPolicy `protobuf:"varint,7,opt,name=if_ended,json=ifEnded,proto3,enum=keelson.v1.IdPolicy" json:"if_ended,omitempty"`
+	// For a client that stores equal inputs as different bytes, as encryption does. Two inputs are the same if
+	// their bytes are, or if both have a digest and those are equal.
+	InputDigest   []byte `protobuf:"bytes,8,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,9 +602,32 @@ func (x *Start) GetFairnessKey() string {
 	return ""
 }
 
+func (x *Start) GetIfRunning() IdPolicy {
+	if x != nil {
+		return x.IfRunning
+	}
+	return IdPolicy_ID_POLICY_UNSPECIFIED
+}
+
+func (x *Start) GetIfEnded() IdPolicy {
+	if x != nil {
+		return x.IfEnded
+	}
+	return IdPolicy_ID_POLICY_UNSPECIFIED
+}
+
+func (x *Start) GetInputDigest() []byte {
+	if x != nil {
+		return x.InputDigest
+	}
+	return nil
+}
+
 type StartResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Created       bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Created bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
+	// That of the run which was created or found. See RunInfo.
+	Uid           string `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,16 +669,31 @@ func (x *StartResult) GetCreated() bool {
 	return false
 }
 
-// Signal is kept until the run waits for its name.
+func (x *StartResult) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+// Signal is kept until the run waits for its name. Once it is accepted, exactly one run reads it, or it
+// becomes a dead letter of the queue "keelson.undelivered". After the run's end it is refused as RUN_ENDED.
 type Signal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RunId   string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	// A second signal to the run with the same key is dropped.
+	// Makes the signal safe to repeat. It is a duplicate if one with this key is waiting to be read, or has
+	// been read by a run of this id. One that became a dead letter does not count.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Keep the signal for a run that has not started, instead of answering NOT_FOUND.
-	BeforeStart   bool `protobuf:"varint,5,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
+	BeforeStart bool `protobuf:"varint,5,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
+	// If set, the signal is only for the run with this uid, and not for a later one with the same id.
+	Uid string `protobuf:"bytes,6,opt,name=uid,proto3" json:"uid,omitempty"`
+	// Makes this a signal-with-start: if the id has no live run, this begins one. If a run that was already
+	// there ends without reading the signal, this begins the next, which gets it. Its run_id may be left out,
+	// and it takes no policies.
+	Start         *Start `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,10 +763,26 @@ func (x *Signal) GetBeforeStart() bool {
 	return false
 }
 
+func (x *Signal) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+func (x *Signal) GetStart() *Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 type SignalResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if it was a duplicate, or if the run had ended.
-	Accepted      bool `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// False if it was a duplicate.
+	Accepted bool `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// It has started a run.
+	Started       bool `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,11 +824,20 @@ func (x *SignalResult) GetAccepted() bool {
 	return false
 }
 
+func (x *SignalResult) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
+}
+
 type Control struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Action        Control_Action         `protobuf:"varint,2,opt,name=action,proto3,enum=keelson.v1.Control_Action" json:"action,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Action Control_Action         `protobuf:"varint,2,opt,name=action,proto3,enum=keelson.v1.Control_Action" json:"action,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If set, it is only for the run with this uid.
+	Uid           string `protobuf:"bytes,50,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +889,13 @@ func (x *Control) GetAction() Control_Action {
 func (x *Control) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *Control) GetUid() string {
+	if x != nil {
+		return x.Uid
 	}
 	return ""
 }
@@ -1021,7 +1163,9 @@ type OpenStep struct {
 	// Its effects are on their way to another partition.
 	Remote bool `protobuf:"varint,9,opt,name=remote,proto3" json:"remote,omitempty"`
 	// As in an Event.
-	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	// As in its Wait.
+	ChildUid      string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1270,13 @@ func (x *OpenStep) GetVersion() uint32 {
 	return 0
 }
 
+func (x *OpenStep) GetChildUid() string {
+	if x != nil {
+		return x.ChildUid
+	}
+	return ""
+}
+
 type RunInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RunId       string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1158,9 +1309,17 @@ type RunInfo struct {
 	Version      uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	// How many workers have lost their leases while they held it, since it last got on.
-	LostLeases    uint32 `protobuf:"varint,60,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostLeases uint32 `protobuf:"varint,60,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
+	// Tells this run from others that have had the same id. It stays the same when the run continues as new.
+	Uid string `protobuf:"bytes,50,opt,name=uid,proto3" json:"uid,omitempty"`
+	// That of the run which this one has replaced. Until its retention is over, it can be asked for by id and uid.
+	PreviousUid string `protobuf:"bytes,51,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	// How many of its signals have become dead letters, because it did not read them or could not decode them.
+	UndeliveredSignals uint32 `protobuf:"varint,52,opt,name=undelivered_signals,json=undeliveredSignals,proto3" json:"undelivered_signals,omitempty"`
+	// How many jobs, schedules and sent starts have asked for this same run after it had started.
+	RepeatedStarts uint32 `protobuf:"varint,53,opt,name=repeated_starts,json=repeatedStarts,proto3" json:"repeated_starts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunInfo) Reset() {
@@ -1347,10 +1506,41 @@ func (x *RunInfo) GetLostLeases() uint32 {
 	return 0
 }
 
-// DescribeRun can wait until the run has ended, also for a run that has not started yet.
+func (x *RunInfo) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+func (x *RunInfo) GetPreviousUid() string {
+	if x != nil {
+		return x.PreviousUid
+	}
+	return ""
+}
+
+func (x *RunInfo) GetUndeliveredSignals() uint32 {
+	if x != nil {
+		return x.UndeliveredSignals
+	}
+	return 0
+}
+
+func (x *RunInfo) GetRepeatedStarts() uint32 {
+	if x != nil {
+		return x.RepeatedStarts
+	}
+	return 0
+}
+
+// DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
+// waits, it keeps to the first run that it has found.
 type DescribeRun struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Left out, it means the latest run with the id. If it is set, NOT_FOUND comes without a wait.
+	Uid           string `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1578,13 @@ func (*DescribeRun) Descriptor() ([]byte, []int) {
 func (x *DescribeRun) GetRunId() string {
 	if x != nil {
 		return x.RunId
+	}
+	return ""
+}
+
+func (x *DescribeRun) GetUid() string {
+	if x != nil {
+		return x.Uid
 	}
 	return ""
 }
@@ -1873,27 +2070,36 @@ const file_api_runs_proto_rawDesc = "" +
 	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x02 \x01(\tR\n" +
-	"tracestate\"\x8e\x01\n" +
+	"tracestate\"\x97\x02\n" +
 	"\x05Start\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12\x19\n" +
 	"\bdelay_ms\x18\x04 \x01(\x03R\adelayMs\x12!\n" +
-	"\ffairness_key\x18\x05 \x01(\tR\vfairnessKey\"'\n" +
+	"\ffairness_key\x18\x05 \x01(\tR\vfairnessKey\x123\n" +
+	"\n" +
+	"if_running\x18\x06 \x01(\x0e2\x14.keelson.v1.IdPolicyR\tifRunning\x12/\n" +
+	"\bif_ended\x18\a \x01(\x0e2\x14.keelson.v1.IdPolicyR\aifEnded\x12!\n" +
+	"\finput_digest\x18\b \x01(\fR\vinputDigest\"9\n" +
 	"\vStartResult\x12\x18\n" +
-	"\acreated\x18\x01 \x01(\bR\acreated\"\x82\x01\n" +
+	"\acreated\x18\x01 \x01(\bR\acreated\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xbd\x01\n" +
 	"\x06Signal\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12!\n" +
-	"\fbefore_start\x18\x05 \x01(\bR\vbeforeStart\"*\n" +
+	"\fbefore_start\x18\x05 \x01(\bR\vbeforeStart\x12\x10\n" +
+	"\x03uid\x18\x06 \x01(\tR\x03uid\x12'\n" +
+	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\"D\n" +
 	"\fSignalResult\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\"\xdc\x01\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\bR\astarted\"\xee\x01\n" +
 	"\aControl\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x122\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1a.keelson.v1.Control.ActionR\x06action\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"n\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03uid\x182 \x01(\tR\x03uid\"n\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
@@ -1920,7 +2126,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xb6\x02\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xd3\x02\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1934,7 +2140,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
-	"\aversion\x18F \x01(\rR\aversion\"\xfd\x05\n" +
+	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUid\"\x8c\a\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -1963,9 +2170,14 @@ const file_api_runs_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12\x1f\n" +
 	"\vlost_leases\x18< \x01(\rR\n" +
-	"lostLeases\"$\n" +
+	"lostLeases\x12\x10\n" +
+	"\x03uid\x182 \x01(\tR\x03uid\x12!\n" +
+	"\fprevious_uid\x183 \x01(\tR\vpreviousUid\x12/\n" +
+	"\x13undelivered_signals\x184 \x01(\rR\x12undeliveredSignals\x12'\n" +
+	"\x0frepeated_starts\x185 \x01(\rR\x0erepeatedStarts\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\xa6\x02\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xa6\x02\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
@@ -2008,7 +2220,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x14RUN_STATUS_COMPLETED\x10\x05\x12\x15\n" +
 	"\x11RUN_STATUS_FAILED\x10\x06\x12\x17\n" +
 	"\x13RUN_STATUS_CANCELED\x10\a\x12\x19\n" +
-	"\x15RUN_STATUS_TERMINATED\x10\b*\xa1\x01\n" +
+	"\x15RUN_STATUS_TERMINATED\x10\b*\xba\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_KIND_COMMIT\x10\x01\x12\x12\n" +
@@ -2016,7 +2228,15 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x0eSTEP_KIND_WAIT\x10\x03\x12\x13\n" +
 	"\x0fSTEP_KIND_VALUE\x10\x04\x12\x13\n" +
 	"\x0fSTEP_KIND_CHILD\x10\x06\x12\x12\n" +
-	"\x0eSTEP_KIND_JOIN\x10\aB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x0eSTEP_KIND_JOIN\x10\a\x12\x17\n" +
+	"\x13STEP_KIND_SET_ASIDE\x10\n" +
+	"*\x8d\x01\n" +
+	"\bIdPolicy\x12\x19\n" +
+	"\x15ID_POLICY_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16ID_POLICY_USE_EXISTING\x10\x01\x12\x12\n" +
+	"\x0eID_POLICY_FAIL\x10\x02\x12\x15\n" +
+	"\x11ID_POLICY_REPLACE\x10\x03\x12\x1f\n" +
+	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_runs_proto_rawDescOnce sync.Once
@@ -2030,56 +2250,60 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 	return file_api_runs_proto_rawDescData
 }
 
-var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
-	(Failure_Kind)(0),                 // 2: keelson.v1.Failure.Kind
-	(Control_Action)(0),               // 3: keelson.v1.Control.Action
-	(*Place)(nil),                     // 4: keelson.v1.Place
-	(*Failure)(nil),                   // 5: keelson.v1.Failure
-	(*Trace)(nil),                     // 6: keelson.v1.Trace
-	(*Start)(nil),                     // 7: keelson.v1.Start
-	(*StartResult)(nil),               // 8: keelson.v1.StartResult
-	(*Signal)(nil),                    // 9: keelson.v1.Signal
-	(*SignalResult)(nil),              // 10: keelson.v1.SignalResult
-	(*Control)(nil),                   // 11: keelson.v1.Control
-	(*Fork)(nil),                      // 12: keelson.v1.Fork
-	(*Schedule)(nil),                  // 13: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 14: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 15: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 16: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 17: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 18: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 19: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 20: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 21: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 22: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 23: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 24: keelson.v1.CountRunsResult.Entry
-	(*Limit)(nil),                     // 25: keelson.v1.Limit
+	(IdPolicy)(0),                     // 2: keelson.v1.IdPolicy
+	(Failure_Kind)(0),                 // 3: keelson.v1.Failure.Kind
+	(Control_Action)(0),               // 4: keelson.v1.Control.Action
+	(*Place)(nil),                     // 5: keelson.v1.Place
+	(*Failure)(nil),                   // 6: keelson.v1.Failure
+	(*Trace)(nil),                     // 7: keelson.v1.Trace
+	(*Start)(nil),                     // 8: keelson.v1.Start
+	(*StartResult)(nil),               // 9: keelson.v1.StartResult
+	(*Signal)(nil),                    // 10: keelson.v1.Signal
+	(*SignalResult)(nil),              // 11: keelson.v1.SignalResult
+	(*Control)(nil),                   // 12: keelson.v1.Control
+	(*Fork)(nil),                      // 13: keelson.v1.Fork
+	(*Schedule)(nil),                  // 14: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 15: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 16: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 17: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 18: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 19: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 20: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 21: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 22: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 23: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 24: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 25: keelson.v1.CountRunsResult.Entry
+	(*Limit)(nil),                     // 26: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
-	2,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
-	3,  // 1: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	23, // 2: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	4,  // 3: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
-	1,  // 4: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	0,  // 5: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	5,  // 6: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	16, // 7: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	6,  // 8: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	25, // 9: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	0,  // 10: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	17, // 11: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	24, // 12: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	13, // 13: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
+	2,  // 1: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
+	2,  // 2: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
+	8,  // 3: keelson.v1.Signal.start:type_name -> keelson.v1.Start
+	4,  // 4: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
+	24, // 5: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	5,  // 6: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	1,  // 7: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
+	0,  // 8: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
+	6,  // 9: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	17, // 10: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	7,  // 11: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	26, // 12: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	0,  // 13: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	18, // 14: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	25, // 15: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	14, // 16: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -2093,7 +2317,7 @@ func file_api_runs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

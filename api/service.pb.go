@@ -431,9 +431,11 @@ func (x *TransactionResult) GetResults() []*Result {
 }
 
 type AwaitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	WaitMs uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// From the answer to Start. Left out, it means the latest run with the id.
+	Uid           string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,10 +484,19 @@ func (x *AwaitRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *AwaitRequest) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
 type ControlRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If set, it is only for the run with this uid.
+	Uid           string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +545,13 @@ func (x *ControlRequest) GetReason() string {
 	return ""
 }
 
+func (x *ControlRequest) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
 var File_api_service_proto protoreflect.FileDescriptor
 
 const file_api_service_proto_rawDesc = "" +
@@ -568,13 +586,15 @@ const file_api_service_proto_rawDesc = "" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x02 \x03(\v2\x12.keelson.v1.EffectR\aeffects\"A\n" +
 	"\x11TransactionResult\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.keelson.v1.ResultR\aresults\">\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.keelson.v1.ResultR\aresults\"P\n" +
 	"\fAwaitRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"?\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"Q\n" +
 	"\x0eControlRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason2\xf9\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid2\xf9\x02\n" +
 	"\x04Keys\x12,\n" +
 	"\x03Get\x12\x0f.keelson.v1.Get\x1a\x14.keelson.v1.KeyValue\x12-\n" +
 	"\x03Put\x12\x0f.keelson.v1.Put\x1a\x15.keelson.v1.PutResult\x126\n" +

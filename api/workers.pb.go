@@ -824,7 +824,10 @@ type Event struct {
 	Trace   *Trace `protobuf:"bytes,9,opt,name=trace,proto3" json:"trace,omitempty"`
 	BeganMs int64  `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// The Activation.version under which the step began.
-	Version       uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
+	// Only for a wait that a signal ended: the signal's key, and, if the wait had for_ms, when it would have timed out.
+	SignalKey     string `protobuf:"bytes,50,opt,name=signal_key,json=signalKey,proto3" json:"signal_key,omitempty"`
+	DeadlineMs    int64  `protobuf:"varint,51,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -936,6 +939,20 @@ func (x *Event) GetVersion() uint32 {
 	return 0
 }
 
+func (x *Event) GetSignalKey() string {
+	if x != nil {
+		return x.SignalKey
+	}
+	return ""
+}
+
+func (x *Event) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
 // EffectRecord says what one effect of a step did, without its payload.
 type EffectRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -950,7 +967,9 @@ type EffectRecord struct {
 	// What an add left. 1 for a start that created its run, and for a signal that was accepted.
 	Number int64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// What a pop took. For a push, only the id.
-	Jobs          []*Job `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Jobs []*Job `protobuf:"bytes,6,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// For a start that was not sent: the uid of its run. For a child: the uid that it has, if this start creates it.
+	Uid           string `protobuf:"bytes,50,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,14 +1046,23 @@ func (x *EffectRecord) GetJobs() []*Job {
 	return nil
 }
 
+func (x *EffectRecord) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
 // Wait leaves a step open until the first of its set fields comes about. A signal's payload or a
 // child's result becomes the step's result, and the timer becomes a TIMEOUT failure.
 type Wait struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signal        string                 `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
-	ChildRunId    string                 `protobuf:"bytes,2,opt,name=child_run_id,json=childRunId,proto3" json:"child_run_id,omitempty"`
-	UntilMs       *int64                 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3,oneof" json:"until_ms,omitempty"`
-	ForMs         *int64                 `protobuf:"varint,4,opt,name=for_ms,json=forMs,proto3,oneof" json:"for_ms,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Signal     string                 `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	ChildRunId string                 `protobuf:"bytes,2,opt,name=child_run_id,json=childRunId,proto3" json:"child_run_id,omitempty"`
+	UntilMs    *int64                 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3,oneof" json:"until_ms,omitempty"`
+	ForMs      *int64                 `protobuf:"varint,4,opt,name=for_ms,json=forMs,proto3,oneof" json:"for_ms,omitempty"`
+	// From the record of the step that started the child. It ties the wait to that start, whatever other runs have the id.
+	ChildUid      string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1123,13 @@ func (x *Wait) GetForMs() int64 {
 		return *x.ForMs
 	}
 	return 0
+}
+
+func (x *Wait) GetChildUid() string {
+	if x != nil {
+		return x.ChildUid
+	}
+	return ""
 }
 
 // Retry notes a failed attempt, and leaves the step open until the next may begin.
@@ -1561,8 +1596,10 @@ func (*Finish_Failure) isFinish_Outcome() {}
 func (*Finish_ContinueAsNew) isFinish_Outcome() {}
 
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Left out, it means the latest run with the id.
+	Uid           string `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1637,13 @@ func (*History) Descriptor() ([]byte, []int) {
 func (x *History) GetRunId() string {
 	if x != nil {
 		return x.RunId
+	}
+	return ""
+}
+
+func (x *History) GetUid() string {
+	if x != nil {
+		return x.Uid
 	}
 	return ""
 }
@@ -1861,7 +1905,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x84\x03\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xc4\x03\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1874,20 +1918,26 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05trace\x18\t \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x19\n" +
 	"\bbegan_ms\x18\n" +
 	" \x01(\x03R\abeganMs\x12\x18\n" +
-	"\aversion\x18F \x01(\rR\aversion\"\xa3\x01\n" +
+	"\aversion\x18F \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"signal_key\x182 \x01(\tR\tsignalKey\x12\x1f\n" +
+	"\vdeadline_ms\x183 \x01(\x03R\n" +
+	"deadlineMs\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04sent\x18\x03 \x01(\bR\x04sent\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x03R\x06number\x12#\n" +
-	"\x04jobs\x18\x06 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\"\x94\x01\n" +
+	"\x04jobs\x18\x06 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x10\n" +
+	"\x03uid\x182 \x01(\tR\x03uid\"\xb1\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\tR\x06signal\x12 \n" +
 	"\fchild_run_id\x18\x02 \x01(\tR\n" +
 	"childRunId\x12\x1e\n" +
 	"\buntil_ms\x18\x03 \x01(\x03H\x00R\auntilMs\x88\x01\x01\x12\x1a\n" +
-	"\x06for_ms\x18\x04 \x01(\x03H\x01R\x05forMs\x88\x01\x01B\v\n" +
+	"\x06for_ms\x18\x04 \x01(\x03H\x01R\x05forMs\x88\x01\x01\x12\x1b\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUidB\v\n" +
 	"\t_until_msB\t\n" +
 	"\a_for_ms\"V\n" +
 	"\x05Retry\x12\x14\n" +
@@ -1920,9 +1970,10 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNewB\t\n" +
-	"\aoutcome\" \n" +
+	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\tR\x05runId\"\x99\x01\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x99\x01\n" +
 	"\rHistoryResult\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x13.keelson.v1.RunInfoR\x03run\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x14\n" +

@@ -24,7 +24,7 @@ func TestEveryWayToStartARun(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		ctx := t.Context()
 		flow.HandleQueue(env.Worker, jobs, hoursSince(env.Now()))
-		for i, in := range []string{"first", "second"} {
+		for i, in := range []string{"first", "first"} {
 			created, err := flow.Start(t.Context(), env.Client, "twice", in, keelson.StartOptions{})
 			check(t, err)
 			want(t, "created", created, i == 0)

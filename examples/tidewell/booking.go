@@ -34,6 +34,7 @@ func Place(ctx context.Context, c *keelson.Client, o Order) (job string, err err
 }
 
 // Accept tells a booking who carries it. It is safe to repeat, and to send before the booking has started.
+// If the booking has ended without this carrier, the error is [keelson.ErrRunEnded].
 func Accept(ctx context.Context, c *keelson.Client, runID, carrier string) error {
 	_, err := Accepted.Send(ctx, c, runID, carrier, keelson.SignalOptions{Key: carrier, BeforeStart: true})
 	return err

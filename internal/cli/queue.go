@@ -15,7 +15,7 @@ import (
 func (g *globals) queueCommand() *cobra.Command {
 	return noun("queue", "Push jobs, lease them, and look after dead letters",
 		g.queuePush(), g.queuePop(), g.queueAck(), g.queueExtend(), g.queueRelease(), g.queueList(), g.queueInfo(), g.queueDead(), g.queueRedrive(),
-		g.queueLeased(), g.queueEndLease())
+		g.queueDiscard(), g.queueLeased(), g.queueEndLease())
 }
 
 func (g *globals) queuePush() *cobra.Command {
@@ -124,13 +124,13 @@ func (g *globals) queueInfo() *cobra.Command {
 			return err
 		}
 		return s.printFields(info, field{"ready", info.Ready}, field{"waiting", info.Waiting}, field{"held by a limit", unlessZero(info.Held)},
-			field{"leased", info.Leased}, field{"dead", info.Dead})
+			field{"leased", info.Leased}, field{"dead", info.Dead}, field{"dropped for lack of room", unlessZero(info.Dropped)})
 	})
 }
 
 func (g *globals) queueDead() *cobra.Command {
 	return g.listVerb("dead QUEUE", cobra.ExactArgs(1), "List the jobs that have used up their attempts",
-		"  keelson queue dead emails\n  keelson queue dead "+api.UndeliveredQueue+"   # writes that a step sent to another route, and that failed there",
+		"  keelson queue dead emails",
 		func(s *session, args []string, limit int) error {
 			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit)})
 			return printList(s, jobs, limit, []any{"JOB", "PUSHED", "ATTEMPTS", "LAST ERROR", "PAYLOAD"}, func(job *api.Job) []any {
@@ -140,20 +140,27 @@ func (g *globals) queueDead() *cobra.Command {
 }
 
 func (g *globals) queueRedrive() *cobra.Command {
+	return g.deadLetterVerb("redrive", "Make dead letters ready again", false)
+}
+
+func (g *globals) queueDiscard() *cobra.Command {
+	return g.deadLetterVerb("discard", "Delete dead letters for good", true)
+}
+
+func (g *globals) deadLetterVerb(name, short string, discard bool) *cobra.Command {
 	var all bool
-	cmd := g.verb("redrive QUEUE [JOB]", cobra.RangeArgs(1, 2), "Make dead letters ready again", `  keelson queue redrive emails 17@k3x9
-  keelson queue redrive emails --all`,
+	cmd := g.verb(name+" QUEUE [JOB]", cobra.RangeArgs(1, 2), short, "  keelson queue "+name+" emails 17@k3x9\n  keelson queue "+name+" emails --all",
 		func(s *session, args []string) error {
 			if all == (optional(args, 1) != "") {
 				return errors.New("name one job, or say --all")
 			}
 			ctx, cancel := s.bounded(0)
 			defer cancel()
-			result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: args[0], JobId: optional(args, 1)})
+			result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: args[0], JobId: optional(args, 1), Discard: discard})
 			if err != nil && result.Jobs == 0 {
 				return err
 			}
-			return errors.Join(s.print(result, "%d redriven", result.Jobs), err)
+			return errors.Join(s.print(result, "%d %s", result.Jobs, choose(discard, "discarded", "redriven")), err)
 		})
 	cmd.Flags().BoolVar(&all, "all", false, "every dead letter of the queue")
 	return cmd

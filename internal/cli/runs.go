@@ -16,7 +16,7 @@ import (
 func (g *globals) workflowDescribe() *cobra.Command {
 	cmd := g.verb("describe RUN", cobra.ExactArgs(1), "Show what a run waits for, or how it ended", "  keelson workflow describe b1",
 		func(s *session, args []string) error {
-			reply, err := s.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: args[0]}}})
+			reply, err := s.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: args[0], Uid: s.uid()}}})
 			if err != nil {
 				return err
 			}
@@ -39,6 +39,7 @@ func runFields(run *api.RunInfo) []field {
 	return append(fields, []field{
 		{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
 		{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
+		{"undelivered", choose(run.UndeliveredSignals > 0, fmt.Sprint(run.UndeliveredSignals, " of its signals: see `keelson workflow undelivered`"), "")},
 		{"held by", heldText(run)},
 		{"fairness key", run.FairnessKey},
 		{"error", failureText(run.Failure)},
@@ -51,6 +52,9 @@ func runFields(run *api.RunInfo) []field {
 		{"version", unlessZero(run.Version)},
 		{"needs version", unlessZero(run.NeedsVersion)},
 		{"parent", run.ParentRunId},
+		{"uid", run.Uid},
+		{"replaces", run.PreviousUid},
+		{"repeated starts", unlessZero(run.RepeatedStarts)},
 		{"trace", run.Trace.GetTraceparent()},
 		{"created", stamp(run.CreatedAtMs)},
 		{"ended", stamp(run.EndedAtMs)},
@@ -97,7 +101,7 @@ func (g *globals) workflowHistory() *cobra.Command {
 	cmd := g.verb("history RUN", cobra.ExactArgs(1), "List a run's recorded steps, with their effects", `  keelson workflow history b1
   keelson workflow history b1 --json > b1.json`,
 		func(s *session, args []string) error {
-			reply, err := s.ask(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: args[0]}}})
+			reply, err := s.ask(&api.Query{Kind: &api.Query_History{History: &api.History{RunId: args[0], Uid: s.uid()}}})
 			if err != nil {
 				return err
 			}
@@ -112,6 +116,19 @@ func (g *globals) workflowHistory() *cobra.Command {
 		})
 	cmd.Aliases = []string{"steps"}
 	return cmd
+}
+
+func (g *globals) workflowUndelivered() *cobra.Command {
+	return g.listVerb("undelivered", cobra.NoArgs, "List the signals, starts and writes that were accepted and could not be delivered",
+		"  keelson workflow undelivered\n  keelson queue discard "+api.UndeliveredQueue+" --all   # once they are dealt with",
+		func(s *session, _ []string, limit int) error {
+			letters := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: api.UndeliveredQueue, Limit: pageFor(limit)})
+			return printList(s, letters, limit, []any{"JOB", "TIME", "REASON", "WHAT", "FOR", "PAYLOAD"}, func(job *api.Job) []any {
+				u := job.Undelivered
+				what := u.GetKind() + " " + u.GetSignal() + u.GetWorkflow()
+				return []any{job.Id, stamp(job.PushedAtMs), u.GetReason().Name(), printable([]byte(what)), printable([]byte(u.GetTarget())), brief(job.Payload)}
+			})
+		})
 }
 
 func effectsText(effects []*api.EffectRecord) string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,8 @@ import (
 
 func (g *globals) workflowCommand() *cobra.Command {
 	cmd := noun("workflow", "Start, inspect and steer runs of workflows",
-		g.workflowStart(), g.workflowSignal(), g.workflowAwait(), g.workflowDescribe(), g.workflowHistory(), g.workflowList(),
+		g.workflowStart(), g.workflowSignal(), withUID(g.workflowAwait()), withUID(g.workflowDescribe()), withUID(g.workflowHistory()),
+		g.workflowList(), g.workflowUndelivered(),
 		g.controlVerb("cancel", "Fail a run's waits and further steps, so that it compensates and ends", api.Control_ACTION_CANCEL),
 		g.workflowTerminate(),
 		g.controlVerb("pause", "Keep a run from going on", api.Control_ACTION_PAUSE),
@@ -26,8 +28,9 @@ func (g *globals) workflowCommand() *cobra.Command {
 func (g *globals) workflowStart() *cobra.Command {
 	var delay time.Duration
 	var start api.Start
-	cmd := g.verb("start WORKFLOW RUN [INPUT]", cobra.RangeArgs(2, 3), "Start a run, unless one has this id; an INPUT of - is standard input",
-		`  keelson workflow start booking b1 '{"Truck":"truck-7","Pallets":2}'`,
+	cmd := g.verb("start WORKFLOW RUN [INPUT]", cobra.RangeArgs(2, 3), "Start a run, which is safe to repeat; an INPUT of - is standard input",
+		`  keelson workflow start booking b1 '{"Truck":"truck-7","Pallets":2}'
+  keelson workflow start invoices nightly '{}' --if-ended replace`,
 		func(s *session, args []string) (err error) {
 			start.Workflow, start.RunId, start.DelayMs = args[0], args[1], api.Millis(delay)
 			if start.Input, err = s.valueIfAny(args[2:]); err != nil {
@@ -37,31 +40,61 @@ func (g *globals) workflowStart() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return s.print(result.GetStart(), "%s", choose(result.GetStart().GetCreated(), "started", "a run with this id exists already"))
+			return s.print(result.GetStart(), "%s", choose(result.GetStart().GetCreated(), "started", "this run exists already"))
 		})
 	cmd.Flags().DurationVar(&delay, "delay", 0, "begin only after this long")
 	cmd.Flags().StringVar(&start.FairnessKey, "fairness-key", "", "ready runs take turns by this key")
+	const otherwise = "; without it, only the same start is accepted"
+	cmd.Flags().Func("if-running", "the `policy` if a live run has the id: use-existing, fail or replace"+otherwise, setPolicy(&start.IfRunning))
+	cmd.Flags().Func("if-ended", "the `policy` if an ended run has it: one of those, or replace-if-failed"+otherwise, setPolicy(&start.IfEnded))
 	return cmd
 }
 
+func setPolicy(policy *api.IdPolicy) func(string) error {
+	return func(name string) error {
+		*policy = api.IdPolicy(api.IdPolicy_value["ID_POLICY_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))])
+		if *policy == api.IdPolicy_ID_POLICY_UNSPECIFIED {
+			return errors.New("it must be use-existing, fail, replace or replace-if-failed")
+		}
+		return nil
+	}
+}
+
+// withUID gives a verb the flag that names one of the runs which have had an id.
+func withUID(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String("uid", "", "only the run with this uid, as describe shows it, and no later one with the same id")
+	return cmd
+}
+
+func (s *session) uid() string { return s.cmd.Flag("uid").Value.String() }
+
 func (g *globals) workflowSignal() *cobra.Command {
 	var signal api.Signal
+	var workflow, input string
 	cmd := g.verb("signal RUN NAME [PAYLOAD]", cobra.RangeArgs(2, 3), "Send a run a signal; a PAYLOAD of - is standard input",
-		`  keelson workflow signal b1 accepted '{"Carrier":"Northway"}' --key offer-17`,
+		`  keelson workflow signal b1 accepted '{"Carrier":"Northway"}' --key offer-17
+  keelson workflow signal cart-7 add '"lamp"' --start cart --input '{}'`,
 		func(s *session, args []string) (err error) {
-			signal.RunId, signal.Name = args[0], args[1]
+			signal.RunId, signal.Name, signal.Uid = args[0], args[1], s.uid()
 			if signal.Payload, err = s.valueIfAny(args[2:]); err != nil {
 				return err
+			}
+			if workflow != "" || input != "" {
+				signal.Start = &api.Start{Workflow: workflow, Input: []byte(input)}
 			}
 			result, err := s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: &signal}})
 			if err != nil {
 				return err
 			}
-			return s.print(result.GetSignal(), "%s", choose(result.GetSignal().GetAccepted(), "accepted", "dropped: it is a duplicate, or the run has ended"))
+			sent := result.GetSignal()
+			return s.print(sent, "%s", choose(sent.Accepted, choose(sent.Started, "accepted, and started a run", "accepted"),
+				"a duplicate: a signal with this key has been read, or waits to be"))
 		})
-	cmd.Flags().StringVar(&signal.Key, "key", "", "a second signal with this key is dropped")
+	cmd.Flags().StringVar(&signal.Key, "key", "", "makes it safe to repeat: a second signal with this key is dropped")
 	cmd.Flags().BoolVar(&signal.BeforeStart, "before-start", false, "keep the signal if the run has not started yet")
-	return cmd
+	cmd.Flags().StringVar(&workflow, "start", "", "start a run of this `workflow` if there is no live one to read the signal")
+	cmd.Flags().StringVar(&input, "input", "", "the input of that run")
+	return withUID(cmd)
 }
 
 func (g *globals) workflowAwait() *cobra.Command {
@@ -74,7 +107,7 @@ func (g *globals) workflowAwait() *cobra.Command {
 			}
 			ctx, cancel := s.bounded(wait)
 			defer cancel()
-			run, err := s.AwaitRun(ctx, s.namespace, args[0])
+			run, err := s.AwaitRun(ctx, s.namespace, args[0], s.uid())
 			if errors.Is(err, context.DeadlineExceeded) {
 				return fmt.Errorf("run %q was not seen to end within %v: `keelson workflow describe` shows what it waits for", args[0], s.timeout)
 			}
@@ -91,10 +124,11 @@ func (g *globals) workflowAwait() *cobra.Command {
 func (g *globals) controlVerb(name, short string, action api.Control_Action) *cobra.Command {
 	var reason string
 	cmd := g.verb(name+" RUN", cobra.ExactArgs(1), short, "  keelson workflow "+name+" b1", func(s *session, args []string) error {
-		return s.perform(&api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: args[0], Action: action, Reason: reason}}})
+		control := &api.Control{RunId: args[0], Uid: s.uid(), Action: action, Reason: reason}
+		return s.perform(&api.Effect{Kind: &api.Effect_Control{Control: control}})
 	})
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for whoever looks at the run later")
-	return cmd
+	return withUID(cmd)
 }
 
 func (g *globals) workflowTerminate() *cobra.Command {

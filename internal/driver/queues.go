@@ -38,17 +38,18 @@ func addJobs(sum, part *api.QueueInfo) {
 	sum.Held += part.GetHeld()
 	sum.Leased += part.GetLeased()
 	sum.Dead += part.GetDead()
+	sum.Dropped += part.GetDropped()
 	sum.Overcounted = sum.Overcounted || part.GetOvercounted()
 }
 
-// Redrive revives one dead letter, or up to a limit of them, or with neither all. It is one command
+// Redrive revives or discards one dead letter, or up to a limit of them, or with neither all. It is one command
 // for each partition and page, so the result counts what was done even along with an error.
 func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) (*api.RedriveResult, error) {
 	total := new(api.RedriveResult)
 	if r.JobId != "" {
 		return total, d.redrive(ctx, namespace, 0, r, total)
 	}
-	err := d.redriveMany(ctx, namespace, r.Queue, cmp.Or(r.Limit, math.MaxUint32), total)
+	err := d.redriveMany(ctx, namespace, r, total)
 	if err != nil && total.Jobs > 0 {
 		Refusal(err).OutcomeUnknown = true // "not applied" would not be true of the whole
 	}
@@ -56,7 +57,8 @@ func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) 
 }
 
 // redriveMany counts the dead letters first. That sets an end, even if they die again as fast as they are revived.
-func (d *Driver) redriveMany(ctx context.Context, namespace, queue string, limit uint32, total *api.RedriveResult) error {
+func (d *Driver) redriveMany(ctx context.Context, namespace string, r *api.Redrive, total *api.RedriveResult) error {
+	queue, limit := r.Queue, cmp.Or(r.Limit, math.MaxUint32)
 	counts, err := d.countDead(ctx, namespace, queue, spanOf(namespace, ""))
 	if err != nil {
 		return err
@@ -67,7 +69,7 @@ func (d *Driver) redriveMany(ctx context.Context, namespace, queue string, limit
 			break
 		}
 		first, before := &counts[0], total.Jobs
-		page := &api.Redrive{Queue: queue, Limit: min(first.dead, limit-total.Jobs, api.MaxPage)}
+		page := &api.Redrive{Queue: queue, Limit: min(first.dead, limit-total.Jobs, api.MaxPage), Discard: r.Discard}
 		if err := d.redrive(ctx, namespace, first.slot, page, total); err != nil {
 			return err
 		}

@@ -13,15 +13,17 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// AwaitRun waits until a run has ended, even one that has not started yet.
-func (d *Driver) AwaitRun(ctx context.Context, namespace, runID string) (*api.RunInfo, error) {
-	q := &api.Query{Namespace: namespace, WaitMs: longWaitMs, Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: runID}}}
+// AwaitRun waits until a run has ended. Without a uid it is the first run that is found to have the id, which need not have started yet.
+func (d *Driver) AwaitRun(ctx context.Context, namespace, runID, uid string) (*api.RunInfo, error) {
+	describe := &api.DescribeRun{RunId: runID, Uid: uid}
+	q := &api.Query{Namespace: namespace, WaitMs: longWaitMs, Kind: &api.Query_DescribeRun{DescribeRun: describe}}
 	for {
 		reply, err := d.Ask(ctx, q)
-		failed := err != nil && Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND
+		failed := err != nil && (describe.Uid != "" || Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND)
 		if failed || reply.GetRun().GetStatus().Ended() {
 			return reply.GetRun(), err
 		}
+		describe.Uid = reply.GetRun().GetUid()
 	}
 }
 

@@ -177,6 +177,12 @@ func (s *script) workflows() {
 	for _, action := range []string{"PAUSE", "RESUME", "CANCEL", "TERMINATE"} {
 		s.do(`control {run_id: "{here}/fork" action: ACTION_%s}`, action)
 	}
+	s.do(`signal {run_id: "{here}/cart" name: "step" payload: "bad" key: "k" start {workflow: "flow"}}`)
+	s.do(`signal {run_id: "{here}/cart" name: "add" start {workflow: "flow"}}`)
+	h = s.claim()
+	h.step(`kind: STEP_KIND_WAIT wait {signal: "step"}`, "")
+	h.step(`kind: STEP_KIND_SET_ASIDE failure {message: "it does not decode"}`, "")
+	s.do(`start {run_id: "{here}/cart" workflow: "other" if_running: ID_POLICY_REPLACE input_digest: "digest"}`)
 	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000}`)
 	s.do(`schedule {name: "yearly" cron: "0 0 1 1 *" workflow: "other"}`)
 }

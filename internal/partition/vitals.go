@@ -14,6 +14,9 @@ type Work struct {
 	Commands, Steps, Started uint64
 	// Ended counts runs by their api.RunStatus.
 	Ended [len(state.Tally{}.Ended)]uint64
+	// Undelivered counts messages by their api.Undelivered_Reason, and Dropped those of them that were deleted for lack of room.
+	Undelivered [len(state.Tally{}.Undelivered)]uint64
+	Dropped     uint64
 	// Commits has each entry's time from proposed to applied.
 	Commits latency.Histogram
 }
@@ -25,6 +28,10 @@ func (w *Work) add(applied *view.Applied) {
 	for status, runs := range applied.Tally.Ended {
 		w.Ended[status] += uint64(runs)
 	}
+	for reason, messages := range applied.Tally.Undelivered {
+		w.Undelivered[reason] += uint64(messages)
+	}
+	w.Dropped += uint64(applied.Tally.Dropped)
 }
 
 // Work is as of the last entry.

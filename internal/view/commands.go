@@ -126,8 +126,9 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Start:
-		result.Kind = &api.Result_Start{Start: workflow.Start(tx, kind.Start)}
-		return nil
+		started, err := workflow.Start(tx, kind.Start)
+		result.Kind = &api.Result_Start{Start: started}
+		return err
 	case *api.Effect_Signal:
 		signaled, err := workflow.Signal(tx, kind.Signal)
 		result.Kind = &api.Result_Signal{Signal: signaled}

@@ -105,7 +105,7 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	cluster.Split(1)
 	const twoLeasesMs = 6000
 	start(&api.Start{RunId: "later", Workflow: "end", DelayMs: twoLeasesMs})
-	_, err := d.AwaitRun(ctx, api.DefaultNamespace, "later")
+	_, err := d.AwaitRun(ctx, api.DefaultNamespace, "later", "")
 	check(t, err)
 	want(t, "runs that were begun", begun.Load(), runs)
 }

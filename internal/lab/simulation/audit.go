@@ -50,7 +50,7 @@ func (c *cluster) relaying() func() string {
 // auditReplicas reads each replica's own rows. Digests say only that the same writes were made.
 func (t *task) auditReplicas() {
 	for _, p := range t.c.layout.DataPartitions() {
-		t.c.require(t.jobsLeft(p, runQueue)+t.jobsLeft(p, api.UndeliveredQueue) == 0, progress, "partition %d has jobs left", p.Id)
+		t.c.require(t.jobsLeft(p, runQueue) == 0, progress, "partition %d has jobs left", p.Id)
 		t.compareReplicas(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_Scan{Scan: &api.Scan{Limit: api.MaxPage}}})
 	}
 	for _, route := range t.c.routes {

@@ -16,6 +16,7 @@ const (
 	oneHolder    = "promise 5, jobs"
 	oldDisks     = "promise 6, old disks"
 	requestsOnce = "requests apply once"
+	signalsOnce  = "signals are read once, or undelivered"
 	timers       = "no early timers"
 	retention    = "nothing is removed early"
 	oneInstant   = "backups are of one instant"

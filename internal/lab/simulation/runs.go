@@ -23,7 +23,8 @@ type runs struct {
 
 // run is the code of one run, which is a random plan, and all that has been seen of it.
 type run struct {
-	id string
+	// A child has its uid from the event that started it.
+	id, uid string
 	// A run that has a prologue does that first, and continues as new for its steps.
 	prologue, steps []*step
 	// undo compensates if the run is canceled. It takes the place after the step that failed.
@@ -43,6 +44,8 @@ type run struct {
 	livedUntil time.Duration
 	// signaled holds when each copy of its one signal was known to be accepted.
 	signaled []time.Duration
+	// A copy was told that it was too late, or that it was a duplicate.
+	signaledLate, signaledAgain bool
 }
 
 type stepKind int
@@ -171,8 +174,13 @@ func (t *task) useWorkflow() {
 func (t *task) signal(r *run) {
 	t.sleep(t.c.upTo(3 * time.Second))
 	signal := &api.Signal{RunId: r.id, Name: "go", Payload: []byte("signal"), Key: "once", BeforeStart: true}
-	if t.do(command(&api.Effect{Kind: &api.Effect_Signal{Signal: signal}})).Results[0].GetSignal().Accepted {
+	switch reply := t.do(command(&api.Effect{Kind: &api.Effect_Signal{Signal: signal}}), api.Code_CODE_RUN_ENDED); {
+	case reply.Error != nil:
+		r.signaledLate = true
+	case reply.Results[0].GetSignal().Accepted:
 		r.signaled = append(r.signaled, t.c.Now())
+	default:
+		r.signaledAgain = true
 	}
 }
 
@@ -228,7 +236,7 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 		c.require(c.Now() >= s.began+s.delay, timers, "%s's timer of %v fired after %v", r.id, s.delay, c.Now()-s.began)
 	case event.Failure != nil:
 	case s.kind == startChild:
-		s.child.started = true
+		s.child.started, s.child.uid = true, event.Effects[0].Uid
 	case s.kind == awaitChild:
 		c.require(string(event.Result) == s.child.id, stepsOnce, "%s got the result %q from %s", r.id, event.Result, s.child.id)
 	case s.kind == reserve:

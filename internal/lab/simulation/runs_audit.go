@@ -32,7 +32,7 @@ func (t *task) readHistory(r *run) *api.HistoryResult {
 }
 
 func (t *task) auditRuns() {
-	c, reserved := t.c, map[string]int{}
+	c, reserved, undelivered := t.c, map[string]int{}, t.listUndelivered()
 	for _, r := range c.runs.all {
 		history := t.readHistory(r)
 		c.require(r.started == (history != nil), stepsOnce, "whether %s was started is %v, and its history is %v", r.id, r.started, history)
@@ -52,9 +52,11 @@ func (t *task) auditRuns() {
 		}
 		kept := recorded - int(history.Run.Generation)*len(r.prologue)
 		c.require(kept == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, kept, len(history.Events))
-		c.auditSignal(r)
+		c.auditSignal(r, undelivered[r.id])
+		delete(undelivered, r.id)
 		c.auditEnd(r, history.Run, recorded)
 	}
+	c.require(len(undelivered) == 0, signalsOnce, "nothing else should be undelivered: %v", undelivered)
 	for _, route := range c.routes {
 		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())
 		c.require(count == reserved[route], stepsOnce, "%d steps have counted on %s, and it is at %d", reserved[route], route, count)
@@ -77,7 +79,23 @@ func (c *cluster) auditStep(r *run, s *step) {
 	}
 }
 
-func (c *cluster) auditSignal(r *run) {
+// listUndelivered gives the dead letters of api.UndeliveredQueue by their targets.
+func (t *task) listUndelivered() map[string][]*api.Job {
+	letters := map[string][]*api.Job{}
+	for _, p := range t.c.layout.DataPartitions() {
+		list := &api.ListDead{Queue: api.UndeliveredQueue, Limit: api.MaxPage}
+		for more := true; more; {
+			page := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListDead{ListDead: list}}).GetListDead()
+			for _, letter := range page.Jobs {
+				letters[letter.Undelivered.Target] = append(letters[letter.Undelivered.Target], letter)
+			}
+			list.After, more = page.After, page.More
+		}
+	}
+	return letters
+}
+
+func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 	unread := len(r.signaled)
 	c.require(unread <= 1, requestsOnce, "%s accepted one signal %d times", r.id, unread)
 	for _, s := range r.steps {
@@ -90,6 +108,10 @@ func (c *cluster) auditSignal(r *run) {
 			c.require(unread == 0 || r.signaled[0] > s.began, durability, "%s timed out, though its signal had come before it waited", r.id)
 		}
 	}
+	c.require(len(undelivered) == unread, signalsOnce, "%s left %d signals unread, and its dead letters are %v", r.id, unread, undelivered)
+	c.require(!r.signaledAgain || len(r.signaled) == 1, signalsOnce, "%s called a signal a duplicate, and never accepted it", r.id)
+	c.require(!r.signaledLate || unread == len(r.signaled), signalsOnce, "%s read its signal, and called a copy too late", r.id)
+	c.counts["undelivered signals"] += unread
 }
 
 func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {

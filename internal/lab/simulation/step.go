@@ -64,7 +64,7 @@ func (s *liveStep) attempt() *api.Command {
 	case startChild:
 		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.child.start()}
 	case awaitChild:
-		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id}
+		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id, ChildUid: s.child.uid}
 	case inParallel:
 		step.Kind = api.StepKind_STEP_KIND_JOIN
 	}

@@ -101,7 +101,7 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 		}
 		if known.Signaled == 0 && booking.Signaled {
 			send(timeline.Signaled, i, booking.SignalAt, func() error {
-				return tidewell.Accept(ctx, client, tidewell.RunID(order.Trucks[0], order.ID), part.Carrier)
+				return part.IgnoreLate(tidewell.Accept(ctx, client, tidewell.RunID(order.Trucks[0], order.ID), part.Carrier))
 			})
 		}
 	}

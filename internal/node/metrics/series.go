@@ -66,6 +66,12 @@ func (s series) replica(v *hosting.Vitals) {
 			s.with("status", name).counter("runs_ended_total", runs, "Runs that ended while it led.")
 		}
 	}
+	for number, messages := range v.Undelivered {
+		if reason := api.Undelivered_Reason(number); reason != api.Undelivered_REASON_UNSPECIFIED {
+			s.with("reason", reason.Name()).counter("undelivered_total", messages, "Signals, starts and writes that became dead letters while it led.")
+		}
+	}
+	s.counter("undelivered_dropped_total", v.Dropped, "Those that were deleted, while it led, to make room for newer ones.")
 	if v.Backlog == nil {
 		return
 	}

@@ -25,6 +25,8 @@ var grpcCodes = map[api.Code]connect.Code{
 	api.Code_CODE_TRUNCATED:            connect.CodeOutOfRange,
 	api.Code_CODE_IDEMPOTENCY_MISMATCH: connect.CodeAlreadyExists,
 	api.Code_CODE_WRONG_STATUS:         connect.CodeFailedPrecondition,
+	api.Code_CODE_ALREADY_EXISTS:       connect.CodeAlreadyExists,
+	api.Code_CODE_RUN_ENDED:            connect.CodeFailedPrecondition,
 	api.Code_CODE_TOO_OLD:              connect.CodeDeadlineExceeded,
 	api.Code_CODE_OVERLOADED:           connect.CodeResourceExhausted,
 	api.Code_CODE_UNAVAILABLE:          connect.CodeUnavailable,

@@ -25,7 +25,8 @@ func (workflows) Describe(ctx context.Context, describe *api.DescribeRun) (*api.
 
 func (workflows) Await(ctx context.Context, r *api.AwaitRequest) (*api.RunInfo, error) {
 	wait := waitFor(ctx, r.WaitMs)
-	reply, err := ask(ctx, &api.Query{WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.RunId}}})
+	describe := &api.DescribeRun{RunId: r.RunId, Uid: r.Uid}
+	reply, err := ask(ctx, &api.Query{WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_DescribeRun{DescribeRun: describe}})
 	return reply.GetRun(), err
 }
 
@@ -61,7 +62,7 @@ func (workflows) Resume(ctx context.Context, r *api.ControlRequest) (*api.Empty,
 }
 
 func control(ctx context.Context, r *api.ControlRequest, action api.Control_Action) (*api.Empty, error) {
-	return perform(ctx, &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.RunId, Action: action, Reason: r.Reason}}})
+	return perform(ctx, &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.RunId, Uid: r.Uid, Action: action, Reason: r.Reason}}})
 }
 
 func (workflows) Fork(ctx context.Context, fork *api.Fork) (*api.Empty, error) {

@@ -31,14 +31,14 @@ func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadRes
 	return result
 }
 
-// Redrive gives dead letters fresh attempts, at the back of their queue.
+// Redrive gives dead letters fresh attempts, at the back of their queue, or discards them.
 func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error) {
 	if number, route, ok := api.ParseJobID(redrive.JobId); ok {
 		j, _ := load(tx, number, api.RouteSlot(tx.Namespace, route))
 		if j.State != stateDead || j.Queue != redrive.Queue || j.Route != route {
 			return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "the queue %q has no dead letter %q", redrive.Queue, redrive.JobId)
 		}
-		j.revive(tx)
+		j.redrive(tx, redrive.Discard)
 		return &api.RedriveResult{Jobs: 1}, nil
 	}
 
@@ -52,7 +52,7 @@ func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error
 		jobs = append(jobs, j)
 	}
 	for _, j := range jobs {
-		j.revive(tx)
+		j.redrive(tx, redrive.Discard)
 	}
 	if rest != 0 {
 		var counts viewpb.QueueCounts
@@ -63,8 +63,13 @@ func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error
 	return &api.RedriveResult{Jobs: uint32(len(jobs)), More: rest != 0}, nil
 }
 
-func (j *job) revive(tx *state.Tx) {
+func (j *job) redrive(tx *state.Tx, discard bool) {
 	j.leave(tx)
+	if discard {
+		j.OrderKey = "" // It gave up its place among the jobs of that key when it died.
+		j.finish(tx)
+		return
+	}
 	j.Attempts = 0
 	j.admit(tx)
 	j.save(tx)

@@ -125,6 +125,7 @@ func (j *job) count(tx *state.Tx, delta int64) {
 			counts.DeadFrom = j.number
 		}
 		counts.Dead += delta
+		counts.DeadBytes += delta * int64(j.PayloadBytes)
 	default:
 		counts.Waiting += delta
 	}
@@ -239,13 +240,13 @@ func (j *job) payload(tx *state.Tx) []byte {
 func (j *job) size() int {
 	const idDigits = 64
 	return int(j.PayloadBytes) + len(j.Queue) + 2*len(j.Route) + idDigits +
-		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError)
+		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError) + j.Undelivered.SizeVT()
 }
 
 func (j *job) toAPI(tx *state.Tx) *api.Job {
 	out := &api.Job{
 		Id: api.JobID(j.number, j.Route), Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
-		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError,
+		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError, Undelivered: j.Undelivered,
 	}
 	if j.State == stateLeased {
 		out.Lease, out.FencingToken = api.Lease(j.Secret, out.Id), j.Token
@@ -262,7 +263,7 @@ func (j *job) orderKey(tx *state.Tx) state.Key {
 }
 
 func countsKey(tx *state.Tx, queue string) state.Key {
-	return tx.Key(queueCounts).Name(queue).In(state.WholePartition)
+	return tx.Key(Counts).Name(queue).In(state.WholePartition)
 }
 
 func (j *job) delay(tx *state.Tx, ms int64) {

@@ -2,6 +2,7 @@
 //
 // job.go has the states that a job goes through. queue.go pushes jobs and hands them out, lease.go has
 // what their holders can do, and dead.go deals with those that have used up their attempts.
+// undelivered.go keeps, as dead letters of one queue, whatever the views have accepted and cannot deliver.
 //
 // A lease is counted on the steady clock. It is judged whenever it is used, so it ends on time
 // however far behind the agenda is, and the job is handed out again only after that.
@@ -17,11 +18,11 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// The view's tables. Rows of Jobs come due.
+// The view's tables. Rows of Jobs and Counts come due.
 const (
 	Jobs = state.QueueTables + iota
 	payloads
-	queueCounts
+	Counts
 	orders
 	deadLetters
 	lines // and the rest of its ready.Tables
@@ -39,14 +40,6 @@ func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 	j.admit(tx)
 	j.create(tx)
 	return &api.PushResult{JobId: api.JobID(j.number, j.Route)}
-}
-
-// PushDead adds a job that is a dead letter from the start. It must have no order key.
-func PushDead(tx *state.Tx, push *api.Push, why string) {
-	j := newJob(tx, push)
-	j.LastError = why
-	j.enter(tx, stateDead)
-	j.create(tx)
 }
 
 func newJob(tx *state.Tx, push *api.Push) *job {

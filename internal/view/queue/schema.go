@@ -10,7 +10,7 @@ import (
 var Schemas = ready.WithLines(lines, "job", state.Schemas{
 	Jobs:        {Name: "jobs", Parts: "nu", Value: new(viewpb.JobRow)},
 	payloads:    {Name: "payloads", Parts: "nu"},
-	queueCounts: {Name: "queues", Parts: "nn", Value: new(viewpb.QueueCounts)},
+	Counts:      {Name: "queues", Parts: "nn", Value: new(viewpb.QueueCounts)},
 	orders:      {Name: "order-keys", Parts: "nnn"},
 	deadLetters: {Name: "dead-letters", Parts: "nnu"},
 })

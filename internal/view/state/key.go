@@ -30,6 +30,8 @@ const (
 	QueueTables    Table = 0x30
 	WorkflowTables Table = 0x40
 	LimitTables    Table = 0x50
+	// MoreWorkflowTables are for those that do not fit in the first sixteen.
+	MoreWorkflowTables Table = 0x60
 )
 
 // WholePartition stands in for the slot in rows that belong to no one slot, such as counts.

@@ -125,7 +125,8 @@ type JobRow struct {
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
 	// For the run that it may become.
-	Trace         *api.Trace `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace         *api.Trace       `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
+	Undelivered   *api.Undelivered `protobuf:"bytes,50,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +343,13 @@ func (x *JobRow) GetTrace() *api.Trace {
 	return nil
 }
 
+func (x *JobRow) GetUndelivered() *api.Undelivered {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
+}
+
 // QueueCounts are a queue's jobs that are not ready. The ready ones are counted by their line.
 type QueueCounts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -349,8 +357,14 @@ type QueueCounts struct {
 	Leased  int64                  `protobuf:"varint,2,opt,name=leased,proto3" json:"leased,omitempty"`
 	Dead    int64                  `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
 	// No dead letter has a lower number, so a scan need not walk over those that were redriven.
-	DeadFrom      uint64 `protobuf:"varint,4,opt,name=dead_from,json=deadFrom,proto3" json:"dead_from,omitempty"`
-	Held          int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	DeadFrom uint64 `protobuf:"varint,4,opt,name=dead_from,json=deadFrom,proto3" json:"dead_from,omitempty"`
+	Held     int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	// The payloads of the dead letters.
+	DeadBytes int64 `protobuf:"varint,6,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
+	// Dead letters that were deleted to keep within the limits of undelivered messages.
+	Dropped uint64 `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// When the next of those are to go, on the aging clock, or 0.
+	TrimAtMs      int64 `protobuf:"varint,8,opt,name=trim_at_ms,json=trimAtMs,proto3" json:"trim_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,11 +434,32 @@ func (x *QueueCounts) GetHeld() int64 {
 	return 0
 }
 
+func (x *QueueCounts) GetDeadBytes() int64 {
+	if x != nil {
+		return x.DeadBytes
+	}
+	return 0
+}
+
+func (x *QueueCounts) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *QueueCounts) GetTrimAtMs() int64 {
+	if x != nil {
+		return x.TrimAtMs
+	}
+	return 0
+}
+
 var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa2\a\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xdd\a\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -455,7 +490,8 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12.\n" +
 	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1a\n" +
 	"\bextended\x18\x19 \x01(\bR\bextended\x12'\n" +
-	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\"\x7f\n" +
+	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\x129\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x7f\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +
@@ -466,13 +502,18 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DEAD\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STATE_HELD\x10\x06\"\x84\x01\n" +
+	"STATE_HELD\x10\x06\"\xdb\x01\n" +
 	"\vQueueCounts\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04heldB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x04held\x18\x05 \x01(\x03R\x04held\x12\x1d\n" +
+	"\n" +
+	"dead_bytes\x18\x06 \x01(\x03R\tdeadBytes\x12\x18\n" +
+	"\adropped\x18\a \x01(\x04R\adropped\x12\x1c\n" +
+	"\n" +
+	"trim_at_ms\x18\b \x01(\x03R\btrimAtMsB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once
@@ -489,23 +530,25 @@ func file_internal_view_viewpb_queues_proto_rawDescGZIP() []byte {
 var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_view_viewpb_queues_proto_goTypes = []any{
-	(JobRow_State)(0),   // 0: keelson.view.JobRow.State
-	(*JobRow)(nil),      // 1: keelson.view.JobRow
-	(*QueueCounts)(nil), // 2: keelson.view.QueueCounts
-	(*Doubt)(nil),       // 3: keelson.view.Doubt
-	(*Permit)(nil),      // 4: keelson.view.Permit
-	(*api.Trace)(nil),   // 5: keelson.v1.Trace
+	(JobRow_State)(0),       // 0: keelson.view.JobRow.State
+	(*JobRow)(nil),          // 1: keelson.view.JobRow
+	(*QueueCounts)(nil),     // 2: keelson.view.QueueCounts
+	(*Doubt)(nil),           // 3: keelson.view.Doubt
+	(*Permit)(nil),          // 4: keelson.view.Permit
+	(*api.Trace)(nil),       // 5: keelson.v1.Trace
+	(*api.Undelivered)(nil), // 6: keelson.v1.Undelivered
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
 	3, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
 	4, // 2: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
 	5, // 3: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }

@@ -1,12 +1,11 @@
 package workflow
 
 import (
+	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -16,6 +15,9 @@ import (
 // its source's children. It has a Child row for each, in which the end is kept until the follower
 // itself ends or continues as new. Every start or follow is answered with exactly one end, if only
 // to say why there will be no other, so no wait is left hanging.
+//
+// The row is named by the other run's id and uid. A child's uid comes from the step that starts it, so the parent
+// knows it at once, and two starts with one id each get their own answer.
 
 // sendNotice sends messages with notices. Those for this partition are taken at once while the budget lasts. What
 // they lead to joins the end of the list, so a cancel goes down a tree of runs in a loop, and not by recursion.
@@ -51,9 +53,11 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.Message) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
-		load(tx, notice.RunId).startFor(notice, kind.Start, origin)
+		if r := load(tx, notice.RunId); r.startFor(notice, kind.Start, origin) {
+			r.save()
+		}
 	case *pb.Notice_Follow:
-		load(tx, notice.RunId).addFollower(notice.Follower)
+		takeFollow(tx, notice.RunId, notice.Follower)
 	case *pb.Notice_Cancel:
 		r := load(tx, notice.RunId)
 		if parent := r.parent(); !r.endDecided() && parent.GetRunId() == notice.Follower.RunId && parent.Ticket == notice.Follower.Ticket {
@@ -62,7 +66,7 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 			r.save()
 		}
 	case *pb.Notice_Ended:
-		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower.Ticket, kind.Ended)
+		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
 	}
 	return further
 }
@@ -74,98 +78,103 @@ func (r *run) parent() *pb.Follower {
 	return r.Followers[0]
 }
 
-// startFor starts the run as a notice asks: for a parent, a schedule or a job in another partition.
-func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) {
-	parent := notice.Follower
-	if r.started() {
-		limit.Return(r.tx, notice.Permits)
-		if parent != nil {
-			r.refuseFollower(parent, "the child could not start, since the run id %q is taken", r.id)
+// takeFollow answers a run that wants to hear of the end of another.
+func takeFollow(tx *state.Tx, id string, follower *pb.Follower) {
+	// A recheck asks again, also for a child that stood in for the one with the follower's uid.
+	r := load(tx, id)
+	if !slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return f.RunId == follower.RunId && f.Ticket == follower.Ticket }) {
+		var err *api.Error
+		if r, err = loadByUID(tx, id, follower.ChildUid); err != nil {
+			refuseFollower(tx, id, follower, err)
+			return
 		}
+	}
+	r.addFollower(follower)
+}
+
+func (r *run) addFollower(follower *pb.Follower) {
+	if r.ended() {
+		sendNotice(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
 		return
 	}
-	r.start(start, origin)
-	r.Permits = notice.Permits
-	if parent != nil {
-		r.IsChild, r.Followers = true, []*pb.Follower{parent}
+	// A follower that asks again, or has continued as new, takes the place of its former self.
+	i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool {
+		return f.RunId == follower.RunId && (f.Ticket == follower.Ticket || !bytes.Equal(f.Incarnation, follower.Incarnation))
+	})
+	switch {
+	case r.readOnly():
+		refuseFollower(r.tx, r.id, follower, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has not begun yet", r.id))
+		return
+	case i >= 0:
+		r.Followers[i] = follower
+	case len(r.Followers) < api.MaxFollowers:
+		r.Followers = append(r.Followers, follower)
+	default:
+		refuseFollower(r.tx, r.id, follower,
+			api.Errorf(api.Code_CODE_TOO_LARGE, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id))
+		return
 	}
 	r.save()
 }
 
-func (r *run) addFollower(follower *pb.Follower) {
-	switch {
-	case !r.started():
-		r.refuseFollower(follower, "there is no run %q to wait for", r.id)
-	case r.ended():
-		sendNotice(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
-	default:
-		// A follower that has continued as new takes the place of its former self.
-		i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool { return f.RunId == follower.RunId })
-		if i >= 0 {
-			r.Followers[i] = follower
-		} else if len(r.Followers) < api.MaxFollowers {
-			r.Followers = append(r.Followers, follower)
-		} else {
-			r.refuseFollower(follower, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id)
-			return
-		}
-		r.save()
-	}
+// refuseFollower answers with a failure that carries the error, so that the follower's code can match it.
+func refuseFollower(tx *state.Tx, id string, follower *pb.Follower, err *api.Error) {
+	refusal := failure(api.Failure_KIND_REFUSED, err.Message)
+	refusal.Details = api.Encode(err)
+	sendNotice(tx, endMessage(id, follower, nil, refusal))
 }
 
-func (r *run) refuseFollower(follower *pb.Follower, format string, args ...any) {
-	sendNotice(r.tx, endMessage(r.id, follower, nil, failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...))))
-}
-
-func (r *run) childKey(id string) state.Key {
-	return r.tx.Key(Children).Name(r.id).Name(id).In(r.slot)
+func (r *run) childKey(id, uid string) state.Key {
+	return r.tx.Key(Children).Name(r.id).Name(id).Name(uid).In(r.slot)
 }
 
 // child gives nil if the run does not follow this one.
-func (r *run) child(id string) *pb.Child {
-	if child := new(pb.Child); r.FirstChildTicket != 0 && r.tx.Load(r.childKey(id), child) && child.Ticket >= r.FirstChildTicket {
+func (r *run) child(id, uid string) *pb.Child {
+	if child := new(pb.Child); r.FirstChildTicket != 0 && r.tx.Load(r.childKey(id, uid), child) && child.Ticket >= r.FirstChildTicket {
 		return child
 	}
 	return nil
 }
 
+func (r *run) asFollower(childUID string, ticket uint64) *pb.Follower {
+	return &pb.Follower{RunId: r.id, Incarnation: r.Incarnation, ChildUid: childUID, Ticket: ticket}
+}
+
 // follow sends a start or a follow, and makes the row that its answer will find.
-func (r *run) follow(notice *pb.Notice, origin []byte) {
-	notice.Follower = &pb.Follower{RunId: r.id, Ticket: r.tx.Next()}
-	r.tx.Save(r.childKey(notice.RunId), &pb.Child{Ticket: notice.Follower.Ticket})
+func (r *run) follow(notice *pb.Notice, uid string, origin []byte) {
+	notice.Follower = r.asFollower(uid, r.tx.Next())
+	r.tx.Save(r.childKey(notice.RunId, uid), &pb.Child{Ticket: notice.Follower.Ticket})
 	r.FirstChildTicket = cmp.Or(r.FirstChildTicket, notice.Follower.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))
 }
 
 func (r *run) startChild(start *api.Start, origin []byte) {
-	// Starting it again while it runs would answer "taken" to those who wait for the first start.
-	if child := r.child(start.RunId); child == nil || child.End != nil {
-		r.follow(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}}, origin)
-	}
+	r.follow(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}}, uidFor(origin, start.RunId), origin)
 }
 
 // childsEnd gives a run's end if it has arrived, and otherwise makes sure that it will.
-func (r *run) childsEnd(id string) *pb.Arrival {
+func (r *run) childsEnd(id, uid string) *pb.Arrival {
 	if id == "" {
 		return nil
 	}
-	child := r.child(id)
+	child := r.child(id, uid)
 	if child == nil {
-		r.follow(&pb.Notice{RunId: id, Kind: &pb.Notice_Follow{Follow: true}}, nil)
+		r.follow(&pb.Notice{RunId: id, Kind: &pb.Notice_Follow{Follow: true}}, uid, nil)
 	}
 	return child.GetEnd()
 }
 
-func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
-	child := r.child(id)
-	if child.GetTicket() != ticket || child.End != nil { // a recheck may have asked again
+func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
+	uid := follower.ChildUid
+	child := r.child(id, uid)
+	if child.GetTicket() != follower.Ticket || child.End != nil { // a recheck may have asked again
 		return
 	}
 	end.TimeMs, child.End = r.tx.Now, end
-	r.tx.Save(r.childKey(id), child)
+	r.tx.Save(r.childKey(id, uid), child)
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
-		if o.Step.ChildRunId == id {
+		if o.Step.ChildRunId == id && o.Step.ChildUid == uid {
 			r.recordWinner(o, end)
 			r.addNews()
 		}
@@ -174,13 +183,12 @@ func (r *run) childEnded(id string, ticket uint64, end *pb.Arrival) {
 }
 
 // passCancel cancels a child that was being waited for. The child ignores anyone but its parent.
-func (r *run) passCancel(id string) {
+func (r *run) passCancel(id, uid string) {
 	if id == "" {
 		return
 	}
-	if child := r.child(id); child != nil && child.End == nil {
-		follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
-		notice := &pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Cancel{Cancel: r.Cancel}}
+	if child := r.child(id, uid); child != nil && child.End == nil {
+		notice := &pb.Notice{RunId: id, Follower: r.asFollower(uid, child.Ticket), Kind: &pb.Notice_Cancel{Cancel: r.Cancel}}
 		r.outbox = append(r.outbox, noticeMessage(notice, nil))
 	}
 }

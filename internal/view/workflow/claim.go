@@ -182,21 +182,22 @@ func (c *claim) take(s supply, n int) int {
 	return len(taken)
 }
 
-// startJob turns a job into a held run. A job whose run exists has done its work already.
+// startJob turns a job into a held run. If its run id is taken, it is a repeat of that run or becomes a dead letter.
 func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	c.tx.Trace = job.Trace
-	start := &api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
+	start := state.Borrow[api.Start](c.tx)
+	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}
 	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
-		sendStart(c.tx, start, job.Origin, job.Permits)
+		sendStart(c.tx, start, job.Origin, &pb.Notice{Permits: job.Permits, Queue: source.Queue})
 		c.skipped++
 		return
 	}
 	r := load(c.tx, start.RunId)
 	if r.started() {
-		limit.Return(c.tx, job.Permits)
+		r.startFor(&pb.Notice{Permits: job.Permits, Queue: source.Queue}, start, job.Origin) // which cannot create one
 		c.skipped++
 		return
 	}

@@ -316,7 +316,10 @@ func (c *cluster) rows(from, end state.Table) (n int) {
 
 func (c *cluster) wantNoRows() {
 	c.t.Helper()
-	for table := state.WorkflowTables; table < state.WorkflowTables+0x10; table++ {
+	for table := state.WorkflowTables; table < state.MoreWorkflowTables+0x10; table++ {
+		if table&0xF0 == state.LimitTables {
+			continue
+		}
 		want(c.t, fmt.Sprintf("rows left in table %#x", table), c.rows(table, table+1), 0)
 	}
 	want(c.t, "rows left in the outbox", c.rows(state.Outbox, state.Outbox+1), 0)

@@ -11,7 +11,7 @@ import (
 
 // Control cancels, terminates, pauses or resumes a run. Asking twice is the same as asking once.
 func Control(tx *state.Tx, c *api.Control) *api.Error {
-	r, err := loadStarted(tx, c.RunId)
+	r, err := loadByUID(tx, c.RunId, c.Uid)
 	if err != nil {
 		return err
 	}
@@ -22,12 +22,16 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 		}
 		return api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has already ended: fork it to go on from one of its steps", r.id)
 	}
+	if r.readOnly() {
+		return api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q begins once the run that it replaces has ended: ask again", r.id)
+	}
 	switch c.Action {
 	case api.Control_ACTION_CANCEL:
 		r.cancel(failure(api.Failure_KIND_CANCELED, cmp.Or(c.Reason, "canceled")))
 	case api.Control_ACTION_TERMINATE:
 		why := failure(api.Failure_KIND_TERMINATED, cmp.Or(c.Reason, "terminated"))
 		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+		r.closeMailbox(&r.SignalsWithStart) // Whoever terminates a run does not want it to start again by itself.
 	case api.Control_ACTION_PAUSE:
 		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
 	case api.Control_ACTION_RESUME:
@@ -66,7 +70,7 @@ func (r *run) cancel(why *api.Failure) {
 	for _, o := range slices.Clone(r.Open) {
 		// An attempt that may be under way must still be able to record what it did.
 		if !o.Compensating && !o.Step.Remote && pending(o) {
-			r.passCancel(o.Step.ChildRunId)
+			r.passCancel(o.Step.ChildRunId, o.Step.ChildUid)
 			r.recordWinner(o, &pb.Arrival{Failure: why})
 		}
 	}

@@ -12,14 +12,17 @@ import (
 // DescribeRun answers for a run. Until that has ended, it also gives the topic to wait on. So that a
 // caller can wait for a run that has not started, NOT_FOUND is an answer and not an error.
 func DescribeRun(tx *state.Tx, q *api.DescribeRun) (*api.Reply, state.Topic) {
-	r, err := loadStarted(tx, q.RunId)
-	if err != nil {
+	r, err := loadByUID(tx, q.RunId, q.Uid)
+	if err != nil && q.Uid != "" {
+		return &api.Reply{Error: err}, 0
+	} else if err != nil {
 		return &api.Reply{Error: err}, endTopic(tx, q.RunId)
 	}
 	reply := &api.Reply{Kind: &api.Reply_Run{Run: r.describe()}}
 	if r.ended() {
 		return reply, 0
 	}
+	q.Uid = r.uid() // The entry that ends this run may begin another.
 	return reply, endTopic(tx, r.id)
 }
 
@@ -29,11 +32,12 @@ const signalsNamed = 8
 // describe is info, and what cannot be read in the middle of a list.
 func (r *run) describe() *api.RunInfo {
 	info := r.info(liveWorkers(r.tx))
-	if r.UnreadSignals > 0 {
-		for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id), signalsNamed) {
-			parts := key.Parts()
-			parts.Name()
-			info.UnreadSignals = append(info.UnreadSignals, parts.Name())
+	for _, m := range r.mailboxes() {
+		if room := signalsNamed - len(info.UnreadSignals); m != nil && room > 0 {
+			for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number), room) {
+				name, _ := parseSignalKey(key)
+				info.UnreadSignals = append(info.UnreadSignals, name)
+			}
 		}
 	}
 	return info
@@ -46,6 +50,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, LostLeases: r.Losses.GetLeases(),
+		Uid: r.uid(), PreviousUid: r.PreviousUid, UndeliveredSignals: r.UndeliveredSignals, RepeatedStarts: r.RepeatedStarts,
 	}
 	if info.Failure == nil && r.Losses.GetCrashes() > 0 {
 		info.Failure = r.crashFailure("it is tried again with fewer other runs beside it")
@@ -73,7 +78,7 @@ func (r *run) openSteps() (steps []*api.OpenStep) {
 
 // History answers with all that a run has recorded since it last continued as new.
 func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
-	r, err := loadStarted(tx, q.RunId)
+	r, err := loadByUID(tx, q.RunId, q.Uid)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	}
 	r := load(tx, f.NewRunId)
 	if r.started() {
-		return api.Errorf(api.Code_CODE_CONFLICT, "the run id %q is taken: fork to another", r.id)
+		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken: fork to another", r.id)
 	}
 	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.readTape(source.Input)}, tx.Origin)
 	for _, event := range events {

@@ -153,6 +153,8 @@ func effectRecord(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Eff
 		record.Position = kind.Append.FirstOffset
 	case *api.Result_Push:
 		record.Jobs = []*api.Job{{Id: kind.Push.JobId}}
+	case *api.Result_Start:
+		record.Uid = kind.Start.Uid
 	case *api.Result_Pop:
 		record.Jobs = kind.Pop.Jobs
 	}

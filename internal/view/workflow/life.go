@@ -8,21 +8,10 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// Start begins a run, unless one with its id exists.
-func Start(tx *state.Tx, s *api.Start) *api.StartResult {
-	r := load(tx, s.RunId)
-	if r.started() {
-		return &api.StartResult{}
-	}
-	r.start(s, tx.Origin)
-	r.save()
-	return &api.StartResult{Created: true}
-}
-
 func (r *run) start(s *api.Start, origin []byte) {
 	r.Workflow = s.Workflow
 	r.FairnessKey = s.FairnessKey
-	r.Incarnation = hash(origin, r.id)
+	r.Incarnation, r.InputDigest = hash(origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
 	r.Wanted, r.Trace = true, r.tx.Trace
 	r.tx.Tally.Started++
@@ -94,6 +83,9 @@ func (r *run) end(ending *pb.Ending) {
 	r.Paused, r.WakeAtMs = false, 0
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
+	if r.endDecided() {
+		r.closeMailbox(&r.Signals)
+	}
 }
 
 // conclude carries out the end that was decided.
@@ -108,16 +100,18 @@ func (r *run) conclude() {
 	r.EndedAtMs = r.tx.Now
 	r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	r.tx.Tally.Ended[r.Ending.Status]++
-	r.forgetSignals()
+	r.giveUpOnFirstSignal()
 	for _, follower := range r.Followers {
 		r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
 	}
 	r.tx.Wake(endTopic(r.tx, r.id))
+	r.beginNext()
 }
 
 // continueAsNew keeps all that others have said to the run: unread signals, their keys, and a cancel.
 // It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
+	r.rememberBeginning()
 	r.eraseTape(r.History)
 	r.eraseTape(r.Input)
 	r.extendTape(r.Input, r.Ending.Result)

@@ -11,7 +11,7 @@ import (
 
 func TestStartIsIdempotentUntilRetentionIsOver(t *testing.T) {
 	c, w, h := story(t)
-	again := &api.Start{RunId: h.id(), Workflow: flow}
+	again := &api.Start{RunId: h.id(), Workflow: flow, Input: h.Input}
 	want(t, "created", c.do(again).GetStart().Created, false)
 	h.finish("")
 	want(t, "created", c.do(again).GetStart().Created, false)
@@ -30,7 +30,7 @@ func TestLogTimeThatCatchesUpRemovesNoRunAndNoSignal(t *testing.T) {
 	c.at.Now = c.at.Ceiling
 	for _, pass := range []int64{retention, 1} {
 		c.pass(pass)
-		want(t, "created", c.do(&api.Start{RunId: h.id(), Workflow: flow}).GetStart().Created, pass == 1)
+		want(t, "created", c.do(&api.Start{RunId: h.id(), Workflow: flow, Input: h.Input}).GetStart().Created, pass == 1)
 		want(t, "accepted", c.do(early).GetSignal().Accepted, pass == 1)
 	}
 }
@@ -138,7 +138,7 @@ func TestFork(t *testing.T) {
 	c.refused(fork("f", 1), api.Code_CODE_WRONG_STATUS)
 	c.control(h.id(), pause)
 	c.refused(fork("f", 2), api.Code_CODE_INVALID)
-	c.refused(fork("b1", 1), api.Code_CODE_CONFLICT)
+	c.refused(fork("b1", 1), api.Code_CODE_ALREADY_EXISTS)
 	c.ok(fork("f", 1))
 	f := w.take()
 	want(t, "history", show(f.History...), "0.0/0:a=1 0:join")

@@ -38,6 +38,7 @@ func TestRandomRuns(t *testing.T) {
 			s.audit()
 			s.pass(retention + 1)
 			s.wantNoRows()
+			s.auditSignals()
 		})
 	}
 }
@@ -58,6 +59,11 @@ type simulation struct {
 	// What workers were told, by incarnation and place, and the names of the commits that succeeded.
 	told      map[string]string
 	committed map[string]bool
+	// The payloads of the signals that were accepted, and by its place that of each wait which has read one.
+	signals []string
+	read    map[string]string
+	// The places that forks have copied.
+	copied map[string]bool
 }
 
 type attempt struct{ name, key, sentKey string }
@@ -82,6 +88,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{
 		cluster: newCluster(t), rand: rand.New(rand.NewPCG(seed, 0)),
 		runs: map[string]bool{}, epochs: map[string]uint64{}, told: map[string]string{}, committed: map[string]bool{},
+		read: map[string]string{}, copied: map[string]bool{},
 	}
 	for p, part := range s.partitions {
 		s.replicate(part)
@@ -119,13 +126,19 @@ func (s *simulation) disturb() {
 	}
 	switch n := s.rand.IntN(200); {
 	case n < 4:
-		s.do(&api.Start{RunId: id, Workflow: flow, DelayMs: s.rand.Int64N(2) * second})
+		start := &api.Start{RunId: id, Workflow: flow, DelayMs: s.rand.Int64N(2) * second}
+		if s.oneIn(3) {
+			start.IfRunning, start.IfEnded = api.IdPolicy_ID_POLICY_REPLACE, api.IdPolicy_ID_POLICY_REPLACE
+		}
+		if reply := s.tryEffect(start); reply.Error != nil {
+			s.refused(reply, api.Code_CODE_ALREADY_EXISTS) // A run that was being replaced has the id.
+		}
 		s.runs[id] = true
 	case n < 8:
 		s.do(&api.Push{Queue: jobs, RunId: id})
 		s.runs[id] = true
 	case n < 28:
-		s.do(&api.Signal{RunId: id, Name: "s", Key: fmt.Sprint(s.rand.IntN(5)), BeforeStart: true})
+		s.sendSignal(id)
 	case n < 36:
 		actions := []api.Control_Action{cancel, terminate, pause, pause, resume, resume, resume, resume}
 		s.tryEffect(&api.Control{RunId: id, Action: actions[s.rand.IntN(len(actions))]})
@@ -133,6 +146,10 @@ func (s *simulation) disturb() {
 		fork := &api.Fork{RunId: id, NewRunId: id + "f", FromStep: s.rand.Uint32N(4)}
 		if s.tryEffect(fork).Error == nil {
 			s.runs[fork.NewRunId] = true
+			history := s.ask(&api.History{RunId: fork.NewRunId}).GetHistory()
+			for _, e := range history.Events {
+				s.copied[placeIn(history.Incarnation, e)] = true
+			}
 		}
 	case n < 39:
 		s.workers[s.anyPartition()].giveUp()
@@ -140,6 +157,19 @@ func (s *simulation) disturb() {
 		s.term++
 	case n < 60:
 		s.advance(s.rand.Int64N(second))
+	}
+}
+
+func (s *simulation) sendSignal(id string) {
+	payload := fmt.Sprint("signal ", len(s.signals))
+	signal := &api.Signal{RunId: id, Name: "s", Key: fmt.Sprint(s.rand.IntN(5)), Payload: []byte(payload), BeforeStart: true}
+	if s.oneIn(4) {
+		signal.Start = &api.Start{Workflow: flow}
+	}
+	if reply := s.tryEffect(signal); reply.Error != nil {
+		s.refused(reply, api.Code_CODE_RUN_ENDED)
+	} else if reply.Results[0].GetSignal().Accepted {
+		s.signals = append(s.signals, payload)
 	}
 }
 
@@ -180,16 +210,23 @@ func (s *simulation) claim(p int) {
 	}
 }
 
+func placeIn(incarnation []byte, e *api.Event) string {
+	return fmt.Sprintf("%x %s%d", incarnation, e.Place.Branch, e.Place.Number)
+}
+
 // note checks that a history has no place twice, and nothing but what was told of it before.
 func (s *simulation) note(incarnation []byte, events []*api.Event) {
 	seen := map[string]bool{}
 	for _, e := range events {
-		at := fmt.Sprintf("%x %s%d", incarnation, e.Place.Branch, e.Place.Number)
+		at := placeIn(incarnation, e)
 		if before, ok := s.told[at]; seen[at] || ok && before != show(e) {
 			s.t.Fatalf("place %s had %s, and now has %s", at, before, show(e))
 		}
 		seen[at], s.told[at] = true, show(e)
 		s.committed[e.Name] = e.Failure == nil
+		if e.Name == "s" && e.Failure == nil && !s.copied[at] {
+			s.read[at] = string(e.Result)
+		}
 	}
 }
 
@@ -319,7 +356,7 @@ func (s *simulation) nextStep(h *hold, b *branch) *api.Command {
 	// One in four meets a conflict.
 	version := s.rand.Uint64N(4) / 3
 	cmd := commit(name, add(a.key), &api.Put{Key: in(p, name+" new"), IfVersion: &version})
-	return sending(cmd, add(a.sentKey), &api.Signal{RunId: s.anyRun(), Name: "s"})
+	return sending(cmd, add(a.sentKey), &api.Signal{RunId: s.anyRun(), Name: "s", Payload: []byte(name)})
 }
 
 // drain lets every run come to its end.
@@ -333,7 +370,7 @@ func (s *simulation) drain() {
 		for p := range partitionCount {
 			s.claim(p)
 		}
-		if len(live) == 0 && len(s.holds) == 0 && s.rows(state.QueueTables, state.QueueTables+1) == 0 {
+		if len(live) == 0 && len(s.holds) == 0 && s.rows(state.QueueTables, state.QueueTables+1) == len(s.undelivered()) {
 			s.settle()
 			return
 		}
@@ -406,8 +443,11 @@ func (s *simulation) audit() {
 		s.describe(id)
 	}
 	for _, run := range s.allRuns() {
-		history := s.ok(s.ask(&api.History{RunId: run.RunId})).GetHistory()
-		s.note(history.Incarnation, history.Events)
+		for uid := run.Uid; uid != ""; {
+			history := s.ok(s.ask(&api.History{RunId: run.RunId, Uid: uid})).GetHistory()
+			s.note(history.Incarnation, history.Events)
+			uid = history.Run.PreviousUid
+		}
 	}
 	applied := 0
 	for _, a := range s.attempts {
@@ -415,10 +455,29 @@ func (s *simulation) audit() {
 		if s.committed[a.name] {
 			values = "1,1"
 			applied++
+			s.signals = append(s.signals, a.name)
 		}
 		want(s.t, "effects of "+a.name, s.value(a.key)+","+s.value(a.sentKey), values)
 	}
 	if applied == 0 || applied == len(s.attempts) {
 		s.t.Fatalf("%d of %d commits applied, which tests too little", applied, len(s.attempts))
 	}
+}
+
+// auditSignals checks, once no run is left, that every signal which was accepted was read once or is a dead letter.
+func (s *simulation) auditSignals() {
+	fates := map[string][]string{}
+	for at, payload := range s.read {
+		fates[payload] = append(fates[payload], "read at "+at)
+	}
+	for _, letter := range s.undelivered() {
+		if letter.Undelivered.Kind == "signal" {
+			fates[string(letter.Payload)] = append(fates[string(letter.Payload)], letter.LastError)
+		}
+	}
+	for _, payload := range s.signals {
+		want(s.t, fmt.Sprintf("the fates of %q, which are %q", payload, fates[payload]), len(fates[payload]), 1)
+		delete(fates, payload)
+	}
+	want(s.t, fmt.Sprint("signals that were never accepted, ", fates), len(fates), 0)
 }

@@ -60,8 +60,8 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 		tx.Namespace = key.Namespace()
 		if key.Table() == Children {
 			parts := key.Parts()
-			id, childID := parts.Name(), parts.Name()
-			load(tx, id).followAgain(childID)
+			id, childID, uid := parts.Name(), parts.Name(), parts.Name()
+			load(tx, id).followAgain(childID, uid)
 		} else {
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
@@ -88,9 +88,9 @@ func tableAfter(table state.Table) state.Key {
 	return nil
 }
 
-func (r *run) followAgain(id string) {
-	if child := r.child(id); child != nil && child.End == nil {
-		follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
+func (r *run) followAgain(id, uid string) {
+	if child := r.child(id, uid); child != nil && child.End == nil {
+		follower := r.asFollower(uid, child.Ticket)
 		sendNotice(r.tx, noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Follow{Follow: true}}, nil))
 	}
 }

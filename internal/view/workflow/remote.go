@@ -194,14 +194,22 @@ func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executo
 }
 
 // applySent has nobody to refuse to, since the sender's step is already recorded. So a signal is
-// kept whatever else its run has unread, and an effect that fails all the same, such as an add to a
-// key that holds no number, is put where an operator can find it.
+// kept whatever else its run has unread, and an effect that fails all the same becomes a dead letter.
 func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
-	if signal := effect.GetSignal(); signal != nil {
-		load(tx, signal.RunId).signal(signal)
-		return
-	}
-	if _, err := execute(tx, nil, []*api.Effect{effect}); err != nil {
-		queue.PushDead(tx, &api.Push{Queue: api.UndeliveredQueue, Route: effect.Route(), Payload: api.Encode(effect)}, err.Message)
+	switch kind := effect.Kind.(type) {
+	case *api.Effect_Signal:
+		if _, err := load(tx, kind.Signal.RunId).signal(kind.Signal); err.GetCode() == api.Code_CODE_RUN_ENDED {
+			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_RUN_ENDED, err.Message)
+		} else if err != nil {
+			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_ID_TAKEN, err.Message)
+		}
+	case *api.Effect_Start:
+		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}}, tx.Origin)
+	default:
+		if _, err := execute(tx, nil, []*api.Effect{effect}); err != nil {
+			what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED}
+			what.Kind, what.Target = effect.Describe()
+			queue.PushUndelivered(tx, effect.Route(), what, api.Encode(effect), err.Message)
+		}
 	}
 }

@@ -46,14 +46,20 @@ type indexState struct {
 // live is true from a run's start to its end.
 func (s indexState) live() bool { return s.columns != 0 }
 
-// load gives an empty run if there is no row.
-func load(tx *state.Tx, id string) *run {
+// borrowRun gives an empty run, which cannot be saved.
+func borrowRun(tx *state.Tx, id string) *run {
 	r := state.Borrow[run](tx)
 	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
 	r.Input = &r.tapes[0]
 	r.History = &r.tapes[1]
 	r.SignalKeys = &r.tapes[2]
 	r.Open = r.opens[:0]
+	return r
+}
+
+// load gives an empty run if there is no row.
+func load(tx *state.Tx, id string) *run {
+	r := borrowRun(tx, id)
 	r.key = tx.Key(Runs).Name(id).In(r.slot)
 	if tx.LoadBriefly(r.key, &r.Run) {
 		r.was = r.indexState()
@@ -141,12 +147,15 @@ func (r *run) indexState() indexState {
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
-		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0
+		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0 && r.SignalKeys.Number == 0
 	}
 	return s
 }
 
 func (r *run) save() {
+	if r.readOnly() {
+		panic("workflow: only the latest run of an id can be saved")
+	}
 	if r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
 		r.conclude()
 	}
@@ -263,7 +272,8 @@ func (r *run) due(at int64) (rows int) {
 func (r *run) remove() (rows int) {
 	r.reindex(indexState{})
 	r.tx.Delete(r.key)
-	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.forgetSignals()
+	r.closeMailbox(&r.Signals)
+	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.eraseTape(r.SignalKeys)
 }
 
 // removeListed is remove for the usual run, which has left only its own row and that in the list. The

@@ -11,7 +11,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -84,7 +83,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		carrier = "{" + name + "}"
 	}
 	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
-	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, nil)
+	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, new(pb.Notice))
 }
 
 // usableID takes a run id that was made to carry a route. For the odd route that no id can carry,
@@ -96,9 +95,10 @@ func usableID(id, route string) string {
 	return id
 }
 
-// sendStart starts a run in whichever partition is its home.
-func sendStart(tx *state.Tx, start *api.Start, origin []byte, permits []*viewpb.Permit) {
-	sendNotice(tx, noticeMessage(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, Permits: permits}, origin))
+// sendStart puts a start into a notice, and sends that to whichever partition is the run's home.
+func sendStart(tx *state.Tx, start *api.Start, origin []byte, notice *pb.Notice) {
+	notice.RunId, notice.Kind = start.RunId, &pb.Notice_Start{Start: start}
+	sendNotice(tx, noticeMessage(notice, origin))
 }
 
 // ListSchedules lists the schedules of some slots by name.

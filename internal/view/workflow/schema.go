@@ -10,8 +10,8 @@ import (
 var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Runs:      {Name: "runs", Parts: "nn", Value: new(pb.Run)},
 	chunks:    {Name: "chunks", Parts: "nuu"},
-	signals:   {Name: "signals", Parts: "nnnu", Value: new(pb.Arrival)},
-	Children:  {Name: "children", Parts: "nnn", Value: new(pb.Child)},
+	signals:   {Name: "signals", Parts: "nunu", Value: new(pb.Arrival)},
+	Children:  {Name: "children", Parts: "nnnn", Value: new(pb.Child)},
 	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
 	HeldRuns:  {Name: "held", Parts: "nun"},
 	Listed:    {Name: "listed", Parts: "nun"},
@@ -20,4 +20,8 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Visits:    {Name: "visits", Parts: "nnnu", Value: new(pb.Visit)},
 	Rechecks:  {Name: "recheck", Parts: "n", Value: new(pb.Recheck)},
 	cohorts:   {Name: "cohorts", Parts: "nu"},
+
+	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},
+	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
+	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
 })

@@ -3,85 +3,196 @@ package workflow
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
+// A signal goes to the wait that is open for it, or else into a mailbox.
+//
+// A keyed signal is a duplicate only while an earlier copy is in a mailbox or has been read. The keys of
+// those that were read stay with the run id, past the run's end and into the runs that replace it. A key is
+// forgotten when its signal becomes a dead letter. So "duplicate" never hides a signal that was lost.
+
 const (
 	hashBytes = 16
-	// A run remembers at least api.SignalKeysKept keys, and forgets them a chunk at a time.
+	// A tape remembers at least api.SignalKeysKept keys, and forgets them a chunk at a time.
 	maxSignalKeyBytes = api.SignalKeysKept*hashBytes + tailBytes + hashBytes
 )
 
-// Signal gives a signal to the wait that is open for it, or keeps it for a later one.
+// Signal handles a signal whose sender hears the answer. The caller undoes a failure.
 func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 	r := load(tx, s.RunId)
-	if !r.started() && !s.BeforeStart {
+	if !r.started() && !s.BeforeStart && s.Start == nil {
 		return nil, errNoRun(s.RunId)
 	}
-	unread := r.UnreadSignals
-	accepted := r.signal(s)
-	if r.UnreadSignals > unread && (r.UnreadSignals > api.MaxUnreadSignals || r.UnreadSignalBytes > api.MaxUnreadSignalBytes) {
+	before, _ := r.unread()
+	result, err := r.signal(s)
+	if count, size := r.unread(); count > before && (count > api.MaxUnreadSignals || size > api.MaxUnreadSignalBytes) {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q would have %d unread signals of %d bytes, and the limits are %d and %d: "+
 			"send it again once the run has read some",
-			r.id, r.UnreadSignals, r.UnreadSignalBytes, api.MaxUnreadSignals, api.MaxUnreadSignalBytes)
+			r.id, count, size, api.MaxUnreadSignals, api.MaxUnreadSignalBytes)
 	}
-	return &api.SignalResult{Accepted: accepted}, nil
+	return result, err
 }
 
-// signal saves the run if it accepts the signal.
-func (r *run) signal(s *api.Signal) (accepted bool) {
-	if r.endDecided() || s.Key != "" && !r.rememberKey(s.Key) {
-		return false
+// signal saves the run if it accepts the signal, and otherwise changes nothing.
+func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
+	if r.isDuplicate(s.Key) {
+		return new(api.SignalResult), nil
+	}
+	if err := r.checkSignal(s); err != nil {
+		return nil, err
+	}
+	result := &api.SignalResult{Accepted: true, Started: s.Start != nil && (!r.started() || r.ended())}
+	if result.Started {
+		r.begin(r.pendingStart(s.Start))
 	}
 	r.fireTimers()
 	if !r.endWait(s) {
-		key := r.tx.Key(signals).Name(r.id).Name(s.Name).Uint(r.tx.Next()).In(r.slot)
-		r.tx.Create(key, &pb.Arrival{TimeMs: r.tx.Now, Result: s.Payload, Trace: r.tx.Trace})
-		r.UnreadSignals++
-		r.UnreadSignalBytes += uint64(len(s.Payload))
+		if number := r.putSignal(s); result.Started {
+			r.StartedBySignal = number
+		}
 	}
 	if !r.started() {
 		r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	}
 	r.save()
-	return true
+	return result, nil
 }
 
-// endWait gives a signal to the first wait that is open for it, and tells whether one has read it. A wait
-// for which the history has no room fails, and leaves the signal unread.
+// checkSignal says why no run will read a signal, if that is already known.
+func (r *run) checkSignal(s *api.Signal) *api.Error {
+	var late bool
+	switch {
+	case s.Start != nil:
+		if r.started() && !r.ended() && r.Workflow != s.Start.Workflow {
+			return r.errTaken("is of another workflow")
+		}
+	case r.Successor != nil:
+		late = s.Uid != "" && s.Uid != r.successorUID()
+	default:
+		late = r.endDecided() || s.Uid != "" && s.Uid != r.uid()
+	}
+	if late {
+		return api.Errorf(api.Code_CODE_RUN_ENDED, "run %q has ended without reading the signal %q: "+
+			"to reach a run in any case, send the signal with a start", r.id, s.Name)
+	}
+	return nil
+}
+
+// endWait gives a signal to the first wait that is open for it, and tells whether one has read it.
 func (r *run) endWait(s *api.Signal) (read bool) {
-	signal := &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace}
 	for !read {
 		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name })
 		if i < 0 {
 			return false
 		}
-		read = r.fits(r.Open[i], signal)
-		r.recordWinner(r.Open[i], signal)
+		_, read = r.recordSignal(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key})
 		r.addNews()
 	}
 	return true
 }
 
-// rememberKey tells whether a signal's key is new.
-func (r *run) rememberKey(key string) bool {
-	sum := hash(nil, key)
-	for piece := range r.piecesBackward(r.SignalKeys) {
-		for known := range slices.Chunk(piece, hashBytes) {
-			if bytes.Equal(known, sum) {
-				return false
+// recordSignal ends a wait with a signal. A wait for which the history has no room fails, and leaves the signal unread.
+func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, read bool) {
+	event = r.winningEvent(o, signal)
+	if read = event.Failure == nil; read {
+		r.rememberKey(r.SignalKeys, signal.Key)
+		event.SignalKey = signal.Key
+		if o.Relative {
+			event.DeadlineMs = max(o.Step.WakeAtMs, o.Doubt.GetLogMs())
+		}
+	}
+	r.record(event)
+	return event, read
+}
+
+// setAside makes a dead letter of the signal that ended the step before this one, and records that.
+// The wait's event stays as it is, since no place is written twice.
+func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
+	wait := r.eventAt(&api.Place{Branch: step.Place.Branch, Number: step.Place.Number - 1})
+	if wait.GetKind() != api.StepKind_STEP_KIND_WAIT || wait.Name != step.Name || wait.Failure != nil {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "step %s of run %q does not follow a wait that the signal %q has ended",
+			placeName(step.Place), r.id, step.Name)
+	}
+	r.forgetKey(wait.SignalKey)
+	r.UndeliveredSignals++
+	signal := &api.Signal{RunId: r.id, Name: wait.Name, Key: wait.SignalKey, Payload: wait.Result}
+	undeliveredSignal(r.tx, signal, api.Undelivered_REASON_UNDECODABLE,
+		fmt.Sprintf("run %q could not decode the signal %q: %s", r.id, wait.Name, step.Failure.Message))
+	event := newEvent(r.tx, step)
+	r.record(event)
+	r.save()
+	return r.outcome(event), nil
+}
+
+func undeliveredSignal(tx *state.Tx, s *api.Signal, reason api.Undelivered_Reason, why string) {
+	what := &api.Undelivered{Reason: reason, Kind: "signal", Target: s.RunId, Signal: s.Name, SignalKey: s.Key}
+	queue.PushUndelivered(tx, api.Route(s.RunId), what, s.Payload, why)
+}
+
+// keyTapes are those that say which keys are duplicates. Some may be nil.
+func (r *run) keyTapes() [3]*pb.Tape {
+	return [...]*pb.Tape{r.SignalKeys, r.Signals.GetKeys(), r.SignalsWithStart.GetKeys()}
+}
+
+func (r *run) isDuplicate(key string) bool {
+	if key == "" {
+		return false
+	}
+	for _, tape := range r.keyTapes() {
+		if tape == nil || tapeSize(tape) == 0 { // The usual signal is its run's first, and is not even hashed.
+			continue
+		}
+		sum := hash(nil, key)
+		for piece := range r.piecesBackward(tape) {
+			if indexOfKey(piece, sum) >= 0 {
+				return true
 			}
 		}
 	}
-	r.extendTape(r.SignalKeys, sum)
-	if tapeSize(r.SignalKeys) > maxSignalKeyBytes {
-		r.dropOldestChunk(r.SignalKeys)
+	return false
+}
+
+func indexOfKey(piece, key []byte) int {
+	for at := 0; at < len(piece); at += hashBytes {
+		if bytes.Equal(piece[at:at+hashBytes], key) {
+			return at
+		}
 	}
-	return true
+	return -1
+}
+
+func (r *run) rememberKey(tape *pb.Tape, key string) {
+	if key == "" {
+		return
+	}
+	r.extendTape(tape, hash(nil, key))
+	if tapeSize(tape) > maxSignalKeyBytes {
+		r.dropOldestChunk(tape)
+	}
+}
+
+// forgetKey lets a signal with this key be accepted again.
+func (r *run) forgetKey(key string) {
+	sum := hash(nil, key)
+	for _, tape := range r.keyTapes() {
+		if key == "" || tape == nil {
+			continue
+		}
+		r.editTape(tape, func(piece []byte) []byte {
+			at := indexOfKey(piece, sum)
+			if at < 0 {
+				return nil
+			}
+			return slices.Concat(piece[:at], make([]byte, hashBytes), piece[at+hashBytes:])
+		})
+	}
 }
 
 func hash(origin []byte, name string) []byte {
@@ -89,34 +200,4 @@ func hash(origin []byte, name string) []byte {
 	// A name holds no zero byte, so no two pairs run together alike.
 	sum := sha256.Sum256(append(append(append(buffer[:0], name...), 0), origin...))
 	return sum[:hashBytes]
-}
-
-func (r *run) oldestSignal(name string) (state.Key, *pb.Arrival) {
-	if name == "" || r.UnreadSignals == 0 {
-		return nil, nil
-	}
-	keys := keysIn(r.tx, r.tx.Key(signals).Name(r.id).Name(name), 1)
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	signal := new(pb.Arrival)
-	r.tx.Load(keys[0], signal)
-	return keys[0], signal
-}
-
-func (r *run) markRead(key state.Key, signal *pb.Arrival) {
-	r.tx.Delete(key)
-	r.UnreadSignals--
-	r.UnreadSignalBytes -= uint64(len(signal.Result))
-}
-
-func (r *run) forgetSignals() (rows int) {
-	rows = int(r.UnreadSignals)
-	if rows > 0 {
-		for _, key := range keysIn(r.tx, r.tx.Key(signals).Name(r.id), rows) {
-			r.tx.Delete(key)
-		}
-	}
-	r.UnreadSignals, r.UnreadSignalBytes = 0, 0
-	return rows + r.eraseTape(r.SignalKeys)
 }

@@ -64,7 +64,7 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 	case r.Cancel != nil && cancelStops(step):
 		event = newEvent(tx, step)
 		event.Result, event.Failure = nil, r.Cancel
-		r.passCancel(step.Wait.GetChildRunId())
+		r.passCancel(step.Wait.GetChildRunId(), step.Wait.GetChildUid())
 		r.record(event)
 	case step.Retry.GetPostponed() && step.Retry.AfterMs == 0:
 		r.open(step)
@@ -81,6 +81,8 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		}
 	case step.Wait != nil && step.Failure == nil:
 		event = r.wait(step)
+	case step.Kind == api.StepKind_STEP_KIND_SET_ASIDE:
+		return r.setAside(step)
 	case step.Finish != nil:
 		return r.recordLast(step), nil
 	default:
@@ -243,6 +245,9 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *ap
 	for _, effect := range request.Step.Sent {
 		record := effectRecord(tx, effect, nil)
 		record.Sent = true
+		if request.Step.Kind == api.StepKind_STEP_KIND_CHILD {
+			record.Uid = uidFor(tx.Origin, record.Name)
+		}
 		event.Effects = append(event.Effects, record)
 	}
 	return event, 0, nil

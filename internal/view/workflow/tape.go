@@ -64,6 +64,20 @@ func (r *run) piecesBackward(t *pb.Tape) iter.Seq[[]byte] {
 	}
 }
 
+// editTape replaces the newest piece for which edit gives another, which must be of the same length.
+func (r *run) editTape(t *pb.Tape, edit func(piece []byte) []byte) {
+	if tail := edit(t.Tail); tail != nil {
+		t.Tail = tail
+		return
+	}
+	for i := t.End; i > t.First; i-- {
+		if piece := edit(r.chunk(t, i-1)); piece != nil {
+			r.tx.Put(r.chunkKey(t, i-1), piece)
+			return
+		}
+	}
+}
+
 func (r *run) dropOldestChunk(t *pb.Tape) {
 	t.ChunkBytes -= uint64(len(r.chunk(t, t.First)))
 	r.tx.Delete(r.chunkKey(t, t.First))

@@ -17,22 +17,24 @@ func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline, doubt := r.deadline(wait)
 	o.Step.Signal = wait.Signal
-	o.Step.ChildRunId = wait.ChildRunId
+	o.Step.ChildRunId, o.Step.ChildUid = wait.ChildRunId, wait.ChildUid
 	o.Step.WakeAtMs = deadline
 	o.Doubt = doubt
+	o.Relative = wait.Signal != "" && wait.ForMs != nil
 	if r.Trace != nil {
 		o.BeganMs = r.tx.Now
 	}
 
 	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
-	key, signal := r.oldestSignal(wait.Signal)
-	end := r.childsEnd(wait.ChildRunId)
+	signal := r.oldestSignal(wait.Signal)
+	end := r.childsEnd(wait.ChildRunId, wait.ChildUid)
 	switch {
-	case inTime(signal) && (end == nil || signal.TimeMs <= end.TimeMs):
-		if r.fits(o, signal) {
-			r.markRead(key, signal)
+	case inTime(signal.Arrival) && (end == nil || signal.TimeMs <= end.TimeMs):
+		event, read := r.recordSignal(o, signal.Arrival)
+		if read {
+			r.removeSignal(signal)
 		}
-		return r.recordWinner(o, signal)
+		return event
 	case inTime(end):
 		return r.recordWinner(o, end)
 	case deadline != 0 && deadline <= r.tx.Now:
@@ -62,7 +64,7 @@ const smallArrivalBytes = 256
 // child's result when the wait for it begins, so the history's limit is checked again when it ends. Otherwise large
 // ones would use up the room that is kept for compensations, or make the run too large to hand to a worker.
 func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
-	size := len(outcome.Result) + outcome.Failure.SizeVT()
+	size := len(outcome.Result) + len(outcome.Key) + outcome.Failure.SizeVT()
 	if size <= smallArrivalBytes || r.Cancel != nil && outcome.Failure == r.Cancel {
 		return true
 	}
@@ -72,6 +74,12 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 
 // recordWinner records an open step's outcome, or, if that does not fit, a failure which says so.
 func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
+	event := r.winningEvent(o, outcome)
+	r.record(event)
+	return event
+}
+
+func (r *run) winningEvent(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	if !r.fits(o, outcome) {
 		outcome = &pb.Arrival{Failure: &api.Failure{
 			Kind: api.Failure_KIND_REFUSED, Details: api.Encode(&api.Error{Code: api.Code_CODE_TOO_LARGE}),
@@ -84,7 +92,6 @@ func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
 		Result: outcome.Result, Failure: outcome.Failure, Trace: outcome.Trace, BeganMs: o.BeganMs,
 	}
-	r.record(event)
 	return event
 }
 

@@ -110,7 +110,7 @@ func TestEarlySignalsAreKeptInOrderAndOnce(t *testing.T) {
 	h = w.take()
 	want(t, "after continuing as new", show(h.step("0", signalOr("s", minute)).Event), "0:s=b")
 	h.finish("")
-	want(t, "a signal after the end", send("s", "c"), false)
+	c.refused(c.tryEffect(&api.Signal{RunId: id, Name: "s", Key: "c", BeforeStart: true}), api.Code_CODE_RUN_ENDED)
 	c.pass(retention + 1)
 	c.wantNoRows()
 }

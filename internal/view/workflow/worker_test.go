@@ -112,7 +112,20 @@ func place(text string) *api.Place {
 func (h *held) try(at string, cmd *api.Command) *api.Reply {
 	h.c.t.Helper()
 	cmd.Step.Hold, cmd.Step.Place = h.Hold, place(at)
+	if w := cmd.Step.Wait; w.GetChildRunId() != "" && w.ChildUid == "" {
+		w.ChildUid = h.childUID(w.ChildRunId)
+	}
 	return h.c.try(cmd)
+}
+
+// childUID reads from the history which run the latest start of a child with this id stands for, as an SDK does.
+func (h *held) childUID(id string) (uid string) {
+	for _, e := range h.c.ask(&api.History{RunId: h.id()}).GetHistory().GetEvents() {
+		if e.Kind == api.StepKind_STEP_KIND_CHILD && e.Failure == nil && e.Effects[0].Name == id {
+			uid = e.Effects[0].Uid
+		}
+	}
+	return uid
 }
 
 func (h *held) step(at string, cmd *api.Command) *api.StepOutcome {

@@ -8,17 +8,18 @@
 //   - While a step is out in another partition, its run is neither claimed nor ended.
 //   - No operation does unbounded work. What reaches other runs is a message, which a later entry may handle.
 //   - A wait has one winner, which the view picks and records without a worker.
+//   - A signal that was accepted is read by exactly one run, or becomes a dead letter of api.UndeliveredQueue.
 //
 // Begin with run.go: every operation loads a run's row, changes it and saves it. Then:
 //
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
-//     schedule.go starts them by the clock.
+//     schedule.go starts them by the clock. reuse.go decides what happens to a start whose id is taken.
 //   - lease.go and claim.go hand runs to workers, once permits.go lets them. version.go keeps a run on one path
 //     while its code changes, and blocked.go finds it a worker whose code can continue it. probation.go finds a run
 //     that kills its workers.
 //   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
 //     and tape.go stores that.
-//   - wait.go, signal.go and child.go end waits.
+//   - wait.go, signal.go and child.go end waits. mailbox.go keeps the signals that no wait has taken yet.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go, cohort.go and census.go answer operators.
 //
@@ -34,8 +35,8 @@ import (
 const (
 	Runs      = state.WorkflowTables + iota // run id
 	chunks                                  // tape's number, index
-	signals                                 // run id, name, number
-	Children                                // run id, child's run id
+	signals                                 // mailbox, name, number
+	Children                                // run id, child's run id, child's uid
 	Leases                                  // number
 	HeldRuns                                // lease, run id
 	Listed                                  // creation time reversed, run id
@@ -45,6 +46,13 @@ const (
 	Rechecks                                // none: it has one row
 	cohorts                                 // the second of creation
 	readyRuns                               // and the rest of ready.Tables
+)
+
+// More of them.
+const (
+	signalStarts    = state.MoreWorkflowTables + iota // mailbox, the number of the signal that came with the start
+	ClosedMailboxes                                   // mailbox
+	PastRuns                                          // run id, uid
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -66,6 +74,10 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return 1
 	case Children:
 		return childrenDue(tx, row)
+	case ClosedMailboxes:
+		return drainMailbox(tx, row)
+	case PastRuns:
+		return removePast(tx, row)
 	case Rechecks:
 		return recheckDue(tx, at)
 	case Schedules:

@@ -61,6 +61,8 @@ export type Deadline = { timeoutMs: number } | { until: Date };
 export interface Child<Out> {
   /** Its run's id. */
   readonly id: string;
+  /** Ties the waits for it to this start, whatever other runs have the id. */
+  readonly uid: string;
   /** The name of the step that started it, and of those that wait for it. */
   readonly step: string;
   /** How its result is stored. */
@@ -218,13 +220,16 @@ export class Run<In = never> {
     options: StartOptions = {},
   ): Promise<Child<Out>> {
     const sent = [{ kind: workflow.startEffect(id, input, options) }];
-    await this.#outcome(await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent })), json);
-    return { id, step: name, output: workflow.output };
+    const event = await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent }));
+    await this.#outcome(event, json);
+    const { name: recordedId, uid } = event.effects[0]!;
+    return { id: recordedId, uid, step: name, output: workflow.output };
   }
 
   /** A step that ends with a child's result or failure. If the parent is canceled while it waits here, so is the child. */
   async waitForChild<Out>(child: Child<Out>): Promise<Out> {
-    return this.#outcome(await this.#branch.take(StepKind.WAIT, child.step, (step) => step.wait({ childRunId: child.id })), child.output);
+    const wait = { childRunId: child.id, childUid: child.uid };
+    return this.#outcome(await this.#branch.take(StepKind.WAIT, child.step, (step) => step.wait(wait)), child.output);
   }
 
   /** A step that records the cluster's time. */

@@ -2,6 +2,7 @@ package part
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -147,17 +148,26 @@ func (g *generator) signalAll(ctx context.Context) {
 		booking := g.signals[i].booking()
 		b := g.Booking(booking)
 		run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
-		if !g.answered(ctx, tidewell.Accept(ctx, g.carriers, run, Carrier), "the signal", booking) {
+		if !g.answered(ctx, IgnoreLate(tidewell.Accept(ctx, g.carriers, run, Carrier)), "the signal", booking) {
 			return
 		}
 		g.observe(timeline.Signaled, booking)
 		if b.RepeatSignal {
 			accepted, err := tidewell.Accepted.Send(ctx, g.carriers, run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true})
-			if g.answered(ctx, err, "the repeated signal", booking) && accepted {
+			if g.answered(ctx, IgnoreLate(err), "the repeated signal", booking) && accepted {
 				g.reportWrong("booking %d accepted the same signal twice", booking)
 			}
 		}
 	})
+}
+
+// IgnoreLate drops the error of a signal whose booking has ended. Carriers do not know when that is, and the
+// audit judges by the time of the answer whether the signal should have won.
+func IgnoreLate(err error) error {
+	if errors.Is(err, keelson.ErrRunEnded) {
+		return nil
+	}
+	return err
 }
 
 // answered tells whether a request succeeded. While ctx lives, none of the generator's may fail.

@@ -52,11 +52,12 @@ type Run struct {
 	ScheduledMs int64 `protobuf:"varint,14,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	// It has been claimed before.
 	Begun bool `protobuf:"varint,15,opt,name=begun,proto3" json:"begun,omitempty"`
-	// Hashes of the keys of the signals that it has accepted.
-	SignalKeys        *Tape     `protobuf:"bytes,16,opt,name=signal_keys,json=signalKeys,proto3" json:"signal_keys,omitempty"`
-	UnreadSignals     uint32    `protobuf:"varint,17,opt,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
-	UnreadSignalBytes uint64    `protobuf:"varint,18,opt,name=unread_signal_bytes,json=unreadSignalBytes,proto3" json:"unread_signal_bytes,omitempty"`
-	Branches          []*Branch `protobuf:"bytes,19,rep,name=branches,proto3" json:"branches,omitempty"`
+	// Hashes of the keys of the signals that runs with this id have read.
+	SignalKeys *Tape `protobuf:"bytes,16,opt,name=signal_keys,json=signalKeys,proto3" json:"signal_keys,omitempty"`
+	// Its unread signals: those that came alone, and those that came with a start. Each is unset while it is empty.
+	Signals          *Mailbox  `protobuf:"bytes,17,opt,name=signals,proto3" json:"signals,omitempty"`
+	SignalsWithStart *Mailbox  `protobuf:"bytes,18,opt,name=signals_with_start,json=signalsWithStart,proto3" json:"signals_with_start,omitempty"`
+	Branches         []*Branch `protobuf:"bytes,19,rep,name=branches,proto3" json:"branches,omitempty"`
 	// The ticket of its first Child row, or 0 if it has none. Rows with lower tickets are left from before
 	// it continued as new, or from an earlier run with its id, and are about to be deleted.
 	FirstChildTicket uint64 `protobuf:"varint,20,opt,name=first_child_ticket,json=firstChildTicket,proto3" json:"first_child_ticket,omitempty"`
@@ -98,6 +99,18 @@ type Run struct {
 	Trace   *api.Trace       `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
 	// With a trace: the events that were recorded since a worker last held it.
 	Unseen uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// Once it has continued as new: the incarnation with which it began, and a hash of its first input.
+	FirstIncarnation []byte `protobuf:"bytes,50,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	FirstInputHash   []byte `protobuf:"bytes,51,opt,name=first_input_hash,json=firstInputHash,proto3" json:"first_input_hash,omitempty"`
+	// From its Start.
+	InputDigest []byte `protobuf:"bytes,52,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
+	PreviousUid string `protobuf:"bytes,53,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	// The number of the signal whose start began it.
+	StartedBySignal uint64 `protobuf:"varint,54,opt,name=started_by_signal,json=startedBySignal,proto3" json:"started_by_signal,omitempty"`
+	// The run that replaces it as soon as it has ended.
+	Successor          *PendingStart `protobuf:"bytes,55,opt,name=successor,proto3" json:"successor,omitempty"`
+	UndeliveredSignals uint32        `protobuf:"varint,56,opt,name=undelivered_signals,json=undeliveredSignals,proto3" json:"undelivered_signals,omitempty"`
+	RepeatedStarts     uint32        `protobuf:"varint,57,opt,name=repeated_starts,json=repeatedStarts,proto3" json:"repeated_starts,omitempty"`
 	// Set from when a worker's lease expires with the run until the run next gets on.
 	Losses        *Losses `protobuf:"bytes,60,opt,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -253,18 +266,18 @@ func (x *Run) GetSignalKeys() *Tape {
 	return nil
 }
 
-func (x *Run) GetUnreadSignals() uint32 {
+func (x *Run) GetSignals() *Mailbox {
 	if x != nil {
-		return x.UnreadSignals
+		return x.Signals
 	}
-	return 0
+	return nil
 }
 
-func (x *Run) GetUnreadSignalBytes() uint64 {
+func (x *Run) GetSignalsWithStart() *Mailbox {
 	if x != nil {
-		return x.UnreadSignalBytes
+		return x.SignalsWithStart
 	}
-	return 0
+	return nil
 }
 
 func (x *Run) GetBranches() []*Branch {
@@ -442,6 +455,62 @@ func (x *Run) GetUnseen() uint32 {
 	return 0
 }
 
+func (x *Run) GetFirstIncarnation() []byte {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return nil
+}
+
+func (x *Run) GetFirstInputHash() []byte {
+	if x != nil {
+		return x.FirstInputHash
+	}
+	return nil
+}
+
+func (x *Run) GetInputDigest() []byte {
+	if x != nil {
+		return x.InputDigest
+	}
+	return nil
+}
+
+func (x *Run) GetPreviousUid() string {
+	if x != nil {
+		return x.PreviousUid
+	}
+	return ""
+}
+
+func (x *Run) GetStartedBySignal() uint64 {
+	if x != nil {
+		return x.StartedBySignal
+	}
+	return 0
+}
+
+func (x *Run) GetSuccessor() *PendingStart {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+func (x *Run) GetUndeliveredSignals() uint32 {
+	if x != nil {
+		return x.UndeliveredSignals
+	}
+	return 0
+}
+
+func (x *Run) GetRepeatedStarts() uint32 {
+	if x != nil {
+		return x.RepeatedStarts
+	}
+	return 0
+}
+
 func (x *Run) GetLosses() *Losses {
 	if x != nil {
 		return x.Losses
@@ -546,6 +615,208 @@ func (x *Losses) GetLastAttempt() bool {
 	return false
 }
 
+// Mailbox counts the rows of unread signals that lie under its number.
+type Mailbox struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Number      uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Unread      uint32                 `protobuf:"varint,2,opt,name=unread,proto3" json:"unread,omitempty"`
+	UnreadBytes uint64                 `protobuf:"varint,3,opt,name=unread_bytes,json=unreadBytes,proto3" json:"unread_bytes,omitempty"`
+	// Hashes of the keys of the signals that have been put in it.
+	Keys          *Tape `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mailbox) Reset() {
+	*x = Mailbox{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mailbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mailbox) ProtoMessage() {}
+
+func (x *Mailbox) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
+func (*Mailbox) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mailbox) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Mailbox) GetUnread() uint32 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
+func (x *Mailbox) GetUnreadBytes() uint64 {
+	if x != nil {
+		return x.UnreadBytes
+	}
+	return 0
+}
+
+func (x *Mailbox) GetKeys() *Tape {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// ClosedMailbox is a mailbox that no run will read, and whose signals have yet to become dead letters.
+type ClosedMailbox struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// UNSPECIFIED if the run never started.
+	Status        api.RunStatus `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosedMailbox) Reset() {
+	*x = ClosedMailbox{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosedMailbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosedMailbox) ProtoMessage() {}
+
+func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
+func (*ClosedMailbox) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ClosedMailbox) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *ClosedMailbox) GetStatus() api.RunStatus {
+	if x != nil {
+		return x.Status
+	}
+	return api.RunStatus(0)
+}
+
+// PendingStart is a start that waits for the end of the run that has its id.
+type PendingStart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  *api.Start             `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Origin []byte                 `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Trace  *api.Trace             `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
+	Parent *Follower              `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The name of the signal that it came with.
+	Signal        string `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingStart) Reset() {
+	*x = PendingStart{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingStart) ProtoMessage() {}
+
+func (x *PendingStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
+func (*PendingStart) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PendingStart) GetStart() *api.Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *PendingStart) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *PendingStart) GetTrace() *api.Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+func (x *PendingStart) GetParent() *Follower {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *PendingStart) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
 type Tape struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +832,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +844,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +857,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -634,7 +905,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +917,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +930,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Branch) GetName() string {
@@ -695,14 +966,16 @@ type Open struct {
 	// After a recovery: the number of the probe that has followed it there.
 	Probe uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	// It was out when this partition lost entries, and its outcome may have been in them.
-	Doubtful      bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
+	Relative      bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +987,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +1000,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -800,6 +1073,13 @@ func (x *Open) GetDoubtful() bool {
 	return false
 }
 
+func (x *Open) GetRelative() bool {
+	if x != nil {
+		return x.Relative
+	}
+	return false
+}
+
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// UNSPECIFIED to continue as new, with the result as input.
@@ -812,7 +1092,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1104,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1117,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -863,18 +1143,20 @@ func (x *Ending) GetFailure() *api.Failure {
 
 // Arrival is an unread signal, or a child's end.
 type Arrival struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Result        []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Failure       *api.Failure           `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	Trace         *api.Trace             `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs  int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Result  []byte                 `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Failure *api.Failure           `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Trace   *api.Trace             `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	// A signal's key.
+	Key           string `protobuf:"bytes,50,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1168,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1181,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -930,6 +1212,13 @@ func (x *Arrival) GetTrace() *api.Trace {
 	return nil
 }
 
+func (x *Arrival) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // Child is what a run knows of another whose end it may wait for.
 type Child struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -941,7 +1230,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1242,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1255,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -985,16 +1274,20 @@ func (x *Child) GetEnd() *Arrival {
 
 // Follower names a Child row. The ticket tells it from later ones under the same two run ids.
 type Follower struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Ticket uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The uid that it knows the other run by, or empty if it knows only the id.
+	ChildUid string `protobuf:"bytes,3,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	// The follower's own.
+	Incarnation   []byte `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1299,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1312,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Follower) GetRunId() string {
@@ -1034,6 +1327,20 @@ func (x *Follower) GetTicket() uint64 {
 		return x.Ticket
 	}
 	return 0
+}
+
+func (x *Follower) GetChildUid() string {
+	if x != nil {
+		return x.ChildUid
+	}
+	return ""
+}
+
+func (x *Follower) GetIncarnation() []byte {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
 }
 
 // Lease is a worker's lease on the partition. It has ended when its row is gone, or a recovery has voided it.
@@ -1057,7 +1364,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1376,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1389,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetWorker() string {
@@ -1159,7 +1466,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1478,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1491,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -1211,7 +1518,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1530,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1543,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1267,7 +1574,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1586,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1599,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1320,7 +1627,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xd3\f\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xea\x0f\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1340,9 +1647,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x0e \x01(\x03R\vscheduledMs\x12\x14\n" +
 	"\x05begun\x18\x0f \x01(\bR\x05begun\x12<\n" +
 	"\vsignal_keys\x18\x10 \x01(\v2\x1b.keelson.view.workflow.TapeR\n" +
-	"signalKeys\x12%\n" +
-	"\x0eunread_signals\x18\x11 \x01(\rR\runreadSignals\x12.\n" +
-	"\x13unread_signal_bytes\x18\x12 \x01(\x04R\x11unreadSignalBytes\x129\n" +
+	"signalKeys\x128\n" +
+	"\asignals\x18\x11 \x01(\v2\x1e.keelson.view.workflow.MailboxR\asignals\x12L\n" +
+	"\x12signals_with_start\x18\x12 \x01(\v2\x1e.keelson.view.workflow.MailboxR\x10signalsWithStart\x129\n" +
 	"\bbranches\x18\x13 \x03(\v2\x1d.keelson.view.workflow.BranchR\bbranches\x12,\n" +
 	"\x12first_child_ticket\x18\x14 \x01(\x04R\x10firstChildTicket\x12=\n" +
 	"\tfollowers\x18\x15 \x03(\v2\x1f.keelson.view.workflow.FollowerR\tfollowers\x12\x19\n" +
@@ -1372,7 +1679,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
 	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
 	"\x05trace\x18( \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x16\n" +
-	"\x06unseen\x18) \x01(\rR\x06unseen\x125\n" +
+	"\x06unseen\x18) \x01(\rR\x06unseen\x12+\n" +
+	"\x11first_incarnation\x182 \x01(\fR\x10firstIncarnation\x12(\n" +
+	"\x10first_input_hash\x183 \x01(\fR\x0efirstInputHash\x12!\n" +
+	"\finput_digest\x184 \x01(\fR\vinputDigest\x12!\n" +
+	"\fprevious_uid\x185 \x01(\tR\vpreviousUid\x12*\n" +
+	"\x11started_by_signal\x186 \x01(\x04R\x0fstartedBySignal\x12A\n" +
+	"\tsuccessor\x187 \x01(\v2#.keelson.view.workflow.PendingStartR\tsuccessor\x12/\n" +
+	"\x13undelivered_signals\x188 \x01(\rR\x12undeliveredSignals\x12'\n" +
+	"\x0frepeated_starts\x189 \x01(\rR\x0erepeatedStarts\x125\n" +
 	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\"\xc4\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
@@ -1381,7 +1696,21 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fon_probation\x18\x04 \x01(\bR\vonProbation\x12\x1a\n" +
 	"\bsurvived\x18\x05 \x01(\bR\bsurvived\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\tR\x04step\x12!\n" +
-	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\"{\n" +
+	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\"\x8d\x01\n" +
+	"\aMailbox\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
+	"\funread_bytes\x18\x03 \x01(\x04R\vunreadBytes\x12/\n" +
+	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\"U\n" +
+	"\rClosedMailbox\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc9\x01\n" +
+	"\fPendingStart\x12'\n" +
+	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
+	"\x05trace\x18\x03 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x127\n" +
+	"\x06parent\x18\x04 \x01(\v2\x1f.keelson.view.workflow.FollowerR\x06parent\x12\x16\n" +
+	"\x06signal\x18\x05 \x01(\tR\x06signal\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1391,7 +1720,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xd7\x02\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xf3\x02\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -1403,22 +1732,26 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	" \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\rR\x04site\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12\x1a\n" +
-	"\bdoubtful\x18\b \x01(\bR\bdoubtful\"~\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
+	"\brelative\x182 \x01(\bR\brelative\"~\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"\x92\x01\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"\xa4\x01\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
-	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\"Q\n" +
+	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x10\n" +
+	"\x03key\x182 \x01(\tR\x03key\"Q\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x120\n" +
-	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"9\n" +
+	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"x\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\"\x95\x02\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
+	"\tchild_uid\x18\x03 \x01(\tR\bchildUid\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\fR\vincarnation\"\x95\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -1453,59 +1786,71 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
 	(*Losses)(nil),        // 1: keelson.view.workflow.Losses
-	(*Tape)(nil),          // 2: keelson.view.workflow.Tape
-	(*Branch)(nil),        // 3: keelson.view.workflow.Branch
-	(*Open)(nil),          // 4: keelson.view.workflow.Open
-	(*Ending)(nil),        // 5: keelson.view.workflow.Ending
-	(*Arrival)(nil),       // 6: keelson.view.workflow.Arrival
-	(*Child)(nil),         // 7: keelson.view.workflow.Child
-	(*Follower)(nil),      // 8: keelson.view.workflow.Follower
-	(*Lease)(nil),         // 9: keelson.view.workflow.Lease
-	(*Cursor)(nil),        // 10: keelson.view.workflow.Cursor
-	(*Schedule)(nil),      // 11: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 12: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 13: keelson.view.Doubt
-	(*api.Failure)(nil),   // 14: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 15: keelson.view.Permit
-	(*api.Trace)(nil),     // 16: keelson.v1.Trace
-	(*api.OpenStep)(nil),  // 17: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 18: keelson.v1.Error
-	(api.RunStatus)(0),    // 19: keelson.v1.RunStatus
-	(*api.Schedule)(nil),  // 20: keelson.v1.Schedule
+	(*Mailbox)(nil),       // 2: keelson.view.workflow.Mailbox
+	(*ClosedMailbox)(nil), // 3: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),  // 4: keelson.view.workflow.PendingStart
+	(*Tape)(nil),          // 5: keelson.view.workflow.Tape
+	(*Branch)(nil),        // 6: keelson.view.workflow.Branch
+	(*Open)(nil),          // 7: keelson.view.workflow.Open
+	(*Ending)(nil),        // 8: keelson.view.workflow.Ending
+	(*Arrival)(nil),       // 9: keelson.view.workflow.Arrival
+	(*Child)(nil),         // 10: keelson.view.workflow.Child
+	(*Follower)(nil),      // 11: keelson.view.workflow.Follower
+	(*Lease)(nil),         // 12: keelson.view.workflow.Lease
+	(*Cursor)(nil),        // 13: keelson.view.workflow.Cursor
+	(*Schedule)(nil),      // 14: keelson.view.workflow.Schedule
+	(*Recheck)(nil),       // 15: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),  // 16: keelson.view.Doubt
+	(*api.Failure)(nil),   // 17: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 18: keelson.view.Permit
+	(*api.Trace)(nil),     // 19: keelson.v1.Trace
+	(api.RunStatus)(0),    // 20: keelson.v1.RunStatus
+	(*api.Start)(nil),     // 21: keelson.v1.Start
+	(*api.OpenStep)(nil),  // 22: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 23: keelson.v1.Error
+	(*api.Schedule)(nil),  // 24: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	2,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	2,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	4,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	2,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	3,  // 4: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	8,  // 5: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	13, // 6: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	14, // 7: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	14, // 8: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	5,  // 9: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	15, // 10: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	16, // 11: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	1,  // 12: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	17, // 13: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	18, // 14: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	13, // 15: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	19, // 16: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	14, // 17: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	14, // 18: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	16, // 19: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	6,  // 20: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	10, // 21: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	20, // 22: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	5,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	5,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	7,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	5,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	2,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	2,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	6,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	11, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	16, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	17, // 9: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	17, // 10: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	8,  // 11: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	18, // 12: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	19, // 13: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	4,  // 14: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	1,  // 15: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	5,  // 16: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	20, // 17: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	21, // 18: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	19, // 19: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	11, // 20: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	22, // 21: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	23, // 22: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	16, // 23: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	20, // 24: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	17, // 25: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	17, // 26: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	19, // 27: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	9,  // 28: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	13, // 29: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	24, // 30: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -1519,7 +1864,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,15 +2,15 @@
 // @generated from file api/queues.proto (package keelson.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file api/queues.proto.
  */
 export const file_api_queues: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIucBCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDIqgBCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJIhwKClB1c2hSZXN1bHQSDgoGam9iX2lkGAEgASgJIkQKA1BvcBINCgVxdWV1ZRgBIAEoCRINCgVsaW1pdBgCIAEoDRIQCghsZWFzZV9tcxgDIAEoAxINCgVyb3V0ZRgEIAEoCSIqCglQb3BSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iIh8KDkxlYXNlQ29uZGl0aW9uEg0KBWxlYXNlGAEgASgJIhQKA0FjaxINCgVsZWFzZRgBIAEoCSIpCgZFeHRlbmQSDQoFbGVhc2UYASABKAkSEAoIbGVhc2VfbXMYAiABKAMiWwoHUmVsZWFzZRINCgVsZWFzZRgBIAEoCRIVCghkZWxheV9tcxgCIAEoA0gAiAEBEg0KBWVycm9yGAMgASgJEg4KBnVuc2VlbhgEIAEoCEILCglfZGVsYXlfbXMiNwoHUmVkcml2ZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSDQoFbGltaXQYAyABKA0iKwoNUmVkcml2ZVJlc3VsdBIMCgRqb2JzGAEgASgNEgwKBG1vcmUYAiABKAgiQAoIRW5kTGVhc2USDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEhUKDWZlbmNpbmdfdG9rZW4YAyABKAQiHgoNRGVzY3JpYmVRdWV1ZRINCgVxdWV1ZRgBIAEoCSJsCglRdWV1ZUluZm8SDQoFcmVhZHkYASABKAQSDwoHd2FpdGluZxgCIAEoBBIOCgZsZWFzZWQYAyABKAQSDAoEZGVhZBgEIAEoBBITCgtvdmVyY291bnRlZBgFIAEoCBIMCgRoZWxkGAYgASgEIjoKCkxpc3RRdWV1ZXMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIr0BChBMaXN0UXVldWVzUmVzdWx0EjIKBnF1ZXVlcxgBIAMoCzIiLmtlZWxzb24udjEuTGlzdFF1ZXVlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGlgKBUVudHJ5Eg0KBXF1ZXVlGAEgASgJEiMKBGpvYnMYAiABKAsyFS5rZWVsc29uLnYxLlF1ZXVlSW5mbxIbChNvbGRlc3RfcHVzaGVkX2F0X21zGAMgASgDIkcKCExpc3REZWFkEg0KBXF1ZXVlGAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBmxlYXNlZBgoIAEoCCJMCg5MaXN0RGVhZFJlc3VsdBIdCgRqb2JzGAEgAygLMg8ua2VlbHNvbi52MS5Kb2ISDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIpUCCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDEiwKC3VuZGVsaXZlcmVkGDIgASgLMhcua2VlbHNvbi52MS5VbmRlbGl2ZXJlZCLGAgoLVW5kZWxpdmVyZWQSLgoGcmVhc29uGAEgASgOMh4ua2VlbHNvbi52MS5VbmRlbGl2ZXJlZC5SZWFzb24SDAoEa2luZBgCIAEoCRIOCgZ0YXJnZXQYAyABKAkSDgoGc2lnbmFsGAQgASgJEhIKCnNpZ25hbF9rZXkYBSABKAkSEAoId29ya2Zsb3cYBiABKAkSDQoFcXVldWUYByABKAkiowEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fVU5SRUFEEAESFAoQUkVBU09OX1JVTl9FTkRFRBACEhgKFFJFQVNPTl9ORVZFUl9TVEFSVEVEEAMSFgoSUkVBU09OX1VOREVDT0RBQkxFEAQSEwoPUkVBU09OX0lEX1RBS0VOEAUSEQoNUkVBU09OX0ZBSUxFRBAGIqgBCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJIhwKClB1c2hSZXN1bHQSDgoGam9iX2lkGAEgASgJIkQKA1BvcBINCgVxdWV1ZRgBIAEoCRINCgVsaW1pdBgCIAEoDRIQCghsZWFzZV9tcxgDIAEoAxINCgVyb3V0ZRgEIAEoCSIqCglQb3BSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iIh8KDkxlYXNlQ29uZGl0aW9uEg0KBWxlYXNlGAEgASgJIhQKA0FjaxINCgVsZWFzZRgBIAEoCSIpCgZFeHRlbmQSDQoFbGVhc2UYASABKAkSEAoIbGVhc2VfbXMYAiABKAMiWwoHUmVsZWFzZRINCgVsZWFzZRgBIAEoCRIVCghkZWxheV9tcxgCIAEoA0gAiAEBEg0KBWVycm9yGAMgASgJEg4KBnVuc2VlbhgEIAEoCEILCglfZGVsYXlfbXMiSAoHUmVkcml2ZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSDQoFbGltaXQYAyABKA0SDwoHZGlzY2FyZBgEIAEoCCIrCg1SZWRyaXZlUmVzdWx0EgwKBGpvYnMYASABKA0SDAoEbW9yZRgCIAEoCCJACghFbmRMZWFzZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSFQoNZmVuY2luZ190b2tlbhgDIAEoBCIeCg1EZXNjcmliZVF1ZXVlEg0KBXF1ZXVlGAEgASgJIn0KCVF1ZXVlSW5mbxINCgVyZWFkeRgBIAEoBBIPCgd3YWl0aW5nGAIgASgEEg4KBmxlYXNlZBgDIAEoBBIMCgRkZWFkGAQgASgEEhMKC292ZXJjb3VudGVkGAUgASgIEgwKBGhlbGQYBiABKAQSDwoHZHJvcHBlZBgyIAEoBCI6CgpMaXN0UXVldWVzEg4KBnByZWZpeBgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSK9AQoQTGlzdFF1ZXVlc1Jlc3VsdBIyCgZxdWV1ZXMYASADKAsyIi5rZWVsc29uLnYxLkxpc3RRdWV1ZXNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRpYCgVFbnRyeRINCgVxdWV1ZRgBIAEoCRIjCgRqb2JzGAIgASgLMhUua2VlbHNvbi52MS5RdWV1ZUluZm8SGwoTb2xkZXN0X3B1c2hlZF9hdF9tcxgDIAEoAyJHCghMaXN0RGVhZBINCgVxdWV1ZRgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDRIOCgZsZWFzZWQYKCABKAgiTAoOTGlzdERlYWRSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
 
 /**
  * @generated from message keelson.v1.Job
@@ -87,6 +87,13 @@ export type Job = Message<"keelson.v1.Job"> & {
    * @generated from field: int64 lease_ends_at_ms = 40;
    */
   leaseEndsAtMs: bigint;
+
+  /**
+   * Only in the queue "keelson.undelivered".
+   *
+   * @generated from field: keelson.v1.Undelivered undelivered = 50;
+   */
+  undelivered?: Undelivered | undefined;
 };
 
 /**
@@ -95,6 +102,122 @@ export type Job = Message<"keelson.v1.Job"> & {
  */
 export const JobSchema: GenMessage<Job> = /*@__PURE__*/
   messageDesc(file_api_queues, 0);
+
+/**
+ * Undelivered describes something that Keelson accepted and then could not deliver. Its job's last_error says why
+ * in words. The job's payload is a signal's payload or a start's input, and for any other kind the encoded Effect.
+ *
+ * @generated from message keelson.v1.Undelivered
+ */
+export type Undelivered = Message<"keelson.v1.Undelivered"> & {
+  /**
+   * @generated from field: keelson.v1.Undelivered.Reason reason = 1;
+   */
+  reason: Undelivered_Reason;
+
+  /**
+   * The effect's field name, such as "signal" or "start".
+   *
+   * @generated from field: string kind = 2;
+   */
+  kind: string;
+
+  /**
+   * The run id, or else the key, stream or queue, that it was for.
+   *
+   * @generated from field: string target = 3;
+   */
+  target: string;
+
+  /**
+   * The name and key of a signal.
+   *
+   * @generated from field: string signal = 4;
+   */
+  signal: string;
+
+  /**
+   * @generated from field: string signal_key = 5;
+   */
+  signalKey: string;
+
+  /**
+   * The workflow of a start, and the queue if it was a job.
+   *
+   * @generated from field: string workflow = 6;
+   */
+  workflow: string;
+
+  /**
+   * @generated from field: string queue = 7;
+   */
+  queue: string;
+};
+
+/**
+ * Describes the message keelson.v1.Undelivered.
+ * Use `create(UndeliveredSchema)` to create a new message.
+ */
+export const UndeliveredSchema: GenMessage<Undelivered> = /*@__PURE__*/
+  messageDesc(file_api_queues, 1);
+
+/**
+ * @generated from enum keelson.v1.Undelivered.Reason
+ */
+export enum Undelivered_Reason {
+  /**
+   * @generated from enum value: REASON_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * A signal's run ended without reading it.
+   *
+   * @generated from enum value: REASON_UNREAD = 1;
+   */
+  UNREAD = 1,
+
+  /**
+   * A signal from a step's outbox arrived after its run had ended.
+   *
+   * @generated from enum value: REASON_RUN_ENDED = 2;
+   */
+  RUN_ENDED = 2,
+
+  /**
+   * A signal came before its run, which did not start within the retention of runs.
+   *
+   * @generated from enum value: REASON_NEVER_STARTED = 3;
+   */
+  NEVER_STARTED = 3,
+
+  /**
+   * The run's code could not decode a signal's payload.
+   *
+   * @generated from enum value: REASON_UNDECODABLE = 4;
+   */
+  UNDECODABLE = 4,
+
+  /**
+   * A job, a schedule, a child or a start from an outbox found that another run had its id.
+   *
+   * @generated from enum value: REASON_ID_TAKEN = 5;
+   */
+  ID_TAKEN = 5,
+
+  /**
+   * Another write from an outbox failed, such as an add to a key that holds no number.
+   *
+   * @generated from enum value: REASON_FAILED = 6;
+   */
+  FAILED = 6,
+}
+
+/**
+ * Describes the enum keelson.v1.Undelivered.Reason.
+ */
+export const Undelivered_ReasonSchema: GenEnum<Undelivered_Reason> = /*@__PURE__*/
+  enumDesc(file_api_queues, 1, 0);
 
 /**
  * @generated from message keelson.v1.Push
@@ -166,7 +289,7 @@ export type Push = Message<"keelson.v1.Push"> & {
  * Use `create(PushSchema)` to create a new message.
  */
 export const PushSchema: GenMessage<Push> = /*@__PURE__*/
-  messageDesc(file_api_queues, 1);
+  messageDesc(file_api_queues, 2);
 
 /**
  * @generated from message keelson.v1.PushResult
@@ -183,7 +306,7 @@ export type PushResult = Message<"keelson.v1.PushResult"> & {
  * Use `create(PushResultSchema)` to create a new message.
  */
 export const PushResultSchema: GenMessage<PushResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 2);
+  messageDesc(file_api_queues, 3);
 
 /**
  * Pop leases ready jobs of the partition that it is sent to. Alone in a command, it can wait for one.
@@ -225,7 +348,7 @@ export type Pop = Message<"keelson.v1.Pop"> & {
  * Use `create(PopSchema)` to create a new message.
  */
 export const PopSchema: GenMessage<Pop> = /*@__PURE__*/
-  messageDesc(file_api_queues, 3);
+  messageDesc(file_api_queues, 4);
 
 /**
  * @generated from message keelson.v1.PopResult
@@ -242,7 +365,7 @@ export type PopResult = Message<"keelson.v1.PopResult"> & {
  * Use `create(PopResultSchema)` to create a new message.
  */
 export const PopResultSchema: GenMessage<PopResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 4);
+  messageDesc(file_api_queues, 5);
 
 /**
  * LeaseCondition holds while the lease is live.
@@ -261,7 +384,7 @@ export type LeaseCondition = Message<"keelson.v1.LeaseCondition"> & {
  * Use `create(LeaseConditionSchema)` to create a new message.
  */
 export const LeaseConditionSchema: GenMessage<LeaseCondition> = /*@__PURE__*/
-  messageDesc(file_api_queues, 5);
+  messageDesc(file_api_queues, 6);
 
 /**
  * @generated from message keelson.v1.Ack
@@ -278,7 +401,7 @@ export type Ack = Message<"keelson.v1.Ack"> & {
  * Use `create(AckSchema)` to create a new message.
  */
 export const AckSchema: GenMessage<Ack> = /*@__PURE__*/
-  messageDesc(file_api_queues, 6);
+  messageDesc(file_api_queues, 7);
 
 /**
  * Extend makes a live lease last at least lease_ms from now.
@@ -302,7 +425,7 @@ export type Extend = Message<"keelson.v1.Extend"> & {
  * Use `create(ExtendSchema)` to create a new message.
  */
 export const ExtendSchema: GenMessage<Extend> = /*@__PURE__*/
-  messageDesc(file_api_queues, 7);
+  messageDesc(file_api_queues, 8);
 
 /**
  * Release gives a job back.
@@ -341,7 +464,7 @@ export type Release = Message<"keelson.v1.Release"> & {
  * Use `create(ReleaseSchema)` to create a new message.
  */
 export const ReleaseSchema: GenMessage<Release> = /*@__PURE__*/
-  messageDesc(file_api_queues, 8);
+  messageDesc(file_api_queues, 9);
 
 /**
  * Redrive makes dead letters ready again, with fresh attempts: one job, or up to limit of a partition's.
@@ -363,6 +486,13 @@ export type Redrive = Message<"keelson.v1.Redrive"> & {
    * @generated from field: uint32 limit = 3;
    */
   limit: number;
+
+  /**
+   * Delete them instead.
+   *
+   * @generated from field: bool discard = 4;
+   */
+  discard: boolean;
 };
 
 /**
@@ -370,7 +500,7 @@ export type Redrive = Message<"keelson.v1.Redrive"> & {
  * Use `create(RedriveSchema)` to create a new message.
  */
 export const RedriveSchema: GenMessage<Redrive> = /*@__PURE__*/
-  messageDesc(file_api_queues, 9);
+  messageDesc(file_api_queues, 10);
 
 /**
  * @generated from message keelson.v1.RedriveResult
@@ -392,7 +522,7 @@ export type RedriveResult = Message<"keelson.v1.RedriveResult"> & {
  * Use `create(RedriveResultSchema)` to create a new message.
  */
 export const RedriveResultSchema: GenMessage<RedriveResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 10);
+  messageDesc(file_api_queues, 11);
 
 /**
  * EndLease takes a job from its holder, as if the lease had run out. It is for an admin, who does not know the lease.
@@ -423,7 +553,7 @@ export type EndLease = Message<"keelson.v1.EndLease"> & {
  * Use `create(EndLeaseSchema)` to create a new message.
  */
 export const EndLeaseSchema: GenMessage<EndLease> = /*@__PURE__*/
-  messageDesc(file_api_queues, 11);
+  messageDesc(file_api_queues, 12);
 
 /**
  * DescribeQueue counts one partition's jobs. It can wait until one is ready.
@@ -442,7 +572,7 @@ export type DescribeQueue = Message<"keelson.v1.DescribeQueue"> & {
  * Use `create(DescribeQueueSchema)` to create a new message.
  */
 export const DescribeQueueSchema: GenMessage<DescribeQueue> = /*@__PURE__*/
-  messageDesc(file_api_queues, 12);
+  messageDesc(file_api_queues, 13);
 
 /**
  * @generated from message keelson.v1.QueueInfo
@@ -483,6 +613,14 @@ export type QueueInfo = Message<"keelson.v1.QueueInfo"> & {
    * @generated from field: uint64 held = 6;
    */
   held: bigint;
+
+  /**
+   * Only for "keelson.undelivered": the oldest dead letters that were deleted to keep within its limits, since the
+   * partition last had none. Both halves of a split count those from before it.
+   *
+   * @generated from field: uint64 dropped = 50;
+   */
+  dropped: bigint;
 };
 
 /**
@@ -490,7 +628,7 @@ export type QueueInfo = Message<"keelson.v1.QueueInfo"> & {
  * Use `create(QueueInfoSchema)` to create a new message.
  */
 export const QueueInfoSchema: GenMessage<QueueInfo> = /*@__PURE__*/
-  messageDesc(file_api_queues, 13);
+  messageDesc(file_api_queues, 14);
 
 /**
  * ListQueues lists by name the queues that have a job in one partition.
@@ -521,7 +659,7 @@ export type ListQueues = Message<"keelson.v1.ListQueues"> & {
  * Use `create(ListQueuesSchema)` to create a new message.
  */
 export const ListQueuesSchema: GenMessage<ListQueues> = /*@__PURE__*/
-  messageDesc(file_api_queues, 14);
+  messageDesc(file_api_queues, 15);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult
@@ -550,7 +688,7 @@ export type ListQueuesResult = Message<"keelson.v1.ListQueuesResult"> & {
  * Use `create(ListQueuesResultSchema)` to create a new message.
  */
 export const ListQueuesResultSchema: GenMessage<ListQueuesResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 15);
+  messageDesc(file_api_queues, 16);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult.Entry
@@ -580,7 +718,7 @@ export type ListQueuesResult_Entry = Message<"keelson.v1.ListQueuesResult.Entry"
  * Use `create(ListQueuesResult_EntrySchema)` to create a new message.
  */
 export const ListQueuesResult_EntrySchema: GenMessage<ListQueuesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_queues, 15, 0);
+  messageDesc(file_api_queues, 16, 0);
 
 /**
  * ListDead lists one slot range's dead letters by number.
@@ -618,7 +756,7 @@ export type ListDead = Message<"keelson.v1.ListDead"> & {
  * Use `create(ListDeadSchema)` to create a new message.
  */
 export const ListDeadSchema: GenMessage<ListDead> = /*@__PURE__*/
-  messageDesc(file_api_queues, 16);
+  messageDesc(file_api_queues, 17);
 
 /**
  * @generated from message keelson.v1.ListDeadResult
@@ -647,5 +785,5 @@ export type ListDeadResult = Message<"keelson.v1.ListDeadResult"> & {
  * Use `create(ListDeadResultSchema)` to create a new message.
  */
 export const ListDeadResultSchema: GenMessage<ListDeadResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 17);
+  messageDesc(file_api_queues, 18);
 

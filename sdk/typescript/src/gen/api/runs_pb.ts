@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIvMBCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwinQEKBEtpbmQSFAoQS0lORF9BUFBMSUNBVElPThAAEhAKDEtJTkRfVElNRU9VVBABEhEKDUtJTkRfQ0FOQ0VMRUQQAhITCg9LSU5EX1RFUk1JTkFURUQQAxIQCgxLSU5EX1JFRlVTRUQQBBIOCgpLSU5EX1BBTklDEAUSEQoNS0lORF9NSVNNQVRDSBAGEhAKDEtJTkRfQ1JBU0hFRBAKIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiYAoFU3RhcnQSDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEg0KBWlucHV0GAMgASgMEhAKCGRlbGF5X21zGAQgASgDEhQKDGZhaXJuZXNzX2tleRgFIAEoCSIeCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIIloKBlNpZ25hbBIOCgZydW5faWQYASABKAkSDAoEbmFtZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgMEgsKA2tleRgEIAEoCRIUCgxiZWZvcmVfc3RhcnQYBSABKAgiIAoMU2lnbmFsUmVzdWx0EhAKCGFjY2VwdGVkGAEgASgIIsUBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCSJuCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASEQoNQUNUSU9OX0NBTkNFTBABEhQKEEFDVElPTl9URVJNSU5BVEUQAhIQCgxBQ1RJT05fUEFVU0UQAxIRCg1BQ1RJT05fUkVTVU1FEAQiPQoERm9yaxIOCgZydW5faWQYASABKAkSEgoKbmV3X3J1bl9pZBgCIAEoCRIRCglmcm9tX3N0ZXAYAyABKA0iRwoIU2NoZWR1bGUSDAoEbmFtZRgBIAEoCRIMCgRjcm9uGAIgASgJEhAKCHdvcmtmbG93GAMgASgJEg0KBWlucHV0GAQgASgMIi0KDUxpc3RTY2hlZHVsZXMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0isQEKE0xpc3RTY2hlZHVsZXNSZXN1bHQSOAoJc2NoZWR1bGVzGAEgAygLMiUua2VlbHNvbi52MS5MaXN0U2NoZWR1bGVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaQwoFRW50cnkSJgoIc2NoZWR1bGUYASABKAsyFC5rZWVsc29uLnYxLlNjaGVkdWxlEhIKCm5leHRfYXRfbXMYAiABKAMi3wEKCE9wZW5TdGVwEiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg4KBnNpZ25hbBgEIAEoCRIUCgxjaGlsZF9ydW5faWQYBSABKAkSEgoKd2FrZV9hdF9tcxgGIAEoAxIQCghhdHRlbXB0cxgHIAEoDRISCgpsYXN0X2Vycm9yGAggASgJEg4KBnJlbW90ZRgJIAEoCBIPCgd2ZXJzaW9uGEYgASgNIpcECgdSdW5JbmZvEg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIlCgZzdGF0dXMYAyABKA4yFS5rZWVsc29uLnYxLlJ1blN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAQgASgDEhMKC2VuZGVkX2F0X21zGAUgASgDEg4KBnJlc3VsdBgGIAEoDBIkCgdmYWlsdXJlGAcgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEigKCm9wZW5fc3RlcHMYCCADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhIKCndha2VfYXRfbXMYCSABKAMSDQoFc3RlcHMYCiABKA0SGAoQY2FuY2VsX3JlcXVlc3RlZBgLIAEoCBIOCgZ3b3JrZXIYDCABKAkSDgoGc2VydmVkGA0gASgIEhUKDXBhcmVudF9ydW5faWQYDiABKAkSEgoKZ2VuZXJhdGlvbhgPIAEoDRIgCgV0cmFjZRgUIAEoCzIRLmtlZWxzb24udjEuVHJhY2USFAoMZmFpcm5lc3Nfa2V5GBAgASgJEiIKB2hlbGRfYnkYESABKAsyES5rZWVsc29uLnYxLkxpbWl0EhYKDnVucmVhZF9zaWduYWxzGBIgAygJEg8KB3ZlcnNpb24YRiABKA0SFQoNbmVlZHNfdmVyc2lvbhhHIAEoDRITCgtsb3N0X2xlYXNlcxg8IAEoDSIdCgtEZXNjcmliZVJ1bhIOCgZydW5faWQYASABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKqEBCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAdCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIvMBCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwinQEKBEtpbmQSFAoQS0lORF9BUFBMSUNBVElPThAAEhAKDEtJTkRfVElNRU9VVBABEhEKDUtJTkRfQ0FOQ0VMRUQQAhITCg9LSU5EX1RFUk1JTkFURUQQAxIQCgxLSU5EX1JFRlVTRUQQBBIOCgpLSU5EX1BBTklDEAUSEQoNS0lORF9NSVNNQVRDSBAGEhAKDEtJTkRfQ1JBU0hFRBAKIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiyAEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIItIBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkibgoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIvIBCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAki8AQKB1J1bkluZm8SDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEiUKBnN0YXR1cxgDIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYBCABKAMSEwoLZW5kZWRfYXRfbXMYBSABKAMSDgoGcmVzdWx0GAYgASgMEiQKB2ZhaWx1cmUYByABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKAoKb3Blbl9zdGVwcxgIIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASEgoKd2FrZV9hdF9tcxgJIAEoAxINCgVzdGVwcxgKIAEoDRIYChBjYW5jZWxfcmVxdWVzdGVkGAsgASgIEg4KBndvcmtlchgMIAEoCRIOCgZzZXJ2ZWQYDSABKAgSFQoNcGFyZW50X3J1bl9pZBgOIAEoCRISCgpnZW5lcmF0aW9uGA8gASgNEiAKBXRyYWNlGBQgASgLMhEua2VlbHNvbi52MS5UcmFjZRIUCgxmYWlybmVzc19rZXkYECABKAkSIgoHaGVsZF9ieRgRIAEoCzIRLmtlZWxzb24udjEuTGltaXQSFgoOdW5yZWFkX3NpZ25hbHMYEiADKAkSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhMKC2xvc3RfbGVhc2VzGDwgASgNEgsKA3VpZBgyIAEoCRIUCgxwcmV2aW91c191aWQYMyABKAkSGwoTdW5kZWxpdmVyZWRfc2lnbmFscxg0IAEoDRIXCg9yZXBlYXRlZF9zdGFydHMYNSABKA0iKgoLRGVzY3JpYmVSdW4SDgoGcnVuX2lkGAEgASgJEgsKA3VpZBgCIAEoCSLKAQoITGlzdFJ1bnMSEAoId29ya2Zsb3cYASABKAkSJQoGc3RhdHVzGAIgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSGAoQY3JlYXRlZF9hZnRlcl9tcxgDIAEoAxIZChFjcmVhdGVkX2JlZm9yZV9tcxgEIAEoAxIMCgRwYWdlGAUgASgMEg0KBWxpbWl0GAYgASgNEg8KB2ZhaWxpbmcYByABKAgSDQoFc3R1Y2sYCCABKAgSEwoLaWRfY29udGFpbnMYFCABKAkiWgoOTGlzdFJ1bnNSZXN1bHQSIQoEcnVucxgBIAMoCzITLmtlZWxzb24udjEuUnVuSW5mbxIRCgluZXh0X3BhZ2UYAiABKAwSEgoKcmVhY2hlZF9tcxgDIAEoAyIpCglDb3VudFJ1bnMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0ihgIKD0NvdW50UnVuc1Jlc3VsdBI0Cgl3b3JrZmxvd3MYASADKAsyIS5rZWVsc29uLnYxLkNvdW50UnVuc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGp8BCgVFbnRyeRIQCgh3b3JrZmxvdxgBIAEoCRINCgVyZWFkeRgCIAEoBBIPCgdydW5uaW5nGAMgASgEEg8KB3dhaXRpbmcYBCABKAQSDgoGcGF1c2VkGAUgASgEEg8KB2ZhaWxpbmcYBiABKAQSDgoGc2VydmVkGAcgASgIEg0KBXN0dWNrGAggASgEEhMKC292ZXJjb3VudGVkGAkgASgIKukBCglSdW5TdGF0dXMSGgoWUlVOX1NUQVRVU19VTlNQRUNJRklFRBAAEhQKEFJVTl9TVEFUVVNfUkVBRFkQARIWChJSVU5fU1RBVFVTX1JVTk5JTkcQAhIWChJSVU5fU1RBVFVTX1dBSVRJTkcQAxIVChFSVU5fU1RBVFVTX1BBVVNFRBAEEhgKFFJVTl9TVEFUVVNfQ09NUExFVEVEEAUSFQoRUlVOX1NUQVRVU19GQUlMRUQQBhIXChNSVU5fU1RBVFVTX0NBTkNFTEVEEAcSGQoVUlVOX1NUQVRVU19URVJNSU5BVEVEEAgqugEKCFN0ZXBLaW5kEhkKFVNURVBfS0lORF9VTlNQRUNJRklFRBAAEhQKEFNURVBfS0lORF9DT01NSVQQARISCg5TVEVQX0tJTkRfQ0FMTBACEhIKDlNURVBfS0lORF9XQUlUEAMSEwoPU1RFUF9LSU5EX1ZBTFVFEAQSEwoPU1RFUF9LSU5EX0NISUxEEAYSEgoOU1RFUF9LSU5EX0pPSU4QBxIXChNTVEVQX0tJTkRfU0VUX0FTSURFEAoqjQEKCElkUG9saWN5EhkKFUlEX1BPTElDWV9VTlNQRUNJRklFRBAAEhoKFklEX1BPTElDWV9VU0VfRVhJU1RJTkcQARISCg5JRF9QT0xJQ1lfRkFJTBACEhUKEUlEX1BPTElDWV9SRVBMQUNFEAMSHwobSURfUE9MSUNZX1JFUExBQ0VfSUZfRkFJTEVEEARCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -155,7 +155,7 @@ export const TraceSchema: GenMessage<Trace> = /*@__PURE__*/
   messageDesc(file_api_runs, 2);
 
 /**
- * Start begins a run, unless one with this id exists.
+ * Start begins a run.
  *
  * @generated from message keelson.v1.Start
  */
@@ -186,6 +186,26 @@ export type Start = Message<"keelson.v1.Start"> & {
    * @generated from field: string fairness_key = 5;
    */
   fairnessKey: string;
+
+  /**
+   * What to do if the id's run has not ended, and if it has.
+   *
+   * @generated from field: keelson.v1.IdPolicy if_running = 6;
+   */
+  ifRunning: IdPolicy;
+
+  /**
+   * @generated from field: keelson.v1.IdPolicy if_ended = 7;
+   */
+  ifEnded: IdPolicy;
+
+  /**
+   * For a client that stores equal inputs as different bytes, as encryption does. Two inputs are the same if
+   * their bytes are, or if both have a digest and those are equal.
+   *
+   * @generated from field: bytes input_digest = 8;
+   */
+  inputDigest: Uint8Array;
 };
 
 /**
@@ -203,6 +223,13 @@ export type StartResult = Message<"keelson.v1.StartResult"> & {
    * @generated from field: bool created = 1;
    */
   created: boolean;
+
+  /**
+   * That of the run which was created or found. See RunInfo.
+   *
+   * @generated from field: string uid = 2;
+   */
+  uid: string;
 };
 
 /**
@@ -213,7 +240,8 @@ export const StartResultSchema: GenMessage<StartResult> = /*@__PURE__*/
   messageDesc(file_api_runs, 4);
 
 /**
- * Signal is kept until the run waits for its name.
+ * Signal is kept until the run waits for its name. Once it is accepted, exactly one run reads it, or it
+ * becomes a dead letter of the queue "keelson.undelivered". After the run's end it is refused as RUN_ENDED.
  *
  * @generated from message keelson.v1.Signal
  */
@@ -234,7 +262,8 @@ export type Signal = Message<"keelson.v1.Signal"> & {
   payload: Uint8Array;
 
   /**
-   * A second signal to the run with the same key is dropped.
+   * Makes the signal safe to repeat. It is a duplicate if one with this key is waiting to be read, or has
+   * been read by a run of this id. One that became a dead letter does not count.
    *
    * @generated from field: string key = 4;
    */
@@ -246,6 +275,22 @@ export type Signal = Message<"keelson.v1.Signal"> & {
    * @generated from field: bool before_start = 5;
    */
   beforeStart: boolean;
+
+  /**
+   * If set, the signal is only for the run with this uid, and not for a later one with the same id.
+   *
+   * @generated from field: string uid = 6;
+   */
+  uid: string;
+
+  /**
+   * Makes this a signal-with-start: if the id has no live run, this begins one. If a run that was already
+   * there ends without reading the signal, this begins the next, which gets it. Its run_id may be left out,
+   * and it takes no policies.
+   *
+   * @generated from field: keelson.v1.Start start = 7;
+   */
+  start?: Start | undefined;
 };
 
 /**
@@ -260,11 +305,18 @@ export const SignalSchema: GenMessage<Signal> = /*@__PURE__*/
  */
 export type SignalResult = Message<"keelson.v1.SignalResult"> & {
   /**
-   * False if it was a duplicate, or if the run had ended.
+   * False if it was a duplicate.
    *
    * @generated from field: bool accepted = 1;
    */
   accepted: boolean;
+
+  /**
+   * It has started a run.
+   *
+   * @generated from field: bool started = 2;
+   */
+  started: boolean;
 };
 
 /**
@@ -292,6 +344,13 @@ export type Control = Message<"keelson.v1.Control"> & {
    * @generated from field: string reason = 3;
    */
   reason: string;
+
+  /**
+   * If set, it is only for the run with this uid.
+   *
+   * @generated from field: string uid = 50;
+   */
+  uid: string;
 };
 
 /**
@@ -546,6 +605,13 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
    * @generated from field: uint32 version = 70;
    */
   version: number;
+
+  /**
+   * As in its Wait.
+   *
+   * @generated from field: string child_uid = 50;
+   */
+  childUid: string;
 };
 
 /**
@@ -686,6 +752,34 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
    * @generated from field: uint32 lost_leases = 60;
    */
   lostLeases: number;
+
+  /**
+   * Tells this run from others that have had the same id. It stays the same when the run continues as new.
+   *
+   * @generated from field: string uid = 50;
+   */
+  uid: string;
+
+  /**
+   * That of the run which this one has replaced. Until its retention is over, it can be asked for by id and uid.
+   *
+   * @generated from field: string previous_uid = 51;
+   */
+  previousUid: string;
+
+  /**
+   * How many of its signals have become dead letters, because it did not read them or could not decode them.
+   *
+   * @generated from field: uint32 undelivered_signals = 52;
+   */
+  undeliveredSignals: number;
+
+  /**
+   * How many jobs, schedules and sent starts have asked for this same run after it had started.
+   *
+   * @generated from field: uint32 repeated_starts = 53;
+   */
+  repeatedStarts: number;
 };
 
 /**
@@ -696,7 +790,8 @@ export const RunInfoSchema: GenMessage<RunInfo> = /*@__PURE__*/
   messageDesc(file_api_runs, 13);
 
 /**
- * DescribeRun can wait until the run has ended, also for a run that has not started yet.
+ * DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
+ * waits, it keeps to the first run that it has found.
  *
  * @generated from message keelson.v1.DescribeRun
  */
@@ -705,6 +800,13 @@ export type DescribeRun = Message<"keelson.v1.DescribeRun"> & {
    * @generated from field: string run_id = 1;
    */
   runId: string;
+
+  /**
+   * Left out, it means the latest run with the id. If it is set, NOT_FOUND comes without a wait.
+   *
+   * @generated from field: string uid = 2;
+   */
+  uid: string;
 };
 
 /**
@@ -1042,6 +1144,13 @@ export enum StepKind {
    * @generated from enum value: STEP_KIND_JOIN = 7;
    */
   JOIN = 7,
+
+  /**
+   * The signal that ended the step before did not decode. This makes it a dead letter, and its failure says why.
+   *
+   * @generated from enum value: STEP_KIND_SET_ASIDE = 10;
+   */
+  SET_ASIDE = 10,
 }
 
 /**
@@ -1049,4 +1158,53 @@ export enum StepKind {
  */
 export const StepKindSchema: GenEnum<StepKind> = /*@__PURE__*/
   enumDesc(file_api_runs, 1);
+
+/**
+ * IdPolicy says what a start does if a run already has its id. Whatever refuses it is ALREADY_EXISTS.
+ *
+ * @generated from enum keelson.v1.IdPolicy
+ */
+export enum IdPolicy {
+  /**
+   * A start with the same workflow and input is a repeat, and gives the existing run. Any other is refused.
+   * The start of a child is never repeated, so for a child this is FAIL.
+   *
+   * @generated from enum value: ID_POLICY_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Give the existing run whatever its input, if it is of the same workflow.
+   *
+   * @generated from enum value: ID_POLICY_USE_EXISTING = 1;
+   */
+  USE_EXISTING = 1,
+
+  /**
+   * Refuse, even a repeat.
+   *
+   * @generated from enum value: ID_POLICY_FAIL = 2;
+   */
+  FAIL = 2,
+
+  /**
+   * Start a new run. One that has not ended is terminated, which needs the right to terminate.
+   *
+   * @generated from enum value: ID_POLICY_REPLACE = 3;
+   */
+  REPLACE = 3,
+
+  /**
+   * Only for if_ended: REPLACE a run that failed, was canceled or was terminated, and treat a completed one as UNSPECIFIED does.
+   *
+   * @generated from enum value: ID_POLICY_REPLACE_IF_FAILED = 4;
+   */
+  REPLACE_IF_FAILED = 4,
+}
+
+/**
+ * Describes the enum keelson.v1.IdPolicy.
+ */
+export const IdPolicySchema: GenEnum<IdPolicy> = /*@__PURE__*/
+  enumDesc(file_api_runs, 2);
 

@@ -1,0 +1,252 @@
+package workflow
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
+	"keelson.dev/keelson/internal/view/queue"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Several runs may have one id, one after the other. The row in Runs is that of the latest. When a run is
+// replaced, its row moves to PastRuns for the rest of its retention, so that whoever awaits it gets its result
+// and not that of the next. A run's uid tells them apart. It is the run's first incarnation, in hexadecimal.
+
+// uid is empty for a run that has not started.
+func (r *run) uid() string {
+	if len(r.FirstIncarnation) > 0 {
+		return hex.EncodeToString(r.FirstIncarnation)
+	}
+	return hex.EncodeToString(r.Incarnation)
+}
+
+// uidFor is the uid of a run that this origin starts, unless that has started one with the same id before.
+func uidFor(origin []byte, id string) string { return hex.EncodeToString(hash(origin, id)) }
+
+// replaced tells whether a new run waits for this one's remote step to come back. It is false of nil.
+func (r *run) replaced() bool { return r != nil && r.Successor != nil }
+
+func (r *run) successorUID() string { return uidFor(r.Successor.Origin, r.id) }
+
+func (r *run) pastKey(uid string) state.Key {
+	return r.tx.Key(PastRuns).Name(r.id).Name(uid).In(r.slot)
+}
+
+// loadByUID is loadStarted for the run with a uid, or without one for the latest. Any but the latest is only for reading.
+func loadByUID(tx *state.Tx, id, uid string) (*run, *api.Error) {
+	latest, err := loadStarted(tx, id)
+	if uid == "" && latest.replaced() {
+		uid = latest.successorUID()
+	}
+	if uid == "" || err == nil && uid == latest.uid() {
+		return latest, err
+	}
+	r := borrowRun(tx, id)
+	if latest.replaced() && uid == latest.successorUID() {
+		next := latest.Successor
+		r.Workflow, r.Incarnation, r.PreviousUid = next.Start.Workflow, hash(next.Origin, id), latest.uid()
+	} else if !tx.Load(r.pastKey(uid), &r.Run) {
+		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "there is no run %q with the uid %s: its retention may be over", id, uid)
+	}
+	return r, nil
+}
+
+// readOnly is true of a run that is not the latest with its id.
+func (r *run) readOnly() bool { return r.key == nil }
+
+// Start begins a run, or finds the one that has its id, as its policies say.
+func Start(tx *state.Tx, s *api.Start) (*api.StartResult, *api.Error) {
+	r := load(tx, s.RunId)
+	created, err := r.judgeStart(s, false)
+	if err != nil {
+		return nil, err
+	}
+	if created {
+		r.takeID(r.pendingStart(s))
+	}
+	result := &api.StartResult{Created: created, Uid: r.uid()}
+	if r.Successor != nil {
+		result.Uid = r.successorUID()
+	}
+	if created {
+		r.save()
+	}
+	return result, nil
+}
+
+// judgeStart tells whether a start is to create a run. If it is not, and there is no error, the existing run stands in for it.
+func (r *run) judgeStart(s *api.Start, ofChild bool) (create bool, _ *api.Error) {
+	if !r.started() {
+		return true, nil
+	}
+	policy := s.IfRunning
+	if r.ended() {
+		policy = s.IfEnded
+	}
+	switch {
+	case r.Successor != nil: // for the moment that it takes a remote step to come back
+		if next := r.Successor.Start; ofChild || policy != api.IdPolicy_ID_POLICY_UNSPECIFIED || next.Workflow != s.Workflow ||
+			!sameDigest(next.InputDigest, s.InputDigest) && !bytes.Equal(next.Input, s.Input) {
+			return false, r.errTaken("is being replaced")
+		}
+	case policy == api.IdPolicy_ID_POLICY_REPLACE,
+		policy == api.IdPolicy_ID_POLICY_REPLACE_IF_FAILED && r.Ending.Status != api.RunStatus_RUN_STATUS_COMPLETED:
+		return true, nil
+	case r.Workflow != s.Workflow:
+		return false, r.errTaken("is of another workflow")
+	case policy == api.IdPolicy_ID_POLICY_USE_EXISTING:
+	case policy == api.IdPolicy_ID_POLICY_FAIL, ofChild:
+		return false, r.errTaken("was started earlier")
+	case !r.beganWith(s):
+		return false, r.errTaken("has another input")
+	}
+	return false, nil
+}
+
+func (r *run) errTaken(why string) *api.Error {
+	which := "a live"
+	if r.ended() {
+		which = "an ended"
+	}
+	return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken by %s run of %q that %s: "+
+		"use another id, or a policy that says what to do with that run", r.id, which, r.Workflow, why)
+}
+
+func sameDigest(a, b []byte) bool { return len(a) > 0 && bytes.Equal(a, b) }
+
+// beganWith tells whether a start has the run's first input.
+func (r *run) beganWith(s *api.Start) bool {
+	switch {
+	case sameDigest(r.InputDigest, s.InputDigest):
+		return true
+	case r.Generation > 0:
+		return bytes.Equal(r.FirstInputHash, hash(s.Input, ""))
+	}
+	return tapeSize(r.Input) == len(s.Input) && bytes.Equal(r.readTape(r.Input), s.Input)
+}
+
+// rememberBeginning keeps what identifies a run, before it first continues as new.
+func (r *run) rememberBeginning() {
+	if r.Generation == 0 {
+		r.FirstIncarnation, r.FirstInputHash = r.Incarnation, hash(r.readTape(r.Input), "")
+	}
+}
+
+// pendingStart is a start of the request that is being applied.
+func (r *run) pendingStart(s *api.Start) *pb.PendingStart {
+	return &pb.PendingStart{Start: s, Origin: r.tx.Origin, Trace: r.tx.Trace}
+}
+
+// takeID carries out a start that judgeStart has allowed. A live run is terminated first, and save
+// begins the new one when it concludes that end. This may have to wait for a remote step.
+func (r *run) takeID(next *pb.PendingStart) {
+	if !r.started() || r.ended() {
+		r.begin(next)
+		return
+	}
+	if !r.endDecided() {
+		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, "a new run has replaced it")})
+	}
+	next.Origin = r.unusedOrigin(next.Origin)
+	r.Successor = next
+}
+
+// unusedOrigin gives an origin from which no earlier run of the id has its uid. One command may start several.
+func (r *run) unusedOrigin(origin []byte) []byte {
+	uid := uidFor(origin, r.id)
+	if _, used := r.tx.Get(r.pastKey(uid)); used || uid == r.uid() {
+		return slices.Concat(origin, []byte(r.uid()))
+	}
+	return origin
+}
+
+// begin starts a run under an id that is free, or whose run has ended.
+func (r *run) begin(next *pb.PendingStart) {
+	origin := next.Origin
+	if r.ended() {
+		origin = r.unusedOrigin(origin)
+		r.retire()
+	}
+	r.start(next.Start, origin)
+	r.Trace = next.Trace
+	if next.Parent != nil {
+		r.IsChild, r.Followers = true, []*pb.Follower{next.Parent}
+	}
+}
+
+// beginNext follows a run's end with the start that has waited for it, if there is one.
+func (r *run) beginNext() {
+	if next := r.Successor; next != nil {
+		r.begin(next)
+	} else if next, number := r.oldestSignalStart(); next != nil {
+		r.begin(next)
+		r.StartedBySignal = number
+	}
+}
+
+// retire moves an ended run to PastRuns, and out of every index. What is left is a row without a run,
+// which has only what belongs to the id: the keys of the signals that were read, and those that wait for the next run.
+func (r *run) retire() {
+	tx, uid := r.tx, r.uid()
+	r.settlePermits()
+	r.requeue("")
+	r.reindex(indexState{})
+	tx.Reschedule(r.was.agenda, r.dueRow(r.was), r.ScheduledMs, 0)
+	if r.was.lease != 0 {
+		tx.Wake(stepTopic(tx.Namespace, r.id))
+	}
+
+	keys, plain, withStart := r.SignalKeys, r.Signals, r.SignalsWithStart
+	r.SignalKeys, r.Signals, r.SignalsWithStart, r.Successor = nil, nil, nil, nil
+	tx.Create(r.pastKey(uid), &r.Run)
+	tx.Reschedule(state.Chores, r.pastKey(uid), 0, r.ExpiresAtMs)
+
+	r.Run.Reset()
+	r.Input, r.History, r.PreviousUid = new(pb.Tape), new(pb.Tape), uid
+	r.SignalKeys, r.Signals, r.SignalsWithStart = keys, plain, withStart
+	r.was = indexState{stored: r.was.stored, agenda: state.Deadlines}
+}
+
+// removePast deletes a replaced run whose retention is over.
+func removePast(tx *state.Tx, row state.Key) (rows int) {
+	parts := row.Parts()
+	r := borrowRun(tx, parts.Name())
+	tx.Load(row, &r.Run)
+	tx.Delete(row)
+	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History)
+}
+
+// startFor handles a start whose sender hears no answer: that of a parent, a schedule, a job or an outbox. It tells
+// whether the start has created a run, which the caller must then save. One that is refused becomes a dead letter.
+func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (created bool) {
+	parent := notice.Follower
+	created, err := r.judgeStart(start, parent != nil)
+	if created {
+		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent})
+		if len(notice.Permits) > 0 { // A job has no policies, so it has found the id free.
+			r.Permits = notice.Permits
+		}
+		return true
+	}
+	limit.Return(r.tx, notice.Permits)
+	switch {
+	case err != nil:
+		what := &api.Undelivered{
+			Reason: api.Undelivered_REASON_ID_TAKEN, Kind: "start", Target: r.id, Workflow: start.Workflow, Queue: notice.Queue,
+		}
+		queue.PushUndelivered(r.tx, api.Route(r.id), what, start.Input, err.Message)
+		if parent != nil {
+			refuseFollower(r.tx, r.id, parent, err)
+		}
+	case parent != nil:
+		r.addFollower(parent)
+	default:
+		r.RepeatedStarts++
+		r.save()
+	}
+	return false
+}
