@@ -11,7 +11,8 @@ type Child[Out any] struct {
 }
 
 // StartChild is a step that starts a run in any partition, exactly once. The child goes on if its
-// parent ends. If it cannot start, as when its id is taken, [Child.Wait] says so.
+// parent ends. If its id is taken, by whatever input, and the options have no policy for that,
+// [Child.Wait] fails with [ErrAlreadyExists], and the start goes to [Undelivered].
 func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
 	start := wf.start(id, input, options)
 	err, uid := start.err, ""

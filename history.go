@@ -52,8 +52,12 @@ type EffectRecord struct {
 }
 
 // RunHistory fetches all that a run has recorded. It fails with ErrNotFound as [Client.DescribeRun] does.
-func (c *Client) RunHistory(ctx context.Context, id string) (*History, error) {
-	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id}}})
+func (c *Client) RunHistory(ctx context.Context, id string, options ...RunOptions) (*History, error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_History{History: &api.History{RunId: id, Uid: opts.UID}}})
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ const (
 	StepChild StepKind = "child"
 	// StepJoin is the end of a [Parallel].
 	StepJoin StepKind = "join"
+	// StepSetAside follows a wait whose signal did not decode, and sends that to [Undelivered].
+	StepSetAside StepKind = "set_aside"
 )
 
 func stepKindOf(kind api.StepKind) StepKind { return StepKind(worker.KindName(kind)) }

@@ -38,7 +38,9 @@ const runStatusPrefix = "RUN_STATUS_"
 // RunInfo says what a run is doing, or why it is not.
 type RunInfo struct {
 	ID, Workflow string
-	Status       RunStatus
+	// UID is as in [RunOptions]. PreviousUID is that of the run which this one has replaced, or "".
+	UID, PreviousUID string
+	Status           RunStatus
 	// EndedAt is zero until it has ended.
 	CreatedAt, EndedAt time.Time
 	// Err is why the run ended, is paused, or is blocked: see [ErrPanic] and [ErrMismatch].
@@ -47,6 +49,10 @@ type RunInfo struct {
 	OpenSteps []OpenStep
 	// UnreadSignals names the first few that it has been sent and has not waited for. [Client.Runs] leaves them out.
 	UnreadSignals []string
+	// UndeliveredSignals counts those of its signals that have gone to [Undelivered].
+	UndeliveredSignals int
+	// RepeatedStarts counts the jobs, schedules and starts from an outbox that asked for this same run after it had started.
+	RepeatedStarts int
 	// WakeAt is when a delayed start, or the back-off of a blocked run, is over.
 	WakeAt time.Time
 	// Steps counts those recorded since it last continued as new, which it has done Generation times.
@@ -89,6 +95,7 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
+		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
 		Version: r.Version, NeedsVersion: r.NeedsVersion,
 		LostLeases: int(r.LostLeases),
 	}
@@ -105,10 +112,21 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 	return info
 }
 
+// RunOptions choose among the runs that have had one id. The zero value means the latest.
+type RunOptions struct {
+	// UID is from [Started] or [RunInfo]. A request with it reaches that run, and never one that has replaced it.
+	// A run keeps its UID when it continues as new.
+	UID string
+}
+
 // DescribeRun says what a run waits for, or how it ended. It fails with ErrNotFound for a run that
 // has not started, or whose retention is over.
-func (c *Client) DescribeRun(ctx context.Context, id string) (RunInfo, error) {
-	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
+func (c *Client) DescribeRun(ctx context.Context, id string, options ...RunOptions) (RunInfo, error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id, Uid: opts.UID}}})
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -143,28 +161,30 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its
 // compensations. A Call in progress finishes its attempt first.
-func (c *Client) CancelRun(ctx context.Context, id, reason string) error {
-	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL, Reason: reason})
+func (c *Client) CancelRun(ctx context.Context, id, reason string, options ...RunOptions) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL, Reason: reason}, options)
 }
 
 // TerminateRun ends the run without any more of its code, so without its compensations.
-func (c *Client) TerminateRun(ctx context.Context, id, reason string) error {
-	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_TERMINATE, Reason: reason})
+func (c *Client) TerminateRun(ctx context.Context, id, reason string, options ...RunOptions) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_TERMINATE, Reason: reason}, options)
 }
 
 // PauseRun takes the run from its worker. It keeps its signals and timers, but takes no step.
-func (c *Client) PauseRun(ctx context.Context, id, reason string) error {
-	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason})
+func (c *Client) PauseRun(ctx context.Context, id, reason string, options ...RunOptions) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason}, options)
 }
 
 // ResumeRun undoes a pause, and cuts short the back-off of a blocked run. The
 // run goes on once the worker that it was taken from has noticed, or has lost its lease.
-func (c *Client) ResumeRun(ctx context.Context, id string) error {
-	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME})
+func (c *Client) ResumeRun(ctx context.Context, id string, options ...RunOptions) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME}, options)
 }
 
-func (c *Client) control(ctx context.Context, control *api.Control) error {
-	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Control{Control: control}}})
+func (c *Client) control(ctx context.Context, control *api.Control, options []RunOptions) error {
+	opts, err := optionsOf(options)
+	control.Uid = opts.UID
+	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Control{Control: control}}, err: err})
 }
 
 // ForkRun starts a run with the input of a paused or ended one, and its history before a step of

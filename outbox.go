@@ -1,9 +1,5 @@
 package keelson
 
-import (
-	"keelson.dev/keelson/api"
-)
-
 // Writer takes the writes of a transaction or step that need no condition. It is a [*Tx], or the
 // [Tx.Outbox] of a step.
 type Writer interface {
@@ -16,12 +12,6 @@ type Writer interface {
 // exactly once, but later. So they can have no condition, bound or answer. One that fails all the
 // same goes to [Undelivered].
 func (tx *Tx) Outbox() Writer { return outbox{tx} }
-
-// Undelivered has a dead letter for each write from an outbox that failed when it arrived, such as
-// an add to a key that holds no number. List them with [Queue.DeadLetters]: LastError says what went
-// wrong, and the payload is the write as an encoded [api.Effect]. Nothing applies it later. Once it
-// is dealt with, redrive, pop and ack it.
-var Undelivered = NewQueue[[]byte](api.UndeliveredQueue)
 
 type outbox struct{ tx *Tx }
 

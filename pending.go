@@ -60,7 +60,9 @@ func answerOf[T any](result *api.Result) (value T, err error) {
 	case *string:
 		*to = result.GetPush().GetJobId()
 	case *bool:
-		*to = result.GetStart().GetCreated() || result.GetSignal().GetAccepted()
+		*to = result.GetSignal().GetAccepted()
+	case *Started:
+		*to = startedOf(result.GetStart())
 	case interface{ fill(*api.Job) error }:
 		if jobs := result.GetPop().GetJobs(); len(jobs) > 0 {
 			err = to.fill(jobs[0])
@@ -158,7 +160,7 @@ func recordedResult(record *api.EffectRecord) *api.Result {
 	case "pop":
 		return &api.Result{Kind: &api.Result_Pop{Pop: &api.PopResult{Jobs: record.Jobs}}}
 	case "start":
-		return &api.Result{Kind: &api.Result_Start{Start: &api.StartResult{Created: record.Number == 1}}}
+		return &api.Result{Kind: &api.Result_Start{Start: &api.StartResult{Created: record.Number == 1, Uid: record.Uid}}}
 	case "signal":
 		return &api.Result{Kind: &api.Result_Signal{Signal: &api.SignalResult{Accepted: record.Number == 1}}}
 	}

@@ -34,11 +34,13 @@ type Job[T any] struct {
 	PushedAt time.Time
 	// LastError is what the last Release said.
 	LastError string
+	// Undelivered is nil except in the queue [Undelivered].
+	Undelivered *UndeliveredInfo
 }
 
 func (j *Job[T]) fill(raw *api.Job) (err error) {
 	*j = Job[T]{Lease: Lease(raw.Lease), ID: raw.Id, FencingToken: raw.FencingToken, Attempt: int(raw.Attempt),
-		PushedAt: timeOf(raw.PushedAtMs), LastError: raw.LastError}
+		PushedAt: timeOf(raw.PushedAtMs), LastError: raw.LastError, Undelivered: undeliveredInfoOf(raw.Undelivered)}
 	if j.Payload, err = decode[T](raw.Payload); err != nil {
 		return fmt.Errorf("queue %q, job %s: %w", raw.Queue, raw.Id, err)
 	}
@@ -213,6 +215,8 @@ type QueueInfo struct {
 	Dead uint64
 	// Held jobs wait for a [Limit]. [Client.LimitUsage] says whose they are.
 	Held uint64
+	// Dropped counts the dead letters of [Undelivered] that were deleted to keep within its limits.
+	Dropped uint64
 }
 
 // Describe adds up the counts of all partitions.
@@ -220,6 +224,7 @@ func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 	info, err := c.driver.DescribeQueue(ctx, c.namespace, q.name)
 	return QueueInfo{
 		Ready: info.GetReady(), Waiting: info.GetWaiting(), Leased: info.GetLeased(), Dead: info.GetDead(), Held: info.GetHeld(),
+		Dropped: info.GetDropped(),
 	}, publicError(err)
 }
 
@@ -243,5 +248,11 @@ func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], 
 // It returns how many, also along with an error.
 func (q Queue[T]) Redrive(ctx context.Context, c *Client, jobID string) (int, error) {
 	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID})
+	return int(result.Jobs), publicError(err)
+}
+
+// Discard deletes a dead letter for good, or all of them if jobID is empty. It returns how many, also along with an error.
+func (q Queue[T]) Discard(ctx context.Context, c *Client, jobID string) (int, error) {
+	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID, Discard: true})
 	return int(result.Jobs), publicError(err)
 }

@@ -1,10 +1,12 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
@@ -20,21 +22,29 @@ type Signal[T any] struct{ name string }
 // NewSignal declares a signal. Its name is also that of the steps that wait for it.
 func NewSignal[T any](name string) Signal[T] { return Signal[T]{name} }
 
-// SignalOptions make a signal safe to repeat, or to send early.
+// SignalOptions make a signal safe to repeat, to send early, or to send with a start.
 type SignalOptions struct {
-	// Key drops the signal if the run has already had one with the same key.
+	// Key makes the signal a duplicate if one with the same key waits to be read, or has been read by a run with this id.
 	Key string
 	// BeforeStart keeps the signal for a run that has not started. Without it, that is ErrNotFound.
 	BeforeStart bool
+	// UID is as in [RunOptions].
+	UID string
+	// Start, from [Workflow.NewRun], makes sure that the signal reaches a run. It is started if the id has no live
+	// run, or if the live one ends without reading the signal.
+	Start NewRun
 }
 
-// Send gives a run the signal. It reports false if the signal was a duplicate, or if the run had ended.
+// Send gives a run the signal. Once that is accepted, exactly one run reads it, or it goes to [Undelivered].
+//
+// It reports false for a duplicate. It fails with [ErrRunEnded] if the run has ended, and has read neither this signal
+// nor an earlier one with its key. So a repeat tells what became of the first, also after the run's end.
 func (sig Signal[T]) Send(ctx context.Context, c *Client, runID string, payload T, options ...SignalOptions) (accepted bool, err error) {
 	result, err := c.write(ctx, sig.send(runID, payload, options))
 	return result.GetSignal().GetAccepted(), err
 }
 
-// SendTx is [Signal.Send] in a transaction or an outbox.
+// SendTx is [Signal.Send] in a transaction or an outbox. One from an outbox that is too late goes to [Undelivered].
 func (sig Signal[T]) SendTx(w Writer, runID string, payload T, options ...SignalOptions) (Pending[bool], error) {
 	return pendingOf[bool](w, sig.send(runID, payload, options))
 }
@@ -45,12 +55,17 @@ func (sig Signal[T]) send(runID string, payload T, options []SignalOptions) writ
 		return write{err: err}
 	}
 	data, err := encode(payload)
-	signal := &api.Signal{RunId: runID, Name: sig.name, Payload: data, Key: opts.Key, BeforeStart: opts.BeforeStart}
-	return write{effect: &api.Effect{Kind: &api.Effect_Signal{Signal: signal}}, err: err}
+	signal := &api.Signal{RunId: runID, Uid: opts.UID, Name: sig.name, Payload: data, Key: opts.Key, BeforeStart: opts.BeforeStart}
+	start := opts.Start.start
+	if start.effect != nil {
+		signal.Start = proto.CloneOf(start.effect.GetStart()) // The caller may use its NewRun again.
+	}
+	return write{effect: &api.Effect{Kind: &api.Effect_Signal{Signal: signal}}, err: cmp.Or(err, start.err)}
 }
 
 // Wait is a step that ends with the run's next signal of this kind, or with [ErrTimeout]. Exactly
-// one of the two is recorded, and a signal that loses is kept for the next Wait.
+// one of the two is recorded, and a signal that loses is kept for the next Wait. A signal
+// whose payload is not a T goes to [Undelivered], and the wait goes on.
 func (sig Signal[T]) Wait(run *Run, timeout time.Duration) (T, error) {
 	wait := &api.Wait{Signal: sig.name}
 	if timeout != Forever {
@@ -65,14 +80,14 @@ func (sig Signal[T]) WaitUntil(run *Run, deadline time.Time) (T, error) {
 	return sig.wait(run, &api.Wait{Signal: sig.name, UntilMs: deadlineMs(deadline)})
 }
 
-// wait hands a payload that is not a T to the code as an error, since the fault is the sender's.
 func (sig Signal[T]) wait(run *Run, wait *api.Wait) (payload T, err error) {
-	event := run.branch.Wait(sig.name, wait)
-	if event.Failure != nil {
-		return payload, decodeFailure(event.Failure)
-	}
-	if payload, err = decode[T](event.Result); err != nil {
-		err = fmt.Errorf("signal %q: %w", sig.name, err)
-	}
-	return payload, err
+	event := run.branch.WaitForSignal(wait, func(data []byte) *api.Failure {
+		decoded, err := decode[T](data)
+		if err != nil {
+			return encodeFailure(err)
+		}
+		payload = decoded
+		return nil
+	})
+	return payload, decodeFailure(event.Failure)
 }

@@ -36,6 +36,7 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 
 // HandleQueue is Handle, and also turns each job of a queue into a run with the job's payload as
 // its input. The pop, the ack and the start are one log entry. [PushOptions.RunID] names the run.
+// A job whose run id is taken is a repeat if that run has the same input, and otherwise goes to [Undelivered].
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)
@@ -102,23 +103,65 @@ func continuationOf(err error) (next continuation, ok bool) {
 	return next, false
 }
 
-// StartOptions say when a run may begin. The zero value is at once.
+// IDPolicy says what a start does if a run already has its id. One that refuses it fails with [ErrAlreadyExists].
+//
+// With the zero value, a start with the same workflow and input as that run is a repeat, and gives that run. Any
+// other is refused. So a start is safe to repeat, and nobody gets the result of another's input.
+type IDPolicy int32
+
+// The policies other than the default.
+const (
+	// IDUseExisting gives the existing run whatever its input, if it is of the same workflow.
+	IDUseExisting = IDPolicy(api.IdPolicy_ID_POLICY_USE_EXISTING)
+	// IDFail refuses even a repeat.
+	IDFail = IDPolicy(api.IdPolicy_ID_POLICY_FAIL)
+	// IDReplace starts a new run. A live one is terminated, which needs the same right as [Client.TerminateRun].
+	IDReplace = IDPolicy(api.IdPolicy_ID_POLICY_REPLACE)
+	// IDReplaceIfFailed is only for an ended run. It replaces one that did not complete, and is otherwise like the default.
+	IDReplaceIfFailed = IDPolicy(api.IdPolicy_ID_POLICY_REPLACE_IF_FAILED)
+)
+
+// StartOptions say when a run may begin, and what happens if its id is taken. The zero value is at once.
 type StartOptions struct {
 	// Delay is how long the run waits before its first step.
 	Delay time.Duration
 	// Ready runs of one workflow take turns by FairnessKey, so that one tenant cannot starve the rest.
 	FairnessKey string
+	// IfRunning is for an id whose run is live, and IfEnded for one whose run has ended.
+	IfRunning, IfEnded IDPolicy
+	// IdempotencyKey is as in [WriteOptions]. It makes a start safe to repeat whatever its policies. It is only for
+	// [Workflow.Start] and [Workflow.Execute].
+	IdempotencyKey string
 }
 
-// Start begins a run, unless one with this id exists, so it is safe to repeat. It reports whether it did.
-func (wf Workflow[In, Out]) Start(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (created bool, err error) {
-	result, err := c.write(ctx, wf.start(id, input, options))
-	return result.GetStart().GetCreated(), err
+// Started is the answer to a start.
+type Started struct {
+	// UID tells the run from others that have had, or will have, its id. See [RunOptions].
+	UID string
+	// Created is false if an existing run stands in for this start.
+	Created bool
 }
 
-// StartTx is [Workflow.Start] in a transaction or an outbox.
-func (wf Workflow[In, Out]) StartTx(w Writer, id string, input In, options ...StartOptions) (Pending[bool], error) {
-	return pendingOf[bool](w, wf.start(id, input, options))
+func startedOf(result *api.StartResult) Started {
+	return Started{UID: result.GetUid(), Created: result.GetCreated()}
+}
+
+// Start begins a run. By default it is safe to repeat, and fails with [ErrAlreadyExists] if a run with another
+// input has the id. See [IDPolicy].
+func (wf Workflow[In, Out]) Start(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (Started, error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return Started{}, err
+	}
+	key := opts.IdempotencyKey
+	opts.IdempotencyKey = ""
+	result, err := c.write(ctx, wf.start(id, input, []StartOptions{opts}), WriteOptions{IdempotencyKey: key})
+	return startedOf(result.GetStart()), err
+}
+
+// StartTx is [Workflow.Start] in a transaction or an outbox. One from an outbox that is refused goes to [Undelivered].
+func (wf Workflow[In, Out]) StartTx(w Writer, id string, input In, options ...StartOptions) (Pending[Started], error) {
+	return pendingOf[Started](w, wf.start(id, input, options))
 }
 
 func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) write {
@@ -126,23 +169,44 @@ func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) w
 	if err != nil {
 		return write{err: err}
 	}
+	if opts.IdempotencyKey != "" {
+		return write{err: invalidf("only a start that is a request of its own can have an idempotency key")}
+	}
 	data, err := encode(input)
-	start := &api.Start{RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey}
+	start := &api.Start{
+		RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey,
+		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded),
+	}
 	return write{effect: &api.Effect{Kind: &api.Effect_Start{Start: start}}, err: err}
 }
 
-// Execute is Start and then Await. Once the run has started, a failure to see its end matches [ErrOutcomeUnknown].
-func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (out Out, err error) {
-	if _, err := wf.Start(ctx, c, id, input, options...); err != nil {
-		return out, err
-	}
-	return wf.Await(ctx, c, id)
+// NewRun is a start that a signal carries along. See [SignalOptions.Start].
+type NewRun struct{ start write }
+
+// NewRun describes the run that a signal is to start if it needs one. The options cannot have policies.
+func (wf Workflow[In, Out]) NewRun(input In, options ...StartOptions) NewRun {
+	return NewRun{wf.start("", input, options)}
 }
 
-// Await returns a run's result, or its error as a [*Failure], once it has ended. It also waits for
-// a run that has not started yet. If ctx ends first, the run goes on, and the error matches [ErrOutcomeUnknown].
-func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string) (out Out, err error) {
-	info, err := c.awaitRun(ctx, id)
+// Execute is Start, and then Await for the run that Start gave. Once that has started, a failure to see its end
+// matches [ErrOutcomeUnknown].
+func (wf Workflow[In, Out]) Execute(ctx context.Context, c *Client, id string, input In, options ...StartOptions) (out Out, err error) {
+	started, err := wf.Start(ctx, c, id, input, options...)
+	if err != nil {
+		return out, err
+	}
+	return wf.Await(ctx, c, id, RunOptions{UID: started.UID})
+}
+
+// Await returns a run's result, or its error as a [*Failure], once it has ended. Without a UID, it keeps to the first run
+// that it finds with the id, and also waits for one that has not started yet. If ctx ends first, the run goes on, and
+// the error matches [ErrOutcomeUnknown].
+func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string, options ...RunOptions) (out Out, err error) {
+	opts, err := optionsOf(options)
+	if err != nil {
+		return out, err
+	}
+	info, err := c.awaitRun(ctx, id, opts.UID)
 	switch {
 	case err != nil:
 		return out, endUnseen(id, err)
@@ -154,13 +218,13 @@ func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string) (ou
 	return decode[Out](info.Result)
 }
 
-func (c *Client) awaitRun(ctx context.Context, id string) (*api.RunInfo, error) {
+func (c *Client) awaitRun(ctx context.Context, id, uid string) (*api.RunInfo, error) {
 	if c.harness != nil {
-		if err := c.harness.BeforeAwait(ctx, id); err != nil {
+		if err := c.harness.BeforeAwait(ctx, id, uid); err != nil {
 			return nil, err
 		}
 	}
-	info, err := c.driver.AwaitRun(ctx, c.namespace, id, "")
+	info, err := c.driver.AwaitRun(ctx, c.namespace, id, uid)
 	return info, publicError(err)
 }
 

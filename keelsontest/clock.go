@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,11 +44,17 @@ func (c *clock) skipTo(t time.Time) {
 	c.skipped = max(c.skipped, time.Until(t)+time.Millisecond)
 }
 
+// replaces tells whether the run with a uid has ended, since a later one is listed under its id. An earlier
+// one is listed only while it waits for a step in another partition.
+func replaces(listed *keelson.RunInfo, uid string) bool {
+	return uid != "" && listed.UID != uid && !slices.ContainsFunc(listed.OpenSteps, func(s keelson.OpenStep) bool { return s.Remote })
+}
+
 // skip moves the clock from timer to timer, until a time has come or a run has ended.
 //
 // A reading takes several requests, and work can move from a queue to a run between them. So the node
 // is at rest only if two readings in a row are the same.
-func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
+func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) error {
 	e.startWorker()
 	began, moved := e.Now(), time.Now()
 	for last := (reading{busy: true}); ; {
@@ -59,7 +66,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID string) error {
 			}
 			return err
 		}
-		if run := seen.find(runID); run != nil && !run.EndedAt.IsZero() {
+		if run := seen.find(runID); run != nil && (!run.EndedAt.IsZero() || replaces(run, uid)) {
 			return nil
 		}
 		if err := seen.stuck(); err != nil {

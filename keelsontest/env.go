@@ -166,12 +166,12 @@ func (e *Env) Now() time.Time { return e.clock.now() }
 func (e *Env) Sleep(d time.Duration) {
 	e.t.Helper()
 	for _, pass := range []time.Duration{0, d} { // timers that are about to be set count from now
-		if err := e.skip(e.t.Context(), e.Now().Add(pass), ""); err != nil {
+		if err := e.skip(e.t.Context(), e.Now().Add(pass), "", ""); err != nil {
 			e.t.Fatal(err)
 		}
 	}
 }
 
-func (e *Env) skipToEnd(ctx context.Context, runID string) error {
-	return e.skip(ctx, time.Time{}, runID)
+func (e *Env) skipToEnd(ctx context.Context, runID, uid string) error {
+	return e.skip(ctx, time.Time{}, runID, uid)
 }

@@ -25,9 +25,9 @@ func TestEveryWayToStartARun(t *testing.T) {
 		ctx := t.Context()
 		flow.HandleQueue(env.Worker, jobs, hoursSince(env.Now()))
 		for i, in := range []string{"first", "first"} {
-			created, err := flow.Start(t.Context(), env.Client, "twice", in, keelson.StartOptions{})
+			started, err := flow.Start(t.Context(), env.Client, "twice", in, keelson.StartOptions{})
 			check(t, err)
-			want(t, "created", created, i == 0)
+			want(t, "created", started.Created, i == 0)
 		}
 		check(t, errorOf(flow.Start(t.Context(), env.Client, "delayed", "delayed", keelson.StartOptions{Delay: 2 * time.Hour})))
 		check(t, errorOf(jobs.Push(t.Context(), env.Client, "job", keelson.PushOptions{RunID: "queued"})))

@@ -11,7 +11,7 @@ type Harness struct {
 	// Handling hears of each workflow that a worker is given, and of its queue if it has one.
 	Handling func(workflow, queue string)
 	// BeforeAwait is called before a client waits for a run's end. Its error ends the wait.
-	BeforeAwait func(ctx context.Context, runID string) error
+	BeforeAwait func(ctx context.Context, runID, uid string) error
 	// CrashAtEveryStep drops each run once after each step's code, and once after its record.
 	CrashAtEveryStep bool
 

@@ -22,7 +22,7 @@ func TestCallInProgressEndsWhenItsRunIsTakenAway(t *testing.T) {
 			return "", ctx.Err()
 		}, keelson.StepOptions{Timeout: time.Minute})
 	})
-	for id, control := range map[string]func(context.Context, string, string) error{
+	for id, control := range map[string]func(context.Context, string, string, ...keelson.RunOptions) error{
 		"terminated": s.client.TerminateRun, "paused": s.client.PauseRun,
 	} {
 		s.start(id, "")

@@ -55,8 +55,8 @@ func (d sdkDoor) send(ctx context.Context, op *record.Op) (err error) {
 	case record.Read:
 		return d.read(ctx, op)
 	case record.Start:
-		created, err := keelson.NewWorkflow[string, string](op.Key).Start(ctx, d.Client, op.Name, op.Value, keelson.StartOptions{})
-		op.Number = oneIf(created)
+		started, err := keelson.NewWorkflow[string, string](op.Key).Start(ctx, d.Client, op.Name, op.Value, keelson.StartOptions{})
+		op.Number = oneIf(started.Created)
 		return err
 	case record.Signal:
 		accepted, err := answer.Send(ctx, d.Client, op.Name, op.Value, keelson.SignalOptions{Key: op.Value, BeforeStart: true})

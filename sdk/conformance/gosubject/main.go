@@ -21,6 +21,7 @@ type request struct {
 
 	Key, Name, Run, Value, Prefix, After, Cursor, Lease, Once string
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
+	UID, IfRunning, IfEnded                                   string
 	Values                                                    []string
 	IfValue                                                   *string
 	IfVersion, IfEnd, Offset                                  *uint64
@@ -112,7 +113,7 @@ func nameOf(err error) string {
 	for name, known := range map[string]error{
 		"boom": errBoom, "out_of_bounds": keelson.ErrOutOfBounds, "cross_route": keelson.ErrCrossRoute, "canceled": keelson.ErrCanceled,
 		"terminated": keelson.ErrTerminated, "panic": keelson.ErrPanic, "mismatch": keelson.ErrMismatch,
-		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge,
+		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge, "already_exists": keelson.ErrAlreadyExists,
 	} {
 		if errors.Is(err, known) {
 			return name

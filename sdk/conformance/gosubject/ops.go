@@ -63,6 +63,13 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return object{"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held}, err
 	case "dead":
 		return collect(jobs.DeadLetters(ctx, c), 0, showJob)
+	case "undelivered":
+		return collect(keelson.Undelivered.DeadLetters(ctx, c), 0, func(job keelson.Job[[]byte]) any {
+			u := job.Undelivered
+			return fmt.Sprintf("%s %s %s%s for %s: %s", u.Reason, u.Kind, u.Signal, u.Workflow, u.Target, job.Payload)
+		})
+	case "discard":
+		return keelson.Undelivered.Discard(ctx, c, "")
 	case "redrive":
 		return jobs.Redrive(ctx, c, "")
 	case "limit":
@@ -77,23 +84,26 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 
 // operate does the ops on runs.
 func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
+	which := keelson.RunOptions{UID: r.UID}
 	switch r.Op {
 	case "work":
 		return nil, work(ctx, c, r)
 	case "execute":
-		return script.Execute(ctx, c, r.Run, r.Steps)
+		return script.Execute(ctx, c, r.Run, r.Steps, r.startOptions())
 	case "result":
-		return script.Await(ctx, c, r.Run)
+		return script.Await(ctx, c, r.Run, which)
 	case "describe":
-		info, err := c.DescribeRun(ctx, r.Run)
-		open := []string{}
+		info, err := c.DescribeRun(ctx, r.Run, which)
+		open, deadline := []string{}, int64(0)
 		for _, step := range info.OpenSteps {
 			open = append(open, fmt.Sprint(step.Place, " ", step.Kind, " ", step.Name))
+			deadline = max(deadline, step.WakeAt.UnixMilli())
 		}
-		return object{"status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
+		return object{"deadline": deadline, "status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
+			"uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
 			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
-		history, err := c.RunHistory(ctx, r.Run)
+		history, err := c.RunHistory(ctx, r.Run, which)
 		if err != nil {
 			return nil, err
 		}
@@ -105,9 +115,9 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "runs":
 		return collect(c.Runs(ctx, keelson.RunFilter{Status: keelson.RunStatus(r.Status)}), 0, func(run keelson.RunInfo) any { return run.ID })
 	case "cancel":
-		return nil, c.CancelRun(ctx, r.Run, "")
+		return nil, c.CancelRun(ctx, r.Run, "", which)
 	case "terminate":
-		return nil, c.TerminateRun(ctx, r.Run, "")
+		return nil, c.TerminateRun(ctx, r.Run, "", which)
 	case "pause":
 		return nil, c.PauseRun(ctx, r.Run, "")
 	case "resume":
@@ -164,11 +174,15 @@ func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "release":
 		return nil, keelson.Lease(r.Lease).ReleaseAfter(ctx, c, errBoom, r.Ms.duration())
 	case "start":
-		return script.Start(ctx, c, r.Run, r.Steps)
+		started, err := script.Start(ctx, c, r.Run, r.Steps, r.startOptions())
+		return started.Created, err
+	case "begin":
+		started, err := script.Start(ctx, c, r.Run, r.Steps, r.startOptions())
+		return started.UID, err
 	case "order":
 		return orders.Push(ctx, c, r.Steps, keelson.PushOptions{RunID: r.Run})
 	case "signal":
-		return nudge.Send(ctx, c, r.Run, r.Value, r.signalOptions())
+		return r.signal().Send(ctx, c, r.Run, r.Value, r.signalOptions())
 	}
 	return nil, fmt.Errorf("there is no op %q", r.Op)
 }
@@ -183,7 +197,23 @@ func (r request) pushOptions() keelson.PushOptions {
 }
 
 func (r request) signalOptions() keelson.SignalOptions {
-	return keelson.SignalOptions{Key: r.Key, BeforeStart: r.Early}
+	opts := keelson.SignalOptions{Key: r.Key, BeforeStart: r.Early, UID: r.UID}
+	if r.Steps != nil {
+		opts.Start = script.NewRun(r.Steps)
+	}
+	return opts
+}
+
+// signal sends text under any name, whatever type the waiting code expects.
+func (r request) signal() keelson.Signal[string] {
+	return keelson.NewSignal[string](cmp.Or(r.Name, "nudge"))
+}
+
+func (r request) startOptions() keelson.StartOptions {
+	policies := map[string]keelson.IDPolicy{
+		"use_existing": keelson.IDUseExisting, "fail": keelson.IDFail, "replace": keelson.IDReplace, "replace_if_failed": keelson.IDReplaceIfFailed,
+	}
+	return keelson.StartOptions{IfRunning: policies[r.IfRunning], IfEnded: policies[r.IfEnded], IdempotencyKey: r.Once}
 }
 
 func showEntry(entry keelson.Entry[string], err error) (any, error) {
@@ -253,11 +283,15 @@ func send(w keelson.Writer, r request) (answer, error) {
 	case "push":
 		return later(jobs.PushTx(w, r.Value, r.pushOptions()))
 	case "start":
-		return later(script.StartTx(w, r.Run, r.Steps))
+		pending, err := script.StartTx(w, r.Run, r.Steps, r.startOptions())
+		return func() (any, error) {
+			started, err := pending.Get()
+			return started.Created, err
+		}, err
 	case "order":
 		return later(orders.PushTx(w, r.Steps, keelson.PushOptions{RunID: r.Run}))
 	case "signal":
-		return later(nudge.SendTx(w, r.Run, r.Value, r.signalOptions()))
+		return later(r.signal().SendTx(w, r.Run, r.Value, r.signalOptions()))
 	}
 	return nil, fmt.Errorf("there is no op %q", r.Op)
 }

@@ -100,6 +100,14 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 			return "late", nil
 		}
 		return payload, err
+	case "amount":
+		return w.amount(run, step)
+	case "twins":
+		first, _ := script.StartChild(run, "first", step.Run, step.Steps)
+		second, _ := script.StartChild(run, "second", step.Run, step.Old)
+		_, err := second.Wait(run)
+		result, _ := first.Wait(run)
+		return result + " " + nameOf(err), nil
 	case "now":
 		return fmt.Sprint(run.Now().Year() > 2000), nil
 	case "change":
@@ -107,7 +115,7 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 	case "parallel":
 		return w.parallel(run, step)
 	case "child":
-		child, _ := script.StartChild(run, step.Name, step.Run, step.Steps, keelson.StartOptions{})
+		child, _ := script.StartChild(run, step.Name, step.Run, step.Steps, step.startOptions())
 		return child.Wait(run)
 	case "compensate":
 		run.Compensate(func(run *keelson.Run) error {
@@ -138,6 +146,22 @@ func (w *worker) change(run *keelson.Run, step request) (string, error) {
 	}
 	answer, err := w.play(run, step.Old)
 	return "old(" + answer + ")", err
+}
+
+// amount waits for a signal whose payload is a number. From edition 1 on, it takes any text.
+func (w *worker) amount(run *keelson.Run, step request) (answer string, err error) {
+	timeout := cmp.Or(step.Ms.duration(), keelson.Forever)
+	if w.Edition > 0 {
+		answer, err = keelson.NewSignal[string]("amount").Wait(run, timeout)
+	} else {
+		var number int
+		number, err = keelson.NewSignal[int]("amount").Wait(run, timeout)
+		answer = fmt.Sprint(number)
+	}
+	if errors.Is(err, keelson.ErrTimeout) {
+		return "late", nil
+	}
+	return answer, err
 }
 
 // commit answers with what its swaps have left. Its Branches go through the outbox.

@@ -14,7 +14,7 @@ export type { StepKind } from "./engine/history.js";
 export { KeelsonError, type ErrorCode } from "./errors.js";
 export { Failure, PermanentError, type FailureKind } from "./failure.js";
 export type { GroupOptions } from "./group.js";
-export type { Job } from "./job.js";
+export type { Job, Undelivered } from "./job.js";
 export {
   keys,
   type AddOptions,
@@ -30,7 +30,19 @@ export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
 export type { Logger } from "./logger.js";
 export { queue, type Leased, type PopOptions, type PushOptions, type Queue, type QueueInfo, type ReleaseOptions } from "./queue.js";
 export type { CallContext, Child, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
-export type { ControlOptions, History, OpenStep, RunFilter, RunInfo, Runs, RunStatus, Schedule, StepIdentity, StepRecord } from "./runs.js";
+export type {
+  ControlOptions,
+  History,
+  OpenStep,
+  RunFilter,
+  RunInfo,
+  RunOptions,
+  Runs,
+  RunStatus,
+  Schedule,
+  StepIdentity,
+  StepRecord,
+} from "./runs.js";
 export type { Answer, Committed, Pending, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 export { signal, type Signal, type SignalOptions } from "./signal.js";
 export {
@@ -44,11 +56,15 @@ export {
   type Streams,
 } from "./streams.js";
 export type { Outbox, Tx } from "./tx.js";
+export { undelivered } from "./undelivered.js";
 export { checkHistory, runWorker, type StepEvent, type WorkerOptions } from "./worker.js";
 export {
   workflow,
   type CodeOptions,
+  type IdPolicy,
   type Implementation,
+  type NewRun,
+  type Started,
   type StartOptions,
   type Workflow,
   type WorkflowCode,

@@ -1,4 +1,4 @@
-import type { Job as JobMessage } from "./gen/api/queues_pb.js";
+import { Undelivered_Reason, type Job as JobMessage, type Undelivered as UndeliveredMessage } from "./gen/api/queues_pb.js";
 
 /** A payload, and the lease under which it is worked on. Unless it is acked, it is handed out again when the lease ends. */
 export interface Job<T> {
@@ -16,9 +16,35 @@ export interface Job<T> {
   pushedAt: Date;
   /** What the last release said. */
   lastError: string;
+  /** Only in the queue `undelivered`. */
+  undelivered?: Undelivered;
+}
+
+/** Something that Keelson accepted and then could not deliver. */
+export interface Undelivered {
+  /** Why not. docs/guides/signals.md explains each reason. */
+  reason: Exclude<Lowercase<keyof typeof Undelivered_Reason>, "unspecified">;
+  /** Such as "signal", "start" or "add". */
+  kind: string;
+  /** The run id, or the key, that it was for. */
+  target: string;
+  /** A signal's name. */
+  signal?: string;
+  /** A signal's key. */
+  signalKey?: string;
+  /** The workflow of a start. */
+  workflow?: string;
+  /** The queue of a start that was a job. */
+  queue?: string;
+}
+
+function undeliveredOf({ reason, kind, target, signal, signalKey, workflow, queue }: UndeliveredMessage): Undelivered {
+  const names = Object.entries({ signal, signalKey, workflow, queue }).filter(([, name]) => name);
+  return { reason: Undelivered_Reason[reason].toLowerCase() as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
 }
 
 /** @internal */
-export function rawJobOf({ id, payload, lease, fencingToken, attempt, pushedAtMs, lastError }: JobMessage): Job<Uint8Array> {
-  return { id, payload, lease, fencingToken: Number(fencingToken), attempt, pushedAt: new Date(Number(pushedAtMs)), lastError };
+export function rawJobOf({ id, payload, lease, fencingToken, attempt, pushedAtMs, lastError, undelivered }: JobMessage): Job<Uint8Array> {
+  const job = { id, payload, lease, fencingToken: Number(fencingToken), attempt, pushedAt: new Date(Number(pushedAtMs)), lastError };
+  return undelivered ? { ...job, undelivered: undeliveredOf(undelivered) } : job;
 }

@@ -175,11 +175,20 @@ export class Queue<T> {
   }
 
   /** Makes one dead letter ready again, with fresh attempts, or without a `jobId` all of them. It answers with how many. */
-  async redrive(client: Client, { jobId, signal }: RequestOptions & { jobId?: string } = {}): Promise<number> {
+  redrive(client: Client, options: RequestOptions & { jobId?: string } = {}): Promise<number> {
+    return this.#redrive(client, options, false);
+  }
+
+  /** Deletes one dead letter for good, or without a `jobId` all of them. It answers with how many. */
+  discard(client: Client, options: RequestOptions & { jobId?: string } = {}): Promise<number> {
+    return this.#redrive(client, options, true);
+  }
+
+  async #redrive(client: Client, { jobId, signal }: RequestOptions & { jobId?: string }, discard: boolean): Promise<number> {
     const { driver } = client;
     let total = 0;
     const revive = async (slot: number, limit: number) => {
-      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, limit } }, { slot }, signal);
+      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, limit, discard } }, { slot }, signal);
       const jobs = result.case === "redrive" ? result.value.jobs : 0;
       total += jobs;
       return jobs;

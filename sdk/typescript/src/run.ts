@@ -167,17 +167,32 @@ export class Run<In = never> {
     if (failure && failure.kind !== Failure_Kind.TIMEOUT) throw new Failure(failure);
   }
 
-  /** A step that ends with the run's next signal of this kind. A payload that cannot be decoded is thrown as an error. */
+  /** A step that ends with the run's next signal of this kind. One whose payload its codec cannot decode goes to `undelivered`, and the wait goes on. */
   wait<T>(signal: Signal<T>): Promise<T>;
   /** It gives undefined if the deadline comes first. Exactly one of the two is recorded, and a signal that loses is kept for the next wait. */
   wait<T>(signal: Signal<T>, deadline: Deadline): Promise<Received<T> | undefined>;
   async wait({ name, codec }: Signal<unknown>, deadline?: Deadline): Promise<unknown> {
-    const wait = { signal: name, ...(deadline && timerOf(deadline)) };
-    const { failure, result } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
-    if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
-    if (failure) throw new Failure(failure);
-    const payload = decode(codec, result, "the signal", name);
-    return deadline && payload === undefined ? {} : payload;
+    const branch = this.#branch;
+    for (let timer = deadline && timerOf(deadline); ;) {
+      const wait = { signal: name, ...timer };
+      const { failure, result, place, deadlineMs } = await branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+      if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
+      if (failure) throw new Failure(failure);
+      // At a replay the history decides which signals were set aside, since other code may have judged them.
+      let why: unknown;
+      if (branch.nextKind !== StepKind.SET_ASIDE) {
+        try {
+          const payload = decode(codec, result, "the signal", name);
+          return deadline && payload === undefined ? {} : payload;
+        } catch (error) {
+          why = error;
+        }
+        if (branch.passed)
+          return branch.run.mismatch(`what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`);
+      }
+      await branch.take(StepKind.SET_ASIDE, name, (step) => step.record({ failure: recordOf(why) }));
+      if (deadlineMs) timer = { untilMs: deadlineMs };
+    }
   }
 
   /**
@@ -211,7 +226,7 @@ export class Run<In = never> {
     return inputs[0] ? this.#continueWith(inputs[0]) : results;
   }
 
-  /** A step that starts a run in any partition, exactly once. It goes on if its parent ends. If it cannot start, `waitForChild` says so. */
+  /** A step that starts a run in any partition, exactly once. It goes on if its parent ends. If its id is taken, by whatever input, and there is no policy for that, `waitForChild` fails as `"already_exists"`. */
   async startChild<ChildIn, Out>(
     name: string,
     workflow: Workflow<ChildIn, Out>,

@@ -19,6 +19,10 @@ export type RunStatus = Exclude<Lowercase<keyof typeof Status>, "unspecified">;
 export interface RunInfo {
   /** The id that it was started with. */
   id: string;
+  /** Tells it from other runs that have had the id. See `RunOptions`. */
+  uid: string;
+  /** That of the run which it has replaced. */
+  previousUid?: string;
   /** Its workflow's name. */
   workflow: string;
   /** Where it stands. */
@@ -33,6 +37,10 @@ export interface RunInfo {
   openSteps: OpenStep[];
   /** The names of the first few signals that it has been sent, and has not waited for. Lists leave them out. */
   unreadSignals: string[];
+  /** How many of its signals have become dead letters of `undelivered`. */
+  undeliveredSignals: number;
+  /** How many jobs, schedules and starts from an outbox have asked for this same run after it had started. */
+  repeatedStarts: number;
   /** How many workers have died or frozen while they held it, since it last got on. */
   lostLeases: number;
   /** When a delayed start, or the back-off of a blocked run, is over. */
@@ -125,8 +133,14 @@ export interface RunFilter extends RequestOptions {
   failing?: boolean;
 }
 
+/** Chooses among the runs that have had one id. The default is the latest. */
+export interface RunOptions extends RequestOptions {
+  /** From the run's start or its description. The request then reaches that run, and never one that has replaced it. */
+  uid?: string;
+}
+
 /** Options of an operator's order to a run. */
-export interface ControlOptions extends RequestOptions {
+export interface ControlOptions extends RunOptions {
   /** Is shown with the run. */
   reason?: string;
 }
@@ -153,13 +167,13 @@ export class Runs {
   }
 
   /** Says what a run is doing, or why it is not. */
-  async describe(runId: string, { signal }: RequestOptions = {}): Promise<RunInfo> {
-    return runInfoOf(partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId } } }, signal), "run"));
+  async describe(runId: string, { uid, signal }: RunOptions = {}): Promise<RunInfo> {
+    return runInfoOf(partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId, uid } } }, signal), "run"));
   }
 
   /** Gives a run's recorded steps. */
-  async history(runId: string, { signal }: RequestOptions = {}): Promise<History> {
-    const history = partOf(await this.#client.driver.ask({ kind: { case: "history", value: { runId } } }, signal), "history");
+  async history(runId: string, { uid, signal }: RunOptions = {}): Promise<History> {
+    const history = partOf(await this.#client.driver.ask({ kind: { case: "history", value: { runId, uid } } }, signal), "history");
     const toJSON = () => toJson(HistoryResultSchema, history);
     return { run: runInfoOf(history.run!), input: history.input, steps: history.events.map(stepRecordOf), toJSON };
   }
@@ -198,7 +212,7 @@ export class Runs {
   }
 
   /** Undoes a pause, and cuts short the back-off of a blocked run. */
-  resume(runId: string, options?: RequestOptions): Promise<void> {
+  resume(runId: string, options?: RunOptions): Promise<void> {
     return this.#control(runId, Control_Action.RESUME, options);
   }
 
@@ -235,13 +249,15 @@ export class Runs {
   }
 
   async #control(runId: string, action: Control_Action, options: ControlOptions = {}): Promise<void> {
-    await this.#client.write(() => ({ case: "control", value: { runId, action, reason: options.reason } }), options);
+    await this.#client.write(() => ({ case: "control", value: { runId, uid: options.uid, action, reason: options.reason } }), options);
   }
 }
 
 function runInfoOf(run: RunMessage): RunInfo {
   return {
     id: run.runId,
+    uid: run.uid,
+    previousUid: run.previousUid || undefined,
     workflow: run.workflow,
     status: Status[run.status].toLowerCase() as RunStatus,
     createdAt: new Date(Number(run.createdAtMs)),
@@ -249,6 +265,8 @@ function runInfoOf(run: RunMessage): RunInfo {
     failure: run.failure && new Failure(run.failure),
     openSteps: run.openSteps.map(openStepOf),
     unreadSignals: run.unreadSignals,
+    undeliveredSignals: run.undeliveredSignals,
+    repeatedStarts: run.repeatedStarts,
     lostLeases: run.lostLeases,
     wakeAt: dateOf(run.wakeAtMs),
     steps: run.steps,

@@ -88,7 +88,7 @@ export function answerOf({ kind }: Result): unknown {
     case "pop":
       return kind.value.jobs[0] && rawJobOf(kind.value.jobs[0]);
     case "start":
-      return kind.value.created;
+      return { uid: kind.value.uid, created: kind.value.created };
     case "signal":
       return kind.value.accepted;
     default:
@@ -97,10 +97,11 @@ export function answerOf({ kind }: Result): unknown {
 }
 
 /** @internal The same answer, from a run's history. */
-export function recordedAnswerOf({ kind, position, number, jobs }: EffectRecord): unknown {
+export function recordedAnswerOf({ kind, position, number, jobs, uid }: EffectRecord): unknown {
   if (kind === "push") return jobs[0]?.id;
   if (kind === "pop") return jobs[0] && rawJobOf(jobs[0]);
-  if (kind === "start" || kind === "signal") return number === 1n;
+  if (kind === "start") return { uid, created: number === 1n };
+  if (kind === "signal") return number === 1n;
   return kind === "add" ? sumOf(number) : kind === "put" || kind === "append" ? Number(position) : undefined;
 }
 

@@ -1,12 +1,20 @@
 import { encode, json, type Codec, type Stored } from "./codec.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
+import type { NewRun } from "./workflow.js";
 
-/** Make a signal safe to repeat, or to send early. */
+/** Make a signal safe to repeat, to send early, or to send with a start. */
 export interface SignalOptions extends WriteOptions {
-  /** Drops the signal if the run has already had one with the same key. */
+  /** Makes the signal a duplicate if one with the same key waits to be read, or has been read by a run with this id. */
   key?: string;
   /** Keeps the signal for a run that has not started. Without it, that is `"not_found"`. */
   beforeStart?: boolean;
+  /** Keeps the signal to the run with this uid, and from any that has replaced it. */
+  uid?: string;
+  /**
+   * From `Workflow.newRun`. It makes sure that the signal reaches a run: this one is started if the id has no live run, or if the live
+   * one ends without reading the signal.
+   */
+  start?: NewRun;
 }
 
 /** Declares a signal. Its name is also that of the steps that wait for it. Payloads are JSON by default. */
@@ -30,10 +38,23 @@ export class Signal<T> {
     this.codec = codec;
   }
 
-  /** Gives a run the signal. It answers false if that was a duplicate, or if the run had ended. */
+  /**
+   * Gives a run the signal. Once that is accepted, exactly one run reads it, or it becomes a dead letter of `undelivered`.
+   *
+   * It answers false for a duplicate. It fails as `"run_ended"` if the run has ended, and has read neither this signal nor an earlier
+   * one with its key. So a repeat tells what became of the first, also after the run's end.
+   */
   send<S extends Scope>(scope: S, runId: string, payload: T, options: SignalOptions = {}): Promise<Answer<S, boolean>> {
-    const { key, beforeStart } = options;
-    const message = () => ({ runId, name: this.name, payload: encode(this.codec, payload), key, beforeStart });
+    const { key, beforeStart, uid, start } = options;
+    const message = () => ({
+      runId,
+      uid,
+      name: this.name,
+      payload: encode(this.codec, payload),
+      key,
+      beforeStart,
+      start: start?.message(),
+    });
     return write<S, boolean>(scope, () => ({ case: "signal", value: message() }), options);
   }
 }

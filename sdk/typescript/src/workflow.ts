@@ -1,3 +1,4 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
@@ -6,11 +7,12 @@ import type { Branch } from "./engine/branch.js";
 import { codeOf, invalid, KeelsonError, messageOf } from "./errors.js";
 import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
-import { RunStatus, type RunInfo } from "./gen/api/runs_pb.js";
+import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
 import type { Queue } from "./queue.js";
 import { Run } from "./run.js";
-import { write, type Answer, type RequestOptions, type Scope } from "./scope.js";
+import type { RunOptions } from "./runs.js";
+import { write, type Answer, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 
 /**
  * A workflow's code. `Run` says what it may do.
@@ -43,12 +45,50 @@ export interface CodeOptions {
   version?: number;
 }
 
-/** When a run may begin. The default is at once. */
+/**
+ * What a start does if a run already has its id. One that refuses it fails as `"already_exists"`.
+ *
+ * By default, a start with the same workflow and input as that run is a repeat, and gives that run. Any other is refused. So a start is
+ * safe to repeat, and nobody gets the result of another's input.
+ *
+ * - `"use_existing"` gives the existing run whatever its input, if it is of the same workflow.
+ * - `"fail"` refuses even a repeat.
+ * - `"replace"` starts a new run. A live one is terminated, which needs the same right as `Runs.terminate`.
+ * - `"replace_if_failed"` replaces an ended run that did not complete, and is otherwise like the default.
+ */
+export type IdPolicy = Exclude<Lowercase<keyof typeof Policy>, "unspecified">;
+
+/** The answer to a start. */
+export interface Started {
+  /** Tells the run from others that have had, or will have, its id. See `RunOptions`. */
+  uid: string;
+  /** False if an existing run stands in for this start. */
+  created: boolean;
+}
+
+/** A start that a signal carries along. See `SignalOptions.start`. */
+export class NewRun {
+  /** @internal */
+  readonly message: () => StartInit;
+
+  /** @internal */
+  constructor(message: () => StartInit) {
+    this.message = message;
+  }
+}
+
+type StartInit = MessageInitShape<typeof StartSchema>;
+
+/** When a run may begin, and what happens if its id is taken. The default is at once. */
 export interface StartOptions {
   /** Only after so long. */
   delayMs?: number;
   /** Ready runs of one workflow take turns by this key, so that one tenant cannot starve the rest. Limits can name it. */
   fairnessKey?: string;
+  /** For an id whose run is live. */
+  ifRunning?: Exclude<IdPolicy, "replace_if_failed">;
+  /** For an id whose run has ended. */
+  ifEnded?: IdPolicy;
 }
 
 /** Defines a workflow, for those who start it and for `runWorker`. There is nothing to register with the cluster. */
@@ -99,28 +139,35 @@ export class Workflow<In, Out> {
     return new Implementation(this.name, this, code, options);
   }
 
-  /** Begins a run, unless one with this id exists, so it is safe to repeat. It answers whether it did. */
-  start<S extends Scope>(scope: S, id: string, input: In, options: StartOptions & RequestOptions = {}): Promise<Answer<S, boolean>> {
-    return write<S, boolean>(scope, () => this.startEffect(id, input, options), options);
+  /** Begins a run. By default it is safe to repeat, and fails as `"already_exists"` if a run with another input has the id. */
+  start<S extends Scope>(scope: S, id: string, input: In, options: StartOptions & WriteOptions = {}): Promise<Answer<S, Started>> {
+    return write<S, Started>(scope, () => this.startEffect(id, input, options), options);
   }
 
-  /** Is `start` and then `result`. */
-  async execute(client: Client, id: string, input: In, options?: StartOptions & RequestOptions): Promise<Out> {
-    await this.start(client, id, input, options);
-    return this.result(client, id, options);
+  /** Describes the run that a signal is to start if it needs one. */
+  newRun(input: In, options: Omit<StartOptions, "ifRunning" | "ifEnded"> = {}): NewRun {
+    return new NewRun(() => this.#startMessage("", input, options));
+  }
+
+  /** Is `start`, and then `result` for the run that it gave. */
+  async execute(client: Client, id: string, input: In, options?: StartOptions & WriteOptions): Promise<Out> {
+    const { uid } = await this.start(client, id, input, options);
+    return this.result(client, id, { uid, signal: options?.signal });
   }
 
   /**
-   * Waits until a run has ended, even one that has not started yet, and gives its result or throws its `Failure`. If it is given up,
-   * the run goes on, so the error's outcome is unknown.
+   * Waits until a run has ended, and gives its result or throws its `Failure`. Without a uid, it keeps to the first run that it finds
+   * with the id, and also waits for one that has not started yet. If it is given up, the run goes on, so the error's outcome is unknown.
    */
-  async result(client: Client, id: string, { signal }: RequestOptions = {}): Promise<Out> {
+  async result(client: Client, id: string, { uid, signal }: RunOptions = {}): Promise<Out> {
     let run: RunInfo | undefined;
     while (!run || run.status < RunStatus.COMPLETED) {
       try {
-        run = partOf(await client.driver.ask({ waitMs: MAX_WAIT_MS, kind: { case: "describeRun", value: { runId: id } } }, signal), "run");
+        const kind = { case: "describeRun", value: { runId: id, uid } } as const;
+        run = partOf(await client.driver.ask({ waitMs: MAX_WAIT_MS, kind }, signal), "run");
+        uid = run.uid;
       } catch (error) {
-        if (codeOf(error) !== Code.NOT_FOUND) throw endUnseen(id, error);
+        if (uid || codeOf(error) !== Code.NOT_FOUND) throw endUnseen(id, error);
       }
     }
     if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);
@@ -135,10 +182,20 @@ export class Workflow<In, Out> {
   }
 
   /** @internal */
-  startEffect(runId: string, input: In, { delayMs, fairnessKey }: StartOptions): EffectInit {
-    const value = { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey };
-    return { case: "start", value };
+  startEffect(runId: string, input: In, options: StartOptions): EffectInit {
+    return { case: "start", value: this.#startMessage(runId, input, options) };
   }
+
+  #startMessage(runId: string, input: In, { delayMs, fairnessKey, ifRunning, ifEnded }: StartOptions): StartInit {
+    const policies = { ifRunning: policyOf(ifRunning), ifEnded: policyOf(ifEnded) };
+    return { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey, ...policies };
+  }
+}
+
+function policyOf(name: IdPolicy | undefined): Policy {
+  const policy = Policy[(name ?? "unspecified").toUpperCase() as keyof typeof Policy];
+  if (policy === undefined) throw invalid(`"${name}" is not a policy for a run id`);
+  return policy;
 }
 
 /** A workflow with its code. */

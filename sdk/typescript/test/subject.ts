@@ -3,19 +3,35 @@
 import { once } from "node:events";
 import { writeSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { connect, Failure, json, KeelsonError, keys, PermanentError, queue, runWorker, signal, streams, text, workflow } from "keelson";
-import type { CallContext, Client, ConnectOptions, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
+import {
+  connect,
+  Failure,
+  json,
+  KeelsonError,
+  keys,
+  PermanentError,
+  queue,
+  runWorker,
+  signal,
+  streams,
+  text,
+  undelivered,
+  workflow,
+} from "keelson";
+import type { CallContext, Client, ConnectOptions, IdPolicy, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
 interface Request
   extends
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
-    Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop", string>,
+    Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions;
   values: string[];
+  ifRunning?: "use_existing" | "fail" | "replace";
+  ifEnded?: IdPolicy;
   steps?: Request[];
   old?: Request[];
   branches?: Request[][];
@@ -26,8 +42,11 @@ const numbers = keys<number>("");
 const records = streams("", text);
 const jobs = queue("jobs", text);
 const orders = queue<Request[] | undefined>("orders", json);
-const nudge = signal("nudge", text);
+const textSignal = (name: string) => signal(name, text);
+const nudge = textSignal("nudge");
 const script = workflow("script", { queue: orders, output: text });
+
+const startOptions = ({ ifRunning, ifEnded, once }: Request) => ({ ifRunning, ifEnded, idempotencyKey: once });
 
 const logger = { warn() {}, error() {} };
 const boom = () => new Error("it went boom", { cause: new Error("boom") });
@@ -67,6 +86,12 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       return jobs.describe(client);
     case "dead":
       return collect(jobs.dead(client), (job) => jobs.decode(job));
+    case "undelivered":
+      return collect(undelivered.dead(client), ({ undelivered: u, payload }) => {
+        return `${u!.reason} ${u!.kind} ${u!.signal ?? u!.workflow ?? ""} for ${u!.target}: ${text.decode(payload)}`;
+      });
+    case "discard":
+      return undelivered.discard(client);
     case "redrive":
       return jobs.redrive(client);
     case "limit":
@@ -87,22 +112,37 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
     case "work":
       return new Worker(r).work(client, signal);
     case "execute":
-      return script.execute(client, r.run, r.steps, { signal });
+      return script.execute(client, r.run, r.steps, { ...startOptions(r), signal });
+    case "start":
+      return (await script.start(client, r.run, r.steps, startOptions(r))).created;
+    case "begin":
+      return (await script.start(client, r.run, r.steps, startOptions(r))).uid;
     case "result":
-      return script.result(client, r.run, { signal });
+      return script.result(client, r.run, { uid: r.uid, signal });
     case "describe": {
-      const { status, openSteps, generation, lostLeases, failure } = await client.runs.describe(r.run);
-      return { status, open: openSteps.map(showStep), generation, lostLeases, is: nameOf(failure), message: failure?.message };
+      const { status, openSteps, generation, lostLeases, failure, ...run } = await client.runs.describe(r.run, { uid: r.uid });
+      const identity = { uid: run.uid, previous: run.previousUid ?? "", undelivered: run.undeliveredSignals, repeats: run.repeatedStarts };
+      const deadline = Math.max(0, ...openSteps.map((step) => step.wakeAt?.getTime() ?? 0));
+      return {
+        deadline,
+        status,
+        open: openSteps.map(showStep),
+        generation,
+        lostLeases,
+        ...identity,
+        is: nameOf(failure),
+        message: failure?.message,
+      };
     }
     case "history":
-      return (await client.runs.history(r.run)).steps.map(showStep);
+      return (await client.runs.history(r.run, { uid: r.uid })).steps.map(showStep);
     case "runs":
       return collect(client.runs.list({ status: r.status as RunStatus }), (run) => run.id);
     case "cancel":
     case "terminate":
     case "pause":
     case "resume":
-      return client.runs[r.op](r.run);
+      return client.runs[r.op](r.run, { uid: r.uid });
     case "fork":
       return client.runs.fork(r.run, r.name, r.count);
     case "schedule":
@@ -150,11 +190,14 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
     case "release":
       return jobs.release(reader, r, { error: new Error("boom"), delayMs: r.ms ?? 0 });
     case "start":
-      return script.start(scope, r.run, r.steps);
+      return script.start(scope, r.run, r.steps, startOptions(r));
     case "order":
       return orders.push(scope, r.steps, { ...options, runId: r.run });
-    case "signal":
-      return nudge.send(scope, r.run, r.value, { key: r.key, beforeStart: r.early });
+    case "signal": {
+      // It sends text under any name, whatever type the waiting code expects.
+      const start = r.steps && script.newRun(r.steps);
+      return textSignal(r.name ?? "nudge").send(scope, r.run, r.value, { key: r.key, beforeStart: r.early, uid: r.uid, start });
+    }
     case "fail":
       throw boom();
     default:
@@ -250,7 +293,18 @@ class Worker {
         return `(${(await run.parallel(name, branches)).join("|")})`;
       }
       case "child":
-        return run.waitForChild(await run.startChild(name, script, step.run, step.steps));
+        return run.waitForChild(await run.startChild(name, script, step.run, step.steps, startOptions(step)));
+      case "twins": {
+        const first = await run.startChild("first", script, step.run, step.steps);
+        const second = await run.startChild("second", script, step.run, step.old);
+        const refusal = await run.waitForChild(second).then(() => "", nameOf);
+        return `${await run.waitForChild(first)} ${refusal}`;
+      }
+      case "amount": {
+        // It waits for a number. From edition 1 on, it takes any text.
+        const amount = this.request.edition > 0 ? textSignal("amount") : signal<string>("amount");
+        return String((await (step.ms ? run.wait(amount, { timeoutMs: step.ms }) : run.wait(amount))) ?? "late");
+      }
       case "compensate":
         return run.compensate((run) => this.#play(run, step.steps));
       case "again":

@@ -48,8 +48,8 @@ func (a *actor) runErrand(t *trip) bool {
 		return err
 	}
 	start := func(ctx context.Context, op *history.Op) error {
-		began, err := errand.Start(ctx, a.client, t.id, t.plan, keelson.StartOptions{})
-		if began {
+		started, err := errand.Start(ctx, a.client, t.id, t.plan, keelson.StartOptions{})
+		if started.Created {
 			op.Number = 1
 		}
 		return err

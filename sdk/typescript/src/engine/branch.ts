@@ -47,6 +47,11 @@ export class Branch {
     return this.#joined || !!this.#track.next || this.run.history.hasBranchesAt(this.path + this.#next);
   }
 
+  /** The kind of the step that the history has next, if it has one. */
+  get nextKind(): StepKind | undefined {
+    return this.#track.next?.kind;
+  }
+
   /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. */
   async take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>): Promise<Event> {
     const step = this.#begin(kind, name);

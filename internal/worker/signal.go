@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"fmt"
+
+	"keelson.dev/keelson/api"
+)
+
+// WaitForSignal waits until decode accepts a signal's payload, or the wait fails. A payload that decode refuses is the
+// sender's mistake, and must not end the run. So a further step sets it aside, and another wait follows with the
+// same deadline.
+//
+// At a replay the history decides which signals were set aside, since other code may have judged them.
+func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.Failure) *api.Event {
+	for {
+		event := b.Wait(wait.Signal, wait)
+		if event.Failure != nil {
+			return event
+		}
+		var failure *api.Failure
+		if next := b.track.next(); next == nil || next.GetKind() != api.StepKind_STEP_KIND_SET_ASIDE {
+			if failure = decode(event.Result); failure == nil {
+				return event
+			}
+			if b.passedBefore() {
+				b.Mismatch(fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s",
+					wait.Signal, PlaceName(event.Place), failure.Message))
+			}
+		}
+		b.setAside(wait.Signal, failure)
+		if event.DeadlineMs != 0 {
+			wait = &api.Wait{Signal: wait.Signal, UntilMs: &event.DeadlineMs}
+		}
+	}
+}
+
+func (b *Branch) setAside(signal string, why *api.Failure) {
+	s := &step{identity: identity{api.StepKind_STEP_KIND_SET_ASIDE, signal}}
+	b.doStep(s, func() *api.Event { return s.record(s.failed(why)) })
+}
