@@ -41,6 +41,9 @@ func (l *leader) gather() (*batch, time.Duration) {
 			return nil, replica.TickInterval
 		}
 		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil {
+			if len(l.unseen) > 0 {
+				wait = 0
+			}
 			return nil, wait
 		}
 	}

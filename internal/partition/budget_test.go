@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
 )
 
 func putLarge(key string) *api.Effect {
@@ -111,4 +112,34 @@ func TestCostlyReadsAreSpreadOverTurnsOfTheLoop(t *testing.T) {
 	}
 	d.advance()
 	want(t, "answers in the end", len(d.answers), readers)
+}
+
+func TestManyWideClaimsAreLookedAtOverTurnsOfTheLoop(t *testing.T) {
+	d := newDesk(t)
+	lease := d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}).GetRenew().Lease
+	park := func(prefix string) uint64 {
+		claim := &api.Claim{Lease: lease}
+		for i := range api.MaxOperations {
+			claim.Sources = append(claim.Sources, &api.Claim_Source{Workflow: fmt.Sprint(prefix, i)})
+		}
+		return d.send(&api.Command{WaitMs: 30_000, Effects: []*api.Effect{{Kind: &api.Effect_Claim{Claim: claim}}}})
+	}
+	for i := range 200 {
+		park(fmt.Sprint("idle", i, "/"))
+	}
+	last := park("busy")
+	d.commit()
+	d.send(only(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "run", Workflow: "busy0", DelayMs: 1000}}}))
+	d.commit()
+	d.now += 2 * time.Second
+	for turns := 0; d.answers[last] == nil; turns++ {
+		before := d.p.ViewsWork()
+		wait, err := d.p.Advance()
+		if work := d.p.ViewsWork() - before; err != nil || work > 2*state.PhaseWork || turns > 1000 {
+			t.Fatalf("turn %d did %d bytes of work, with the error %v", turns, work, err)
+		}
+		d.now += min(wait, time.Millisecond)
+		d.runWork()
+	}
+	want(t, "runs claimed", len(d.reply(last).Results[0].GetClaim().Runs), 1)
 }

@@ -39,6 +39,8 @@ type leader struct {
 	polls *parkingLot
 	// promising are the topics on which a parked poll may find work.
 	promising []state.Topic
+	// unseen counts, for a line of polls that was too long to judge at once, how many at its front are left.
+	unseen map[state.Topic]int
 	// served has the bodyHash of each poll that has just found work. If one was sent twice, its twin is
 	// logged even where no work is left, to get the same reply: it may be the one whose caller still listens.
 	served map[uint64]bool
@@ -63,6 +65,7 @@ func newLeader(p *Partition) *leader {
 		Partition:   p,
 		queue:       queue{lines: map[lineName]*line{}},
 		polls:       newSharedLot(),
+		unseen:      map[state.Topic]int{},
 		served:      map[uint64]bool{},
 		withdrawn:   map[callerTag]bool{},
 		remoteSteps: newParkingLot(),

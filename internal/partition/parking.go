@@ -101,6 +101,14 @@ func (l *parkingLot) takeFirst(topic state.Topic) *Request {
 	return r
 }
 
+// rotate moves the first n requests of a topic to the back of its line.
+func (l *parkingLot) rotate(topic state.Topic, n int) {
+	line := l.lines[topic]
+	for range n {
+		line.MoveToBack(line.Front())
+	}
+}
+
 // takeAny is take for all topics.
 func (l *parkingLot) takeAny(pick func(*Request) bool) (taken []*Request) {
 	for _, r := range slices.Clone(l.byDeadline) {

@@ -88,7 +88,7 @@ func (l *leader) claiming(topics []state.Topic) (leases []uint64) {
 // takePolls adds to an entry the first polls in each line, until they would take all the work there
 // is. fed has a topic once for each piece of work that the entry will make.
 func (l *leader) takePolls(b *batch, fed []state.Topic) {
-	if len(fed)+len(l.promising) == 0 {
+	if len(fed)+len(l.promising)+len(l.unseen) == 0 {
 		return
 	}
 	coming := map[state.Topic]int{}
@@ -96,6 +96,12 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 		coming[topic]++
 	}
 	topics := append(l.promising, fed...)
+	for _, topic := range topics {
+		delete(l.unseen, topic) // Its whole line must be looked at anew.
+	}
+	for topic := range l.unseen {
+		topics = append(topics, topic)
+	}
 	slices.Sort(topics)
 	l.promising = nil
 
@@ -109,10 +115,10 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 		blocked bool // there may be blocked runs, which each worker must see for itself
 	}
 	left := map[supply]remainder{}
-	size := 0
+	size, workBefore := 0, l.views.Work()
 	for _, topic := range slices.Compact(topics) {
 		clear(left)
-		b.polls = l.polls.take(b.polls, topic, func(r *Request) bool {
+		b.polls = l.takeWithinBudget(b.polls, topic, workBefore, func(r *Request) bool {
 			if len(b.entry.Polls) >= entryRequests || size >= entryBytes {
 				l.promising = append(l.promising, topic)
 				return false
@@ -142,6 +148,33 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 		})
 	}
 	clear(l.served)
+}
+
+// takeWithinBudget is parkingLot.take for polls. To judge a claim with many sources takes many reads, so once the budget
+// is spent, it leaves the rest of the line for the next turn of the loop. Those that it has judged go behind them.
+func (l *leader) takeWithinBudget(taken []*Request, topic state.Topic, workBefore int, pick func(*Request) bool) []*Request {
+	toSee, resumed := l.unseen[topic]
+	delete(l.unseen, topic)
+	var seen, passed, unseen int
+	taken = l.polls.take(taken, topic, func(r *Request) bool {
+		switch {
+		case resumed && seen+unseen == toSee:
+		case seen > 0 && l.views.Work()-workBefore > state.PhaseWork:
+			unseen++
+		default:
+			seen++
+			if pick(r) {
+				return true
+			}
+			passed++
+		}
+		return false
+	})
+	if unseen > 0 {
+		l.unseen[topic] = unseen
+		l.polls.rotate(topic, passed)
+	}
+	return taken
 }
 
 // answerPoll is for a poll whose entry has been applied. Without a reply, it has found nothing.

@@ -33,6 +33,7 @@ func (p *partition) stock(n int) {
 	for i := range n {
 		name := fmt.Sprintf("{a}%04d", i)
 		p.do(effect(&api.Put{Key: name, Value: []byte(name)}))
+		p.do(effect(&api.Schedule{Name: name, Cron: "@yearly", Workflow: "w"}))
 		p.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte(name)}}))
 		p.do(effect(&api.Start{RunId: name, Workflow: fmt.Sprint("w", i%20)}))
 		p.do(effect(&api.Push{Queue: "q", Payload: []byte(name), MaxAttempts: 1}))
@@ -61,6 +62,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.ListStreams{Prefix: "{a}", Limit: limit},
 			&api.ListGroups{Stream: "1", Limit: limit},
 			&api.CountRuns{Limit: limit},
+			&api.ListSchedules{After: "{a}0003", Limit: limit},
 			&api.ListRuns{Limit: limit},
 			&api.ListRuns{IdContains: "7", Limit: limit},
 			&api.ListRuns{Workflow: "w1", Limit: limit},

@@ -93,10 +93,10 @@ func foundNoWork(reply *api.Reply) bool {
 // CompleteReply adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
 func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
-	var decoded api.Reply
 	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil {
 		return reply
 	}
+	var decoded api.Reply
 	if decoded.UnmarshalVTUnsafe(reply) != nil || len(decoded.Results) == 0 {
 		return reply
 	}

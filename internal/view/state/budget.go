@@ -59,10 +59,13 @@ func (m *meter) beginItem() {
 func (m *meter) item() int { return m.total - m.itemFrom }
 
 // Spend counts work that the rows do not show, such as parsing.
-func (tx *Tx) Spend(work int) {
-	tx.meter.total += work
-	if tx.meter.total > tx.meter.abortAt {
-		tx.meter.abort()
+func (tx *Tx) Spend(work int) { tx.meter.total += work }
+
+// countRow counts a row of this size. It is on the path of every read and write, and is just small enough to be inlined.
+func (m *meter) countRow(size int) {
+	m.total += api.RowWorkBytes + size
+	if m.total > m.abortAt {
+		m.abort()
 	}
 }
 
@@ -80,13 +83,10 @@ func (m *meter) pass(work int) {
 	m.abortAt += work
 }
 
-func (tx *Tx) countRow(key Key, value []byte) { tx.Spend(api.RowWorkBytes + len(key) + len(value)) }
-
-func (tx *Tx) countWrite(key Key, value []byte) {
+func checkRowSize(value []byte) {
 	if len(value) > MaxRowBytes {
-		panic(fmt.Sprintf("state: a row of table %#x has %d bytes, and none may have over %d", key[0], len(value), MaxRowBytes))
+		panic("state: a row is larger than MaxRowBytes")
 	}
-	tx.countRow(key, value)
 }
 
 // Work is the work done so far. The difference between two calls is what was done between them.

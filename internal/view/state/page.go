@@ -112,7 +112,7 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 			next = p.scannedTo
 		}
 		visit := func(key, value []byte) bool {
-			tx.countRow(key, value)
+			tx.meter.countRow(len(key) + len(value))
 			return yield(key, value)
 		}
 		for {

@@ -104,7 +104,7 @@ func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 		}
 		rows++
 		size += len(value)
-		tx.countRow(key, value)
+		tx.meter.countRow(len(key) + len(value))
 		if tx.foreign(key) {
 			doomed = append(doomed, bytes.Clone(key))
 		}

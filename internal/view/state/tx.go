@@ -191,19 +191,21 @@ func (tx *Tx) Copy(key Key) Key { return tx.BareKey(key.Table()).Bytes(key[1:]..
 // Get reads a row. The value never changes, and may be kept.
 func (tx *Tx) Get(key Key) ([]byte, bool) {
 	value, ok := tx.store.Get(key)
-	tx.countRow(key, value)
+	tx.meter.countRow(len(key) + len(value))
 	return value, ok
 }
 
 // Put writes a row. It copies the value.
 func (tx *Tx) Put(key Key, value []byte) {
-	tx.countWrite(key, value)
+	checkRowSize(value)
+	tx.meter.countRow(len(key) + len(value))
 	tx.store.Put(key, value)
 }
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
 func (tx *Tx) Insert(key Key, value []byte) {
-	tx.countWrite(key, value)
+	checkRowSize(value)
+	tx.meter.countRow(len(key) + len(value))
 	tx.inserted++
 	tx.store.Insert(key, value)
 }
@@ -216,7 +218,7 @@ func (tx *Tx) Inserted() int { return tx.inserted }
 
 // Delete removes a row.
 func (tx *Tx) Delete(key Key) {
-	tx.countRow(key, nil)
+	tx.meter.countRow(len(key))
 	tx.store.Delete(key)
 }
 
@@ -229,7 +231,7 @@ func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 				tx.meter.pass(api.RowWorkBytes + len(key) + len(value))
 				continue
 			}
-			tx.countRow(key, value)
+			tx.meter.countRow(len(key) + len(value))
 			if !yield(key, value) {
 				return
 			}
@@ -258,7 +260,7 @@ type Row interface {
 // Replace them, and never change them in place or append to them.
 func (tx *Tx) Load(key Key, row Row) bool {
 	value, ok := tx.store.Get(key)
-	tx.countRow(key, value)
+	tx.meter.countRow(len(key) + len(value))
 	if ok {
 		Decode(value, row)
 	}
@@ -272,7 +274,7 @@ func (tx *Tx) LoadBriefly(key Key, row Row) bool {
 		return tx.Load(key, row)
 	}
 	value, ok := tx.store.Peek(key)
-	tx.countRow(key, value)
+	tx.meter.countRow(len(key) + len(value))
 	if ok {
 		Decode(value, row)
 	}

@@ -77,24 +77,29 @@ func cursorOf(lease *pb.Lease, workflow string) *pb.Cursor {
 	return cursor
 }
 
-// countBlocked gives at least the number of a workflow's blocked runs that a lease has yet to look at, and whether
-// there are any blocked runs at all.
-func countBlocked(tx *state.Tx, lease uint64, workflow string) (unseen int, some bool) {
-	size, lastTurn := line(workflow, blockedLane).End(tx)
-	if size == 0 {
-		return 0, false
+// blockedSupplies lists the sources of a claim that have blocked runs which its lease has yet to look at. some tells
+// whether any of them has blocked runs at all. It reads the lease at most once, since that can be large.
+func blockedSupplies(tx *state.Tx, c *api.Claim) (unseen []supply, some bool) {
+	var lease *pb.Lease
+	for _, source := range c.Sources {
+		size, lastTurn := line(source.Workflow, blockedLane).End(tx)
+		if size == 0 {
+			continue
+		}
+		if lease == nil {
+			lease = loadLease(tx, c.Lease)
+		}
+		if seen := cursorOf(lease, source.Workflow).Turn; seen < lastTurn {
+			unseen = append(unseen, supply{source, blockedLane, int(min(uint64(size), lastTurn-seen))})
+		}
 	}
-	seen := min(cursorOf(loadLease(tx, lease), workflow).Turn, lastTurn)
-	return int(min(uint64(size), lastTurn-seen)), true
+	return unseen, lease != nil
 }
 
 // HasUnseenBlocked tells whether a claim would look at blocked runs, and whether its workflows have any.
 func HasUnseenBlocked(tx *state.Tx, c *api.Claim) (unseen, some bool) {
-	for _, source := range c.Sources {
-		n, blocked := countBlocked(tx, c.Lease, source.Workflow)
-		unseen, some = unseen || n > 0, some || blocked
-	}
-	return unseen, some
+	all, some := blockedSupplies(tx, c)
+	return len(all) > 0, some
 }
 
 // takeBlocked looks at up to n blocked runs, takes those that the worker may be able to continue, and returns how

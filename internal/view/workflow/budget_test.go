@@ -293,3 +293,15 @@ func TestARecoveryVoidsAnyNumberOfLeasesAtOnce(t *testing.T) {
 	want(t, "leases left", c.rows(workflow.Leases, workflow.Leases+1), 0)
 	c.worker(home, longLease).take()
 }
+
+func TestAClaimReadsItsLargeLeaseOnlyAFewTimes(t *testing.T) {
+	c, w, h := story(t)
+	c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_Blocked{Blocked: new(api.Failure)}})
+	workflows := times(api.MaxOperations, func(i int) string { return fmt.Sprintf("%0*d", api.MaxNameBytes, i) })
+	lease := c.ok(c.try(w.command(&api.Renew{LeaseMs: minute, Workflows: workflows}))).Results[0].GetRenew().Lease
+	claim := &api.Claim{Lease: lease, Sources: slices.Repeat([]*api.Claim_Source{{Workflow: flow}}, api.MaxOperations)}
+	machine := c.partitions[home].machine
+	before := machine.Work()
+	machine.HasUnseenBlocked(&api.Command{Namespace: namespace, Effects: effects(claim)})
+	want(t, "the leader's look is cheap", machine.Work()-before < mib, true)
+}

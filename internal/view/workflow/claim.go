@@ -127,12 +127,8 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	}
 	c := &claim{tx: tx, lease: req.Lease, began: tx.Work()}
 	room := int(min(max(req.Limit, 1), api.MaxPage))
-	all := supplies(tx, req)
-	for _, source := range req.Sources {
-		if size, _ := countBlocked(tx, req.Lease, source.Workflow); size > 0 {
-			all = append(all, supply{source, blockedLane, size})
-		}
-	}
+	blocked, _ := blockedSupplies(tx, req)
+	all := append(supplies(tx, req), blocked...)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
