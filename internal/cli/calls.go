@@ -35,6 +35,21 @@ func administer[Request, Response any](
 	return callAny(s, apiconnect.NewClusterClient, call, request)
 }
 
+// makingTime is how long each node gets, by default, for a request that makes replicas.
+const makingTime = time.Minute
+
+// administerSlowly is administer for a request whose node makes replicas before it answers. That takes dozens
+// of syncs in a row, for which the default time-out is too short on a slow disk.
+func administerSlowly[Request, Response any](
+	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	if usual := s.timeout; !s.cmd.Flags().Changed("timeout") {
+		s.timeout = makingTime * time.Duration(len(driver.ParseAddrs(s.addr)))
+		defer func() { s.timeout = usual }()
+	}
+	return administer(s, call, request)
+}
+
 // callAny makes a call on one node after the other, until one can answer or the time-out is over. Each gets
 // only a share of the time, so that one which hangs cannot use it up. The one that answers is asked first from then on.
 func callAny[Service, Request, Response any](

@@ -23,7 +23,7 @@ func (g *globals) clusterInit() *cobra.Command {
 		"  keelson cluster init --addr db1:7420,db2:7420,db3:7420 --partitions 4",
 		func(s *session, _ []string) error {
 			init.Addrs = s.founders(init.Addrs)
-			layout, err := administer(s, apiconnect.ClusterClient.Init, &init)
+			layout, err := administerSlowly(s, apiconnect.ClusterClient.Init, &init)
 			if err != nil {
 				return err
 			}

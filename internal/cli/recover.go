@@ -65,7 +65,7 @@ func (s *session) recover(wish *api.Recover) error {
 	if err := s.requireSilence(wish.GiveUp); err != nil {
 		return err
 	}
-	recovery, err := administer(s, apiconnect.ClusterClient.Recover, wish)
+	recovery, err := administerSlowly(s, apiconnect.ClusterClient.Recover, wish)
 	if err != nil {
 		return err
 	}

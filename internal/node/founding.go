@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/replica"
@@ -17,6 +19,9 @@ import (
 
 // reservationTime is how long a node that is reserved for one cluster joins no other.
 const reservationTime = time.Minute
+
+// foundedAtOnce bounds the replicas that are being made. That is mostly waiting for syncs.
+const foundedAtOnce = 16
 
 // emptiness is what an empty node remembers.
 type emptiness struct {
@@ -77,12 +82,15 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	if err := f.folder.Claim(identity.Layout.ClusterId); err != nil {
 		return nil, err
 	}
+	var all errgroup.Group
+	all.SetLimit(foundedAtOnce)
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
-			if err := replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes); err != nil {
-				return nil, err
-			}
+			all.Go(func() error { return replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes) })
 		}
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
 	}
 	return &api.Empty{}, f.adopt(identity)
 }

@@ -122,7 +122,10 @@ func (f Folder) Claim(cluster string) error {
 }
 
 // syncUpward makes a folder durable, and the names that lead to it, which may be just as new.
-func syncUpward(disk vfs.FS, dir string) error {
+func syncUpward(disk vfs.FS, dir string) (err error) {
+	var syncs durable.Batch
+	defer func() { err = errors.Join(err, syncs.Sync()) }()
+	disk = syncs.FS(disk)
 	if err := durable.SyncDir(disk, dir); err != nil {
 		return err
 	}

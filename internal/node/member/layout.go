@@ -122,7 +122,15 @@ func (m *Member) register(ctx context.Context) {
 func (m *Member) SaveLayout() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	return m.cfg.Folder.SaveIdentity(&nodepb.Identity{Node: m.ID, Layout: m.Layout()})
+	layout := m.Layout()
+	if layout == m.saved {
+		return nil
+	}
+	if err := m.cfg.Folder.SaveIdentity(&nodepb.Identity{Node: m.ID, Layout: layout}); err != nil {
+		return err
+	}
+	m.saved = layout
+	return nil
 }
 
 // keepDisk saves newer layouts than the one that is on the disk, and the last when ctx ends.

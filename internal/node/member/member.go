@@ -64,8 +64,9 @@ type Member struct {
 	// mu orders changes of the layout. Each closes and replaces outdated.
 	mu       sync.Mutex
 	outdated chan struct{}
-	// saving is held while the layout is written to the disk.
+	// saving is held while the layout is written to the disk, and saved is the last that was.
 	saving sync.Mutex
+	saved  *api.Layout
 	// kept is the last that keepDisk has dealt with, and belongs to that.
 	kept *api.Layout
 }

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+// watchDisk shows each operation on a node's disk to see, before it happens.
+func watchDisk(see func(errorfs.Op)) func(int, *node.Config) {
+	return func(_ int, cfg *node.Config) {
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error { see(op); return nil }))
+	}
+}
+
+// A node has two seconds to confirm a revocation, which a slow disk must not spend on saving one layout twice.
+func TestALayoutThatIsOnTheDiskIsConfirmedWithoutAWrite(t *testing.T) {
+	t.Parallel()
+	var saves atomic.Uint64
+	c := nodetest.Start(t, nodetest.Options{Configure: watchDisk(func(op errorfs.Op) {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "identity") {
+			saves.Add(1)
+		}
+	})})
+	version := &nodepb.Version{ClusterId: c.Layout.ClusterId, Version: c.Layout.Version, Addr: c.Addrs[0]}
+	for range 20 {
+		sure(peers.Client{}.Gossip(c.Addrs[0]).Confirm(t.Context(), version))
+	}
+	// The founding saves one more.
+	if saved, layouts := saves.Load(), c.Node(0).Layout().Version; saved > layouts+1 {
+		t.Errorf("%d layouts were saved %d times", layouts, saved)
+	}
+}
+
+// Each replica takes about twenty syncs, so one after the other they would outlast the time that a founding has.
+func TestReplicasAreFoundedSideBySide(t *testing.T) {
+	t.Parallel()
+	secondBegun := make(chan struct{})
+	noteSecond := sync.OnceFunc(func() { close(secondBegun) })
+	var first sync.Once
+	nodetest.Start(t, nodetest.Options{Partitions: 2, Configure: watchDisk(func(op errorfs.Op) {
+		if strings.Contains(op.Path, "partition-2") {
+			noteSecond()
+		} else if strings.Contains(op.Path, "partition-1") {
+			first.Do(func() {
+				select {
+				case <-secondBegun:
+				case <-time.After(30 * time.Second):
+					t.Error("the second partition waits for the first")
+				}
+			})
+		}
+	})})
+}
