@@ -101,7 +101,13 @@ type Layout struct {
 	// The time of the newest whole backup, or 0 if there has been none.
 	BackedUpMs int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// The format that its groups should have. A node whose build does not know it stops.
-	Format        uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
+	// With the version, this names the layout. It is random, and changes whenever another process writes the layout.
+	Timeline uint64 `protobuf:"fixed64,80,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The last layout of each earlier timeline that this one descends from, oldest first, and at most 1,024. Only between nodes.
+	Ancestors []*Ancestor `protobuf:"bytes,81,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// When the cluster was restored from a backup, by the median of its nodes' clocks, or 0.
+	RestoredMs    int64 `protobuf:"varint,82,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +240,80 @@ func (x *Layout) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Layout) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Layout) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Layout) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
+}
+
+// Ancestor names an earlier layout.
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timeline      uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_api_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ancestor) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Ancestor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts from 1.
@@ -250,7 +330,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_cluster_proto_msgTypes[1]
+	mi := &file_api_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +342,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[1]
+	mi := &file_api_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +355,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{1}
+	return file_api_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetId() uint32 {
@@ -351,7 +431,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_api_cluster_proto_msgTypes[2]
+	mi := &file_api_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +443,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[2]
+	mi := &file_api_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +456,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{2}
+	return file_api_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Partition) GetId() uint32 {
@@ -515,7 +595,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_cluster_proto_msgTypes[3]
+	mi := &file_api_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +607,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[3]
+	mi := &file_api_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +620,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{3}
+	return file_api_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetWatchWindowMs() int64 {
@@ -654,7 +734,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_cluster_proto_msgTypes[4]
+	mi := &file_api_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +746,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[4]
+	mi := &file_api_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +759,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{4}
+	return file_api_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetPartition() uint32 {
@@ -864,7 +944,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_api_cluster_proto_msgTypes[5]
+	mi := &file_api_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +956,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[5]
+	mi := &file_api_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +969,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{5}
+	return file_api_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Work) GetCommands() uint64 {
@@ -924,7 +1004,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1016,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1029,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Latency) GetBoundsUs() []uint64 {
@@ -975,16 +1055,19 @@ type NodeStatus struct {
 	// Why the node could not be asked.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// It has been told to stop, and is handing over what it leads.
-	Stopping      bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	Build         *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
+	Stopping       bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	LayoutVersion  uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
+	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
+	// If the cluster has two histories, what this node knows of that.
+	Divergence    string `protobuf:"bytes,81,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1079,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1092,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1061,6 +1144,20 @@ func (x *NodeStatus) GetBuild() *Build {
 	return nil
 }
 
+func (x *NodeStatus) GetLayoutTimeline() uint64 {
+	if x != nil {
+		return x.LayoutTimeline
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDivergence() string {
+	if x != nil {
+		return x.Divergence
+	}
+	return ""
+}
+
 // Build is the program that a node runs.
 type Build struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1073,7 +1170,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1182,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1195,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Build) GetVersion() string {
@@ -1133,7 +1230,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1242,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1255,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterStatus) GetLayout() *Layout {
@@ -1199,7 +1296,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1308,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1321,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Operation) GetKind() string {
@@ -1265,7 +1362,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1374,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1387,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operations) GetLayoutVersion() uint64 {
@@ -1321,7 +1418,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1430,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1443,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -1388,7 +1485,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1497,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1510,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -1492,7 +1589,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1601,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1614,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1551,7 +1648,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1660,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1673,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1599,7 +1696,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1708,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1721,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1658,7 +1755,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1767,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1780,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -1704,7 +1801,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1813,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1826,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -1748,15 +1845,17 @@ func (x *HandOver) GetToNode() uint32 {
 
 // Vouch is an operator's word that a node's disk holds all that its replica ever acknowledged.
 type Vouch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without one, it is for all of the node's replicas. If the node has stopped them because the cluster has
+	// two histories, it starts them again instead.
+	Partition     *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1867,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,12 +1880,12 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Vouch) GetPartition() uint32 {
-	if x != nil {
-		return x.Partition
+	if x != nil && x.Partition != nil {
+		return *x.Partition
 	}
 	return 0
 }
@@ -1799,7 +1898,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1910,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1923,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -1832,7 +1931,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xed\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xde\x04\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1853,7 +1952,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rrestored_from\x18\x14 \x01(\x06R\frestoredFrom\x12 \n" +
 	"\fbacked_up_ms\x18\x15 \x01(\x03R\n" +
 	"backedUpMs\x12\x16\n" +
-	"\x06format\x18\x1f \x01(\rR\x06format\"x\n" +
+	"\x06format\x18\x1f \x01(\rR\x06format\x12\x1a\n" +
+	"\btimeline\x18P \x01(\x06R\btimeline\x122\n" +
+	"\tancestors\x18Q \x03(\v2\x14.keelson.v1.AncestorR\tancestors\x12\x1f\n" +
+	"\vrestored_ms\x18R \x01(\x03R\n" +
+	"restoredMs\"@\n" +
+	"\bAncestor\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"x\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -1930,7 +2036,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\v2\x13.keelson.v1.LatencyR\acommits\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\x8a\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd3\x02\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -1940,7 +2046,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
 	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12'\n" +
-	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\"^\n" +
+	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\x12'\n" +
+	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
+	"\n" +
+	"divergence\x18Q \x01(\tR\n" +
+	"divergence\"^\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12#\n" +
@@ -2002,9 +2112,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"A\n" +
 	"\bHandOver\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
-	"\ato_node\x18\x02 \x01(\rR\x06toNode\"%\n" +
-	"\x05Vouch\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\"\a\n" +
+	"\ato_node\x18\x02 \x01(\rR\x06toNode\"8\n" +
+	"\x05Vouch\x12!\n" +
+	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01B\f\n" +
+	"\n" +
+	"_partition\"\a\n" +
 	"\x05Empty*6\n" +
 	"\x04Duty\x12\r\n" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
@@ -2041,95 +2153,97 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
-	(*Node)(nil),          // 2: keelson.v1.Node
-	(*Partition)(nil),     // 3: keelson.v1.Partition
-	(*Settings)(nil),      // 4: keelson.v1.Settings
-	(*ReplicaStatus)(nil), // 5: keelson.v1.ReplicaStatus
-	(*Work)(nil),          // 6: keelson.v1.Work
-	(*Latency)(nil),       // 7: keelson.v1.Latency
-	(*NodeStatus)(nil),    // 8: keelson.v1.NodeStatus
-	(*Build)(nil),         // 9: keelson.v1.Build
-	(*ClusterStatus)(nil), // 10: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 11: keelson.v1.Operation
-	(*Operations)(nil),    // 12: keelson.v1.Operations
-	(*Init)(nil),          // 13: keelson.v1.Init
-	(*Configure)(nil),     // 14: keelson.v1.Configure
-	(*SetDuty)(nil),       // 15: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 16: keelson.v1.SetReplicas
-	(*Split)(nil),         // 17: keelson.v1.Split
-	(*Upgrade)(nil),       // 18: keelson.v1.Upgrade
-	(*HandOver)(nil),      // 19: keelson.v1.HandOver
-	(*Vouch)(nil),         // 20: keelson.v1.Vouch
-	(*Empty)(nil),         // 21: keelson.v1.Empty
-	(*Token)(nil),         // 22: keelson.v1.Token
-	(*EntryItem)(nil),     // 23: keelson.v1.EntryItem
-	(*Holding)(nil),       // 24: keelson.v1.Holding
-	(*Quarantine)(nil),    // 25: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 26: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 27: keelson.v1.Recover
-	(*Refuse)(nil),        // 28: keelson.v1.Refuse
-	(*Reopen)(nil),        // 29: keelson.v1.Reopen
-	(*Recovery)(nil),      // 30: keelson.v1.Recovery
+	(*Ancestor)(nil),      // 2: keelson.v1.Ancestor
+	(*Node)(nil),          // 3: keelson.v1.Node
+	(*Partition)(nil),     // 4: keelson.v1.Partition
+	(*Settings)(nil),      // 5: keelson.v1.Settings
+	(*ReplicaStatus)(nil), // 6: keelson.v1.ReplicaStatus
+	(*Work)(nil),          // 7: keelson.v1.Work
+	(*Latency)(nil),       // 8: keelson.v1.Latency
+	(*NodeStatus)(nil),    // 9: keelson.v1.NodeStatus
+	(*Build)(nil),         // 10: keelson.v1.Build
+	(*ClusterStatus)(nil), // 11: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 12: keelson.v1.Operation
+	(*Operations)(nil),    // 13: keelson.v1.Operations
+	(*Init)(nil),          // 14: keelson.v1.Init
+	(*Configure)(nil),     // 15: keelson.v1.Configure
+	(*SetDuty)(nil),       // 16: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 17: keelson.v1.SetReplicas
+	(*Split)(nil),         // 18: keelson.v1.Split
+	(*Upgrade)(nil),       // 19: keelson.v1.Upgrade
+	(*HandOver)(nil),      // 20: keelson.v1.HandOver
+	(*Vouch)(nil),         // 21: keelson.v1.Vouch
+	(*Empty)(nil),         // 22: keelson.v1.Empty
+	(*Token)(nil),         // 23: keelson.v1.Token
+	(*EntryItem)(nil),     // 24: keelson.v1.EntryItem
+	(*Holding)(nil),       // 25: keelson.v1.Holding
+	(*Quarantine)(nil),    // 26: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 27: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 28: keelson.v1.Recover
+	(*Refuse)(nil),        // 29: keelson.v1.Refuse
+	(*Reopen)(nil),        // 30: keelson.v1.Reopen
+	(*Recovery)(nil),      // 31: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	2,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
-	3,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
-	4,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	22, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
-	0,  // 4: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	23, // 5: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
-	6,  // 6: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	24, // 7: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	25, // 8: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	26, // 9: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
-	7,  // 10: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	2,  // 11: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	5,  // 12: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	9,  // 13: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	1,  // 14: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	8,  // 15: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	11, // 16: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	11, // 17: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 18: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	13, // 19: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	21, // 20: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	21, // 21: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	21, // 22: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	14, // 23: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	20, // 24: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	19, // 25: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	15, // 26: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	16, // 27: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	17, // 28: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	21, // 29: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	18, // 30: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	27, // 31: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	28, // 32: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	29, // 33: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 34: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	10, // 35: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	8,  // 36: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 37: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	4,  // 38: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	21, // 39: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	21, // 40: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 41: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 42: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 43: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	12, // 44: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 45: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	30, // 46: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	25, // 47: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 48: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
+	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
+	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
+	23, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
+	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
+	24, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	7,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
+	25, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	26, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	27, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	8,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	3,  // 12: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	6,  // 13: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	10, // 14: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	1,  // 15: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	9,  // 16: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	12, // 17: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	12, // 18: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	0,  // 19: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	14, // 20: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	22, // 21: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	22, // 22: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	22, // 23: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	15, // 24: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	21, // 25: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	20, // 26: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	16, // 27: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	17, // 28: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	18, // 29: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	22, // 30: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	19, // 31: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	28, // 32: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	29, // 33: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	30, // 34: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 35: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	11, // 36: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	9,  // 37: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 38: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 39: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	22, // 40: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	22, // 41: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 42: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 43: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 44: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	13, // 45: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 46: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	31, // 47: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	26, // 48: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 49: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	35, // [35:50] is the sub-list for method output_type
+	20, // [20:35] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2140,14 +2254,15 @@ func file_api_cluster_proto_init() {
 	file_api_access_proto_init()
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
-	file_api_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

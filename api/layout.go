@@ -64,11 +64,11 @@ func (l *Layout) PartitionsOn(node uint32) []*Partition {
 	return slices.DeleteFunc(slices.Clone(l.GetPartitions()), func(p *Partition) bool { return !p.IsOn(node) })
 }
 
-// Public is the layout without what only nodes may see.
+// Public is the layout without what only nodes may see, or have a use for.
 func (l *Layout) Public() *Layout {
-	if len(l.GetTokens()) > 0 {
+	if len(l.GetTokens())+len(l.GetAncestors()) > 0 {
 		l = proto.CloneOf(l)
-		l.Tokens = nil
+		l.Tokens, l.Ancestors = nil, nil
 	}
 	return l
 }

@@ -63,8 +63,7 @@ A member that is founded late is no worse than an [old disk](old-disks.md), sinc
 Each log goes on from the cut's term and index, and log time from its stamp, so to the views a restore is a long outage. What differs is
 that the old cluster went on, and the world remembers. Its clients are kept out by the new id. But a fencing token that an outside system has
 seen, or a version that an HTTP client holds, would be given out again. Adding a constant to the counter fails when one backup is restored twice.
-So it leaps to the time in microseconds. That falls short only if the counter is already ahead of the time: in the twelve days after a
-restored cluster has also been through `cluster recover`. Stream offsets cannot leap, since they have no gaps.
+So it leaps to the time in microseconds, which [no counter is ever ahead of](two-histories.md#counters). Stream offsets cannot leap, since they have no gaps.
 
 Tokens are carried over, or no program could connect until each had a new one. The price is that a later revocation is undone.
 

@@ -722,3 +722,16 @@ records a refusal if there is none. A signal then stays unread.
 **Fix.** See [crashing-runs.md](crashing-runs.md).
 
 **Tests.** `TestACallThatKillsItsWorkersIsPausedAndNoOtherRunIs`, and the story `stuck-calls`.
+
+## An old folder answered, and then expelled the healthy nodes
+
+**Found by** putting back a folder from a cluster's days on one node, and one that was copied after `cluster recover`. **Cause:** a lone voter waited only two seconds for others, and layouts were ordered by version alone.
+**Fix:** [it waits for every node that it knows of, and layouts carry their ancestry](two-histories.md). `TestAFolderFromTheDaysOfOneNodeWaitsForTheNodesThatItWasToldOf`,
+`TestAFolderThatWasCopiedAfterARecoveryWaits`, `TestANodeWithAnotherHistoryStopsAndHarmsNoOther`.
+
+A relative: a lone voter that found out that it had strayed was rebuilt like a damaged one, and its folder, with the only copy of what it had acknowledged, was then deleted. It is now kept.
+
+## Versions went back after a restore
+
+**Cause:** a recovery put the counter of a restored cluster eleven days ahead of the clock, which the next restore counts on. A relative: a restore went by log time, which one slow clock can hold at the time of the backup.
+**Fix:** [a recovery's leap stops at the time, and a restore goes by the median of its nodes' clocks](two-histories.md#counters). `TestVersionsAndFencingTokensNeverGoBackThroughRestoresAndRecoveries`.

@@ -22,7 +22,8 @@ So all apply to the first of the directory's nodes that answers, and that puts a
 
 **A lone node** may restart under another address, and then writes that into the layout. Nodes on loopback and nodes that
 are not cannot be mixed, and the joiner's log says which of them to restart, and how. With two or more nodes an
-address cannot change: the way to do that is to add a node and remove one.
+address cannot change: the way to do that is to add a node and remove one. A cluster's first newcomer must be named in the first node's `--join`,
+[so that an old copy of its folder waits](two-histories.md#when-a-lone-voter-may-start).
 
 ## Only the directory can have a replica deleted
 

@@ -13,7 +13,7 @@ spreads while the directory is down. And its leader sends each layout to every n
 4. **Push along a de Bruijn graph**, which we chose. The node at place i tells those at 4i to 4i + 3. A wave can start
    anywhere, reaches 1,000 nodes in five hops, and comes to each by four ways.
 
-A call carries only a version. Whoever is behind fetches the layout from one caller, so it travels about once to each
+A call carries only a version, and its [timeline](two-histories.md). Whoever is behind fetches the layout from one caller, so it travels about once to each
 node. Waves are at least 100 ms apart, and carry only the newest layout. Only the directory's own nodes watch it.
 
 Two more occasions use the same call. Each dial of a link carries a version, so a node that acts on an old layout is told by

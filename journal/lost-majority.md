@@ -32,6 +32,8 @@ Three numbers leap, by a multiple of the count, so that a second recovery from a
 | the log's index | a stale read would wait for an index that its client has seen, and an old snapshot could pass for a new one |
 | the views' counter | versions and fencing tokens would repeat, and receivers would drop new relay messages as duplicates |
 
+The counter's leap [stops at the time in microseconds](two-histories.md#counters), which a restore relies on.
+
 The new half of a split always counts one recovery more than the old half. It is then made anew at its own heir, whether it was born before the loss, from a fork in the
 heir's log, or from a second fork.
 
@@ -85,6 +87,6 @@ operator itself, and has no recovery that loses writes, since its checks would h
 
 ## Limits
 
-- Two recoveries from the two sides of a cut network make two clusters.
+- Two recoveries from the two sides of a cut network make [two histories](two-histories.md), which the nodes report when they meet.
 - If the directory is lost while several splits are being decided at once, their new halves may be numbered otherwise than it did.
 - A counter that gained more than 10¹² in the lost time, about a year at full speed, would repeat.

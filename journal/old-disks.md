@@ -104,11 +104,10 @@ The same voter has synced any term that L has won.
 
 **A group of one** that is restored is a majority that has lost data, and no proof covers it. But it must not elect itself if the group has grown
 since. Its witness may show that, or its placement, by part 4. After a reboot with a backup of the whole folder it has neither. So a lone voter in
-doubt waits for two seconds, and calls back whoever speaks to it. That leaves time for a later member's heartbeat, or for a newer layout. If it
-is cut off from all of them for that long, it cannot tell, and starts. Waiting for an operator after every reboot would close that, and end the use of a lone node.
+doubt waits until its node [knows that its layout is current](two-histories.md#when-a-lone-voter-may-start). It also waits for two seconds, and calls back whoever speaks to it.
 
-It then has a history of its own, in terms that the group has used too, so Raft cannot see the difference. But only a lone voter can make its group's next table. So
-when it hears of a newer one, or from a member that a newer one added, it knows that it has strayed, and is rebuilt like a damaged replica.
+If it starts all the same, it has a history of its own, in terms that the group has used too, so Raft cannot see the difference. As a rule the layouts show it, and the node stops. Besides, only a lone voter can make
+its group's next table. So when it hears of a newer one, or from a member that a newer one added, it knows that it has strayed. It is then rebuilt, and its folder is kept for an operator.
 
 `olddisk_move_test.go` has a story for each part, and one of them fails when any part is taken out.
 

@@ -35,6 +35,14 @@ groups:
           summary: "{{ $labels.instance }} has not joined, or has not caught up"
           runbook: docs/monitoring.md#keelsonnodenotready
 
+      - alert: KeelsonTwoHistories
+        expr: keelson_layout_diverged == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has met a node with another history of the cluster"
+          runbook: docs/monitoring.md#keelsontwohistories
+
       - alert: KeelsonNoLeader
         expr: max by (job, partition) (keelson_replica_leads) == 0
         for: 1m

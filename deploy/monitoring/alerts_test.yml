@@ -46,6 +46,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_layout_diverged{instance="bad"}', values: 0x10 1x19}
+      - {series: 'keelson_layout_diverged{instance="good"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonTwoHistories",instance="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_replica_leads{partition="bad",instance="a"}', values: 0x30}
       - {series: 'keelson_replica_leads{partition="good",instance="a"}', values: 0x30}
       - {series: 'keelson_replica_leads{partition="bad",instance="b"}', values: 0x30}

@@ -54,13 +54,18 @@ func summary(layout *api.Layout) string {
 }
 
 func (g *globals) clusterVouch() *cobra.Command {
-	var vouch api.Vouch
+	var partition uint32
 	var force bool
-	cmd := g.bareVerb("vouch", cobra.NoArgs, "Let a replica go on without the peers that it waits for",
-		"  keelson cluster vouch --addr db2:7420 --partition 3 --force",
+	var cmd *cobra.Command
+	cmd = g.bareVerb("vouch", cobra.NoArgs, "Let a node's replicas go on without the peers that they wait for",
+		"  keelson cluster vouch --addr db2:7420 --force\n  keelson cluster vouch --addr db2:7420 --partition 3 --force",
 		func(s *session, _ []string) error {
 			if !force || len(driver.ParseAddrs(s.addr)) != 1 {
 				return errors.New("vouching for an old disk loses data: name one node with --addr, and confirm with --force")
+			}
+			var vouch api.Vouch
+			if cmd.Flags().Changed("partition") {
+				vouch.Partition = &partition
 			}
 			done, err := administer(s, apiconnect.ClusterClient.Vouch, &vouch)
 			if err != nil {
@@ -69,9 +74,10 @@ func (g *globals) clusterVouch() *cobra.Command {
 			return s.print(done, "")
 		})
 	cmd.Long = `After a reboot, a replica waits to hear from its peers, because its disk might be an old copy.
-Vouching tells the node at --addr that it is not. If that is wrong, acknowledged writes may be lost.`
-	cmd.Flags().Uint32Var(&vouch.Partition, "partition", 0, "the partition; 0 is the directory")
+Vouching tells the node at --addr that it is not. If that is wrong, acknowledged writes may be lost.
+
+On a node that has stopped its replicas because the cluster has two histories, it starts them again.`
+	cmd.Flags().Uint32Var(&partition, "partition", 0, "only this partition; 0 is the directory")
 	cmd.Flags().BoolVar(&force, "force", false, "confirm")
-	_ = cmd.MarkFlagRequired("partition") // fails only for an unknown flag
 	return cmd
 }

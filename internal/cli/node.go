@@ -61,7 +61,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&cfg.Dir, "dir", "", "the data folder (required)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default: --listen, with the certificate's name for 0.0.0.0)")
-	flags.StringSliceVar(&cfg.Join, "join", nil, "nodes of the cluster to join, if the folder is empty")
+	flags.StringSliceVar(&cfg.Join, "join", nil, "the cluster's other nodes: an empty node joins them, and a lone one waits for them after a reboot")
 	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")

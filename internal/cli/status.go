@@ -93,7 +93,8 @@ func nodeListing(status *api.ClusterStatus) listing {
 			}
 		}
 		state := nodeState(n, replicas[n.Node.Id])
-		l.add(state != "up", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), n.Error)
+		problem := cmp.Or(n.Error, n.Divergence)
+		l.add(state != "up" || problem != "", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), problem)
 	}
 	return l
 }
@@ -107,6 +108,8 @@ func buildName(b *api.Build) string {
 
 func nodeState(n *api.NodeStatus, replicas int) string {
 	switch {
+	case n.Error != "" && n.Divergence != "":
+		return "diverged"
 	case n.Node.Duty == api.Duty_DUTY_REMOVE:
 		return "leaving"
 	case n.Node.Duty == api.Duty_DUTY_DRAIN:

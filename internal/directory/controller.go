@@ -9,7 +9,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/driver"
 )
 
 // The controller's pace slows as the cluster grows, so that its cost does not grow.
@@ -38,7 +37,7 @@ type Cluster interface {
 // answer, so that silent nodes do not slow it down, and decides on the latest that it has.
 type controller struct {
 	cluster Cluster
-	driver  *driver.Driver
+	writer  *Writer
 	logger  *slog.Logger
 	planner placement.Planner
 	rounds  uint32
@@ -53,10 +52,10 @@ type controller struct {
 }
 
 // Control carries out the layout's operations and keeps the cluster balanced, until ctx ends. It
-// should run where the directory is led. d must be trusted with the directory.
-func Control(ctx context.Context, cluster Cluster, d *driver.Driver, logger *slog.Logger) {
+// should run where the directory is led.
+func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logger) {
 	c := &controller{
-		cluster: cluster, driver: d, logger: logger,
+		cluster: cluster, writer: w, logger: logger,
 		seats: make(chan struct{}, askingAtOnce), asking: map[uint32]bool{}, statuses: placement.Statuses{},
 	}
 	defer c.asks.Wait()
@@ -138,7 +137,7 @@ func (c *controller) act(ctx context.Context, layout *api.Layout, decision place
 // commit reports whether next has taken the place of the layout on which it was decided.
 func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool {
 	var newer *api.Layout
-	_, err := Change(ctx, c.driver, func(current *api.Layout) *api.Error {
+	written, err := c.writer.Change(ctx, func(current *api.Layout) *api.Error {
 		if current.Version != layout.Version {
 			newer = current
 			return errOvertaken
@@ -152,7 +151,7 @@ func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool 
 	case err != nil:
 		c.logger.Warn("the controller cannot change the layout", "error", err)
 	default:
-		c.cluster.SetLayout(next)
+		c.cluster.SetLayout(written)
 	}
 	return err == nil
 }

@@ -6,6 +6,7 @@
 // the directory to be up.
 //
 //	directory.go   reading, following and changing the layout
+//	history.go     which layout descends from which
 //	plan.go        the first layout of a new cluster; restore.go, of one from a backup
 //	admit.go       adding a node
 //	controller.go  carries out what package placement decides
@@ -14,6 +15,7 @@ package directory
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -74,47 +76,86 @@ func Read(ctx context.Context, d *driver.Driver) (*api.Layout, error) {
 	return layout, err
 }
 
-// read gives the layout and its key's version. The driver's own layout stands in if it is newer: there is
-// no key until the first change, and a directory of one replica may have been restored from a backup.
+var errDiverged = api.Errorf(api.Code_CODE_CONFLICT,
+	"the cluster has two histories, and this node's layout is not of the directory's: see `keelson cluster status`")
+
+// read gives the layout and its key's version. The driver's own layout stands in if it is newer: there is no key until
+// the first change, and the directory may have been restored from a backup, or recovered.
 func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 	reply, err := d.Ask(ctx, &api.Query{Namespace: api.DirectoryNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: layoutKey}}})
 	if err != nil {
 		return nil, 0, err
 	}
 	key, layout := reply.GetKey(), new(api.Layout)
-	err = layout.UnmarshalVT(key.GetValue())
-	if known := d.Layout(); known.Version > layout.Version {
-		layout = proto.CloneOf(known)
+	if err := layout.UnmarshalVT(key.GetValue()); err != nil {
+		return nil, 0, err
 	}
-	return layout, key.GetVersion(), err
+	switch known := d.Layout(); {
+	case layout.ClusterId != known.ClusterId || known.DescendsFrom(layout) || Supersedes(known, layout):
+		layout = proto.CloneOf(known)
+	case !layout.DescendsFrom(known) && !Supersedes(layout, known):
+		return nil, 0, errDiverged
+	}
+	return layout, key.GetVersion(), nil
+}
+
+// Writer changes the layout. A process needs only one, and the fewer it has, the fewer timelines it begins.
+type Writer struct {
+	// Driver must be trusted with the directory.
+	Driver *driver.Driver
+
+	// last is the layout that it wrote last, until it tries to write a child of that. So it never makes two
+	// layouts with one timeline and version, even if an outcome is unknown or the directory goes back.
+	last atomic.Pointer[api.Ancestor]
 }
 
 // Change applies edit to the newest layout, as often as it takes to win against other changes. An
 // edit that changes nothing writes nothing.
-func Change(ctx context.Context, d *driver.Driver, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
 	for {
-		layout, version, err := read(ctx, d)
+		parent, keyVersion, err := read(ctx, w.Driver)
 		if err != nil {
 			return nil, err
 		}
-		before := proto.CloneOf(layout)
+		layout := proto.CloneOf(parent)
 		if err := edit(layout); err != nil {
 			return nil, err
 		}
-		if proto.Equal(layout, before) {
+		if proto.Equal(layout, parent) {
 			return layout, nil
 		}
-		layout.Version++
-		if !proto.Equal(layout.Settings, before.Settings) {
-			layout.Configured = layout.Version
-		}
-		put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &version}
-		_, err = d.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
-		if err == nil {
+		switch err := w.write(ctx, layout, parent, keyVersion); {
+		case err == nil:
 			return layout, nil
-		}
-		if driver.Refusal(err).GetCode() != api.Code_CODE_CONFLICT {
+		case driver.Refusal(err).GetCode() != api.Code_CODE_CONFLICT:
 			return nil, err
 		}
 	}
+}
+
+// Branch writes a layout that differs from the newest only in its history. It makes one attempt.
+func (w *Writer) Branch(ctx context.Context) (*api.Layout, error) {
+	parent, keyVersion, err := read(ctx, w.Driver)
+	if err != nil {
+		return nil, err
+	}
+	layout := proto.CloneOf(parent)
+	return layout, w.write(ctx, layout, parent, keyVersion)
+}
+
+// write makes layout the child of parent, and puts it in the directory if the key still has that version.
+func (w *Writer) write(ctx context.Context, layout, parent *api.Layout, keyVersion uint64) error {
+	layout.Version = parent.Version + 1
+	if !proto.Equal(layout.Settings, parent.Settings) {
+		layout.Configured = layout.Version
+	}
+	if last := w.last.Swap(nil); last == nil || last.Timeline != parent.Timeline || last.Version != parent.Version {
+		Branch(layout, parent)
+	}
+	put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &keyVersion}
+	_, err := w.Driver.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
+	if err == nil {
+		w.last.Store(&api.Ancestor{Timeline: layout.Timeline, Version: layout.Version})
+	}
+	return err
 }

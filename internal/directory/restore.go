@@ -24,7 +24,8 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	}
 	layout := proto.CloneOf(old)
 	layout.ClusterId, layout.Nodes, layout.LastNode, layout.Replicas = fresh.ClusterId, fresh.Nodes, fresh.LastNode, fresh.Replicas
-	// The higher version outranks the layout in the directory's own copy, and has each leader tell its views first thing.
+	layout.Timeline, layout.Ancestors = fresh.Timeline, nil
+	// The higher version has each leader tell its views first thing.
 	layout.Version++
 	layout.Configured = layout.Version
 	layout.RestoredFrom, layout.BackedUpMs = wish.Manifest.Backup, wish.Manifest.TimeMs

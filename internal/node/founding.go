@@ -60,7 +60,7 @@ func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb
 	}
 	f.empty.reservedFor, f.empty.reservedUntil = identity.Layout.ClusterId, time.Now().Add(reservationTime)
 	staged, err := f.folder.Staged(identity.Layout.RestoredFrom)
-	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged}, err
+	return &nodepb.Reservation{Zone: f.cfg.Zone, Staged: staged, TimeMs: f.cfg.Now().UnixMilli()}, err
 }
 
 // isMemberOf lets a founding that broke off be finished.
@@ -92,5 +92,5 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	return &api.Empty{}, f.adopt(identity)
+	return &api.Empty{}, f.adopt(identity, true)
 }

@@ -55,7 +55,7 @@ type readiness struct {
 
 func (n *Node) ready() bool {
 	m, r := n.member.Load(), &n.readiness
-	if m == nil || n.stopping.Load() {
+	if m == nil || n.stopping.Load() || m.Halted() != "" {
 		return false
 	}
 	if r.caughtUp.Load() {
@@ -109,6 +109,9 @@ func (n *Node) hearsLeader() bool {
 	ctx, cancel := context.WithTimeout(n.ctx, probeTime)
 	defer cancel()
 	status := n.status(ctx)
+	if status.Error != "" {
+		return false
+	}
 	return len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Leader != 0 })
 }
 
@@ -119,6 +122,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 	if m := n.member.Load(); m != nil {
 		replicas := m.Replicas.All()
 		reading.ID, reading.Replicas = m.ID, make([]hosting.Vitals, len(replicas))
+		reading.Diverged = m.Divergence() != ""
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}

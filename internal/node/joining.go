@@ -144,5 +144,5 @@ func (n *Node) takePlace(layout *api.Layout) error {
 	if len(layout.PartitionsOn(own.Id)) > 0 {
 		n.logger.Warn("this address is part of a cluster, so the node takes up its place there", "cluster", layout.ClusterId)
 	}
-	return n.adopt(&nodepb.Identity{Node: own.Id, Layout: layout})
+	return n.adopt(&nodepb.Identity{Node: own.Id, Layout: layout}, false)
 }

@@ -99,8 +99,9 @@ func TestALoneNodeGrowsFromANewAddress(t *testing.T) {
 	lines.await("restart that node with an address for other machines")
 
 	cluster.Stop(0)
-	moved, _ := start(t, node.Config{Dir: cluster.Dir(0), Zone: "north"})
-	joiner, _ := start(t, node.Config{Join: []string{moved.Addr()}})
+	port := listen(t)
+	moved, _ := start(t, node.Config{Dir: cluster.Dir(0), Zone: "north", WitnessDir: cluster.WitnessDir, Join: []string{port.Addr().String()}})
+	joiner, _ := start(t, node.Config{Listener: port, Join: []string{moved.Addr()}})
 	connect(t, joiner.Addr()).expect(linearizable, "key", "kept")
 	if first := joiner.Layout().NodeAt(moved.Addr()); first.GetId() != 1 || first.Zone != "north" {
 		t.Fatalf("the nodes are %v", joiner.Layout().Nodes)

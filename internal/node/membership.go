@@ -35,22 +35,22 @@ func checkFormat(layout *api.Layout) error {
 	return format.Check("cluster "+layout.ClusterId, layout.Format)
 }
 
-// adopt gives an empty node an identity for good.
-func (n *Node) adopt(identity *nodepb.Identity) error {
+// adopt gives an empty node an identity for good. founded says that its cluster begins with that.
+func (n *Node) adopt(identity *nodepb.Identity, founded bool) error {
 	if err := n.folder.SaveIdentity(identity); err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
-	return n.become(identity)
+	return n.become(identity, founded)
 }
 
 // become makes the node the member that its disk says it is.
-func (n *Node) become(identity *nodepb.Identity) error {
+func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 	if err := n.folder.RestoreStaged(identity); err != nil {
 		return err
 	}
 	m, err := member.New(n.ctx, member.Config{
 		Machine: replicas.Machine{Folder: n.folder, WitnessDir: n.cfg.WitnessDir, Now: n.cfg.Now, Tune: n.cfg.Tune, Logger: n.logger},
-		Addr:    n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
+		Addr:    n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
 		Learned: func(layout *api.Layout) {
 			if err := n.checkPlace(identity.Node, layout); err != nil {
 				n.cancel(err)
@@ -91,7 +91,7 @@ func (s peerServices) Admit(ctx context.Context, application *nodepb.Application
 	return m.Admit(ctx, application)
 }
 
-func (s peerServices) Compare(_ context.Context, theirs *nodepb.Version) (*api.Layout, error) {
+func (s peerServices) Compare(_ context.Context, theirs *nodepb.Version) (*nodepb.Comparison, error) {
 	m, err := s.asMember()
 	if err != nil {
 		s.calledBy(theirs.Addr)
@@ -105,8 +105,8 @@ func (s peerServices) Confirm(ctx context.Context, theirs *nodepb.Version) (*api
 	if err != nil {
 		return nil, err
 	}
-	m.Gossip.Heard(theirs.Addr, theirs.Version)
-	if !m.AwaitVersion(ctx, theirs.Version) {
+	m.Gossip.Heard(theirs.Addr, theirs.Timeline, theirs.Version)
+	if !m.AwaitVersion(ctx, theirs.Timeline, theirs.Version) {
 		return nil, ctx.Err()
 	}
 	return &api.Empty{}, m.SaveLayout()

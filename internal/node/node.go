@@ -48,7 +48,8 @@ type Config struct {
 	Listener net.Listener
 	// Advertise is the address that other nodes and clients use, by default the listener's.
 	Advertise string
-	// Join are nodes of the cluster that this one joins, if its folder is empty.
+	// Join are nodes of the cluster that this one joins, if its folder is empty. If it holds the directory's
+	// only replica, it waits for them after a reboot.
 	Join []string
 	// Zone names what the node may fail together with. If it is empty, the node keeps the one it has.
 	Zone string
@@ -162,7 +163,7 @@ func (n *Node) open() (err error) {
 	if err := n.checkPlace(identity.Node, identity.Layout); err != nil {
 		return err
 	}
-	return n.become(identity)
+	return n.become(identity, false)
 }
 
 func (n *Node) checkSecurity() error {

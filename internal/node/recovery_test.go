@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -78,46 +76,4 @@ func TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother(t *testing.T) {
 	if _, err := admin.Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(5000))}); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestALoneNodesOldFolderAnswersWronglyOnlyUntilItsClusterIsBack(t *testing.T) {
-	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) { cfg.WitnessDir = "" }})
-	check := func(_ any, err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	keys, admin := apiconnect.NewKeysClient(c.Client.At(c.Addrs[0])), apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
-	put := func(value string) {
-		c.Await("a write", func() bool {
-			_, err := keys.Put(t.Context(), &api.Put{Key: "k", Value: []byte(value)})
-			return err == nil
-		})
-	}
-	put("old")
-	c.Stop(0)
-	old := filepath.Join(t.TempDir(), "old")
-	check(nil, os.CopyFS(old, os.DirFS(c.Dir(0))))
-	c.Restart(0)
-	put("older")
-	c.AddNode()
-	c.AddNode()
-	check(admin.SetReplicas(t.Context(), &api.SetReplicas{Replicas: 3}))
-	c.Await("the growth", func() bool { return len(placement.Operations(c.Node(0).Layout(), nil)) == 0 })
-	put("true")
-	for i := range c.Addrs {
-		c.Stop(i)
-	}
-
-	check(nil, errors.Join(os.RemoveAll(c.Dir(0)), os.Rename(old, c.Dir(0))))
-	c.Restart(0)
-	put("astray")
-	c.Restart(1)
-	c.Restart(2)
-	c.Await("the true value", func() bool {
-		entry, _ := keys.Get(t.Context(), &api.Get{Key: "k"})
-		return string(entry.GetValue()) == "true"
-	})
-	check(nil, directory.AwaitCaughtUp(t.Context(), func(ctx context.Context) (*api.ClusterStatus, error) { return admin.Status(ctx, &api.Empty{}) }, nil))
 }

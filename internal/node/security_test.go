@@ -65,6 +65,7 @@ func TestOnlyANodesCertificateMakesAPeer(t *testing.T) {
 	addr, ca, ctx := cluster.Addrs[0], filepath.Join(cluster.CertsDir, trust.CAFile), t.Context()
 	token := adminSecret(t, cluster)
 	founder, joiner := startWith(t, node.Config{Certs: cluster.Issue(trust.Node, "a")}), startWith(t, node.Config{Certs: cluster.Issue(trust.Node, "b")})
+	cluster.Expect(joiner.Addr())
 	alone := &nodepb.Identity{Node: 1, Layout: proto.CloneOf(cluster.Layout)}
 	alone.Layout.ClusterId, alone.Layout.Nodes[0].Addr = "another", founder.Addr()
 	link := func(purpose string) func(trust.Client) error {

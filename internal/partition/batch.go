@@ -94,7 +94,7 @@ func (l *leader) newConfig() *viewpb.Config {
 	}
 	config := &viewpb.Config{
 		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings,
-		Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId,
+		Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId, RestoredMs: l.layout.RestoredMs,
 	}
 	if known.LayoutVersion == 0 {
 		config.Slot, config.SlotEnd = foundingSlots(l.layout, l.layout.Partition(l.id))

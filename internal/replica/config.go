@@ -59,6 +59,9 @@ type Config struct {
 
 	// Witness lets a restarted replica take part without hearing from all its peers.
 	Witness Witness
+	// HoldLoneVoter is asked at each tick while the group's only voter cannot prove its disk. It says what the replica
+	// must wait for, or nothing once no Placement can be newer than the known one. It runs on the loop.
+	HoldLoneVoter func(known *Placement) string
 	// Knows is the newest format that the Machine can apply, by default format.Newest.
 	Knows  uint32
 	Logger *slog.Logger

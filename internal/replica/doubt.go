@@ -111,7 +111,7 @@ func (r *Replica) mayResume() bool {
 	if r.disowned() {
 		return false
 	}
-	return r.doubt.vouched || len(r.unheard()) == 0 && !r.awaitsLaterMembers() && !r.beyondRepair()
+	return r.doubt.vouched || len(r.unheard()) == 0 && r.loneVoterWaits() == "" && !r.beyondRepair()
 }
 
 // resume goes back into Raft, in the highest term that was reported and with its vote there spent.
@@ -173,10 +173,21 @@ func (r *Replica) beyondRepair() bool {
 // listenTicks is how long a lone voter in doubt gives later members to call it.
 const listenTicks = 2 * second
 
-// awaitsLaterMembers holds back a lone voter that has been run before. Its disk and its placement may both
-// be from before the group grew, and then only a call from a later member can show that.
-func (r *Replica) awaitsLaterMembers() bool {
-	return r.ticks < listenTicks && r.isLoneVoter() && r.log.HardState().GetVote() != raft.None
+// loneVoterWaits says what holds back a lone voter in doubt, if anything does. Its disk and its placement may
+// both be from before the group grew. Its node may be able to find that out, or a later member may call.
+func (r *Replica) loneVoterWaits() string {
+	if !r.isLoneVoter() {
+		return ""
+	}
+	if hold := r.cfg.HoldLoneVoter; hold != nil {
+		if why := hold(r.cfg.Placement); why != "" {
+			return why
+		}
+	}
+	if r.ticks < listenTicks && r.log.HardState().GetVote() != raft.None {
+		return "waiting a moment, in case the group has grown since"
+	}
+	return ""
 }
 
 var errStrayed = fmt.Errorf("%w: the disk is from before the group grew, and has been run alone since", errDamaged)

@@ -20,16 +20,18 @@ import (
 //	member-ID-DISK/log/      the Raft log
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
+//	diverged-member-ID-DISK/ was run alone after its group had grown; only an operator deletes it
 //	incoming/                a snapshot on its way here, or what came of the last
 //	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start
 const (
-	homeFormat    = "member-%016x-%016x"
-	statePrefix   = "state-"
-	stateFormat   = statePrefix + "%020d"
-	damagedPrefix = "damaged-"
-	logName       = "log"
-	incomingName  = "incoming"
-	scratchName   = "scratch"
+	homeFormat     = "member-%016x-%016x"
+	statePrefix    = "state-"
+	stateFormat    = statePrefix + "%020d"
+	damagedPrefix  = "damaged-"
+	divergedPrefix = "diverged-"
+	logName        = "log"
+	incomingName   = "incoming"
+	scratchName    = "scratch"
 )
 
 // home is the folder of one member.

@@ -236,6 +236,17 @@ func TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther(t *testing.T) {
 	}
 }
 
+func TestWhatAStrayedReplicaAcknowledgedIsKeptForAnOperator(t *testing.T) {
+	g := strayed(t, 0, 1)
+	g.start(2, 3)
+	g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
+	g.tell(1)
+	g.settle()
+	if g.Run(time.Minute); len(g.files(1, "diverged-")) == 0 {
+		t.Fatal("its folder is gone")
+	}
+}
+
 // Its terms put it above the floor.
 func TestOldDiskThatHasElectedItselfDoesNotAgainOnceItHasHeardTheRoll(t *testing.T) {
 	g := strayed(t, 4, 1)

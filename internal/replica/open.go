@@ -75,7 +75,7 @@ func (r *Replica) openDisk() error {
 		return fmt.Errorf("group %d has no other replica to repair %s from; restore it from a backup: %w", r.cfg.Group, r.cfg.Dir, err)
 	}
 	r.logger.Error("the disk is damaged; rebuilding from peers", "error", err)
-	if err := r.setAside(r.home); err != nil {
+	if err := r.setAside(damagedPrefix); err != nil {
 		return err
 	}
 	// Begin again, and forget all that the damaged folder has said.
@@ -171,11 +171,11 @@ func (r *Replica) hasPeers() bool {
 	return slices.ContainsFunc(r.knownNodes(), func(node NodeID) bool { return node != r.cfg.Node })
 }
 
-// setAside keeps a damaged folder: it may hold the only copy of something.
-func (r *Replica) setAside(h home) error {
-	f := r.folder()
+// setAside keeps the member's folder under another name: it may hold the only copy of something.
+func (r *Replica) setAside(prefix string) error {
+	f, name := r.folder(), r.home.name()
 	// The same folder can be damaged twice, if a backup brings it back.
-	return durable.Rename(f.fs, f.path(h.name()), f.path(fmt.Sprintf("%s%s-%08x", damagedPrefix, h.name(), r.rand.Uint32())))
+	return durable.Rename(f.fs, f.path(name), f.path(fmt.Sprintf("%s%s-%08x", prefix, name, r.rand.Uint32())))
 }
 
 // removeLeftovers deletes what was set aside, once this replica is a voter with all the data.
@@ -198,8 +198,11 @@ func (r *Replica) Close() error {
 	if failed {
 		err = errors.Join(err, r.folder().removeIncoming())
 	}
-	if damaged && r.log != nil && (r.hasPeers() || errors.Is(r.err, errStrayed)) {
-		return r.setAside(r.home)
+	switch {
+	case errors.Is(r.err, errStrayed):
+		return r.setAside(divergedPrefix)
+	case damaged && r.log != nil && r.hasPeers():
+		return r.setAside(damagedPrefix)
 	}
 	return err
 }

@@ -146,8 +146,8 @@ func (r *Replica) waiting() string {
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case r.standsAside() && len(r.unheard()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
-	case r.standsAside() && r.awaitsLaterMembers():
-		return d.why + "; waiting a moment, in case the group has grown since"
+	case r.standsAside() && r.loneVoterWaits() != "":
+		return d.why + "; " + r.loneVoterWaits()
 	case r.standsAside() && r.beyondRepair():
 		return fmt.Sprintf("%s, up to index %d, and no replica has them; waiting for a newer copy of the disk, or for an operator to vouch for this one",
 			d.why, d.promised.index)

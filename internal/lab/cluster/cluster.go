@@ -43,6 +43,8 @@ type Options struct {
 	ShortLog bool
 	// Empty leaves the nodes unfounded.
 	Empty bool
+	// WillGrow starts the founders with the address of the first node that will be added, as a cluster of one node needs.
+	WillGrow bool
 	// Zones are given to the founders in turn.
 	Zones []string
 	// Secure turns on TLS and tokens.
@@ -73,6 +75,8 @@ type Cluster struct {
 	mu     sync.Mutex
 	all    []*Node     // every node that there has been
 	newest *api.Layout // as far as any node has told
+	// next is the port of the first node that will be added, if the cluster WillGrow and that is yet to come.
+	next *process.Port
 }
 
 // Start returns once the new cluster is healthy. The caller must Close it.
@@ -111,6 +115,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		}
 		c.Nodes = append(c.Nodes, n)
 	}
+	if opts.WillGrow {
+		if c.next, err = process.ReservePort(); err != nil {
+			return err
+		}
+	}
 	if err := parallel.Each(c.Nodes, func(n *Node) error { return n.Start(ctx) }); err != nil || opts.Empty {
 		return err
 	}
@@ -129,13 +138,28 @@ func (c *Cluster) found(ctx context.Context) (err error) {
 	return c.makeToken(ctx)
 }
 
-func (c *Cluster) newNode(zone string) (*Node, error) {
-	port, err := process.ReservePort()
-	if err != nil {
-		return nil, err
+// seeds are what a node is given for --join.
+func (c *Cluster) seeds() (addrs []string) {
+	if c.knownLayout() != nil {
+		addrs = c.Addrs()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.next != nil {
+		addrs = append(addrs, c.next.Addr)
+	}
+	return addrs
+}
+
+func (c *Cluster) newNode(zone string) (_ *Node, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	port := c.next
+	if c.next = nil; port == nil {
+		if port, err = process.ReservePort(); err != nil {
+			return nil, err
+		}
+	}
 	name := "node" + strconv.Itoa(len(c.all)+1)
 	n := &Node{
 		Process: &process.Process{
@@ -191,6 +215,9 @@ func (c *Cluster) AddSpare(zone string) (*Node, error) {
 func (c *Cluster) Close() error {
 	defer c.http.CloseIdleConnections()
 	defer c.orders.CloseIdleConnections()
+	if c.next != nil {
+		c.next.Release()
+	}
 	return errors.Join(c.Crash(), parallel.Each(c.All(), (*Node).close))
 }
 

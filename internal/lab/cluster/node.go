@@ -23,6 +23,8 @@ type Node struct {
 	Admin apiconnect.ClusterClient
 	// Program, if set, is another build for its next starts.
 	Program string
+	// Alone leaves --join out of its next starts.
+	Alone bool
 
 	cluster *Cluster
 	zone    string
@@ -77,8 +79,8 @@ func (n *Node) spawn() error {
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}
-	if n.cluster.knownLayout() != nil {
-		args = append(args, "--join", strings.Join(n.cluster.Addrs(), ","))
+	if seeds := n.cluster.seeds(); len(seeds) > 0 && !n.Alone {
+		args = append(args, "--join", strings.Join(seeds, ","))
 	}
 	if n.control == nil {
 		return n.Process.Start(cmp.Or(n.Program, n.cluster.program), append([]string{"node"}, args...)...)

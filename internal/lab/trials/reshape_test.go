@@ -49,7 +49,7 @@ func (t *trial) book() (stop func()) {
 }
 
 func TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings(tt *testing.T) {
-	t := newTrialOf(tt, cluster.Options{Nodes: 1})
+	t := newTrialOf(tt, cluster.Options{Nodes: 1, WillGrow: true})
 	stop := t.book()
 	t.operate("configure --balance-after 500ms")
 	t.addNodes(8)

@@ -400,6 +400,7 @@ func TestAGatewayThatHasMissedARevocationIsGrantedNoLink(t *testing.T) {
 	dial := func(purpose string, version uint64) error {
 		conn, err := peer.Dial(c.ctx, c.Addrs[0], member.LinksPath+"1/"+purpose, http.Header{
 			"Keelson-Cluster": {layout.ClusterId}, "Keelson-From": {"9"}, "Keelson-To": {"1"}, "Keelson-Layout": {fmt.Sprint(version)},
+			"Keelson-Timeline": {fmt.Sprint(layout.Timeline)},
 		})
 		if err == nil {
 			conn.Close()

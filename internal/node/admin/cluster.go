@@ -97,11 +97,11 @@ func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.La
 }
 
 func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
-	hosted, err := s.replica(vouch.Partition)
+	m, err := s.Member()
 	if err != nil {
 		return nil, err
 	}
-	return &api.Empty{}, hosted.Vouch(ctx)
+	return &api.Empty{}, m.Vouch(ctx, vouch.Partition)
 }
 
 func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {

@@ -34,9 +34,11 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 	case !wish.Confirm:
 		return recovery, nil
 	case recovery.Groups[0].Partition == directory.ID:
+		directory.Branch(next, known)
 		m.SetLayout(next) // the directory takes it for its own, as it does any that is newer
 	default:
-		if _, err := s.change(ctx, func(current *api.Layout) *api.Error { return replaceLayout(current, known, next) }); err != nil {
+		wanted := next
+		if next, err = s.change(ctx, func(current *api.Layout) *api.Error { return replaceLayout(current, known, wanted) }); err != nil {
 			return nil, err
 		}
 	}
@@ -44,9 +46,9 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 	return recovery, s.tellHeirs(ctx, next, recovery)
 }
 
-// replaceLayout is an edit for directory.Change, which counts the version itself.
+// replaceLayout is an edit for Writer.Change, which sets the version and the timeline itself.
 func replaceLayout(current, expected, next *api.Layout) *api.Error {
-	if current.Version != expected.Version {
+	if current.Version != expected.Version || current.Timeline != expected.Timeline {
 		return errLayoutChanged
 	}
 	current.Reset()
@@ -59,12 +61,13 @@ func replaceLayout(current, expected, next *api.Layout) *api.Error {
 func askUnderNewest(ctx context.Context, m *member.Member) (*api.Layout, placement.Statuses, error) {
 	for {
 		layout := m.Layout()
-		statuses, newest := m.AskAll(ctx, layout), layout.Version
+		statuses := m.AskAll(ctx, layout)
+		caughtUp := true
 		for _, status := range statuses {
-			newest = max(newest, status.LayoutVersion)
+			caughtUp = caughtUp && (status.Error != "" || m.AwaitVersion(ctx, status.LayoutTimeline, status.LayoutVersion))
 		}
 		// Silence that is only this request's end must not be taken for a node's.
-		if !m.AwaitVersion(ctx, newest) {
+		if !caughtUp || ctx.Err() != nil {
 			return nil, nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time: try again with a longer --timeout")
 		}
 		if m.Layout() == layout {

@@ -8,6 +8,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 )
 
@@ -108,7 +109,18 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 			return &api.Restoration{Layout: plan.Public()}, nil
 		}
 	}
+	plan.RestoredMs = medianTime(reserved)
 	return &api.Restoration{Layout: plan.Public(), Founded: true}, s.found(ctx, plan)
+}
+
+// medianTime is right as long as fewer than half of the nodes' clocks are wrong.
+func medianTime(reserved []*nodepb.Reservation) int64 {
+	var times []int64
+	for _, r := range reserved {
+		times = append(times, r.TimeMs)
+	}
+	slices.Sort(times)
+	return times[len(times)/2]
 }
 
 // findRestored notices a restore that is being repeated. It gives the layout that one of the plan's nodes

@@ -9,7 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/access"
-	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/peers"
 )
 
@@ -85,7 +85,7 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 // Such a node goes on passing the token's calls along, so it must lose its links to the others. They
 // grant it no new ones until it has heard. Only then is it worth breaking every link in the cluster.
 func (n *Node) enforce(ctx context.Context, layout *api.Layout) (silent []string) {
-	version := &nodepb.Version{ClusterId: layout.ClusterId, Version: layout.Version, Addr: n.Addr}
+	version := gossip.VersionOf(n.Addr, layout)
 	silent = callEach(ctx, layout.Nodes, func(ctx context.Context, addr string) (*api.Empty, error) {
 		return n.Peers.Gossip(addr).Confirm(ctx, version)
 	})

@@ -34,12 +34,14 @@ type Config struct {
 	Seeds  []string
 	Client *http.Client
 	Layout func() *api.Layout
-	// Learn gets layouts of the same cluster that may be newer, and calls Spread if one is.
-	Learn func(*api.Layout)
+	// Learn gets another node's layout, if that is no ancestor of this one's. It calls Spread if it takes it up.
+	Learn func(addr string, layout *api.Layout)
+	// Diverged tells whether a node's layout is already known to be of another history, and so not worth fetching.
+	Diverged func(addr string, timeline, version uint64) bool
 }
 
-// Gossip has one message: a node tells another the version that it has. If the callee's is newer, it
-// answers with its layout. If it is older, it calls back, but only one caller at a time. So a layout
+// Gossip has one message: a node tells another which layout it has. If the callee's descends from that, it answers
+// with its own. If the caller's is unknown to it, it calls back, but only one caller at a time. So a layout
 // reaches each node about once, however many tell it. A node calls:
 //
 //   - its neighbours, when it starts and when it has a new layout. That is the quick way.
@@ -48,7 +50,7 @@ type Config struct {
 type Gossip struct {
 	cfg     Config
 	changed chan struct{}
-	// ahead holds the last node that claimed a newer version, and behind those with an older one.
+	// ahead holds the last node that named an unknown layout, and behind those with an older one.
 	ahead  chan *nodepb.Version
 	behind chan string
 
@@ -69,32 +71,51 @@ func New(cfg Config) *Gossip {
 // Spread says that the node has a new layout.
 func (g *Gossip) Spread() { offer(g.changed, struct{}{}) }
 
-// Heard says which version another node of the cluster has.
-func (g *Gossip) Heard(addr string, version uint64) {
-	switch own := g.cfg.Layout().Version; {
-	case version < own:
+// Heard says which layout another node of the cluster has.
+func (g *Gossip) Heard(addr string, timeline, version uint64) {
+	theirs := &nodepb.Version{Addr: addr, Timeline: timeline, Version: version}
+	switch own := g.cfg.Layout(); {
+	case g.isUnknown(theirs):
+		g.callBack(theirs)
+	case version < own.Version && own.Includes(timeline, version):
 		offer(g.behind, addr)
-	case version > own:
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		select {
-		case <-g.ahead:
-		default:
-		}
-		g.ahead <- &nodepb.Version{Addr: addr, Version: version}
 	}
 }
 
-// Answer is the callee's side of a call.
-func (g *Gossip) Answer(theirs *nodepb.Version) *api.Layout {
-	switch own := g.cfg.Layout(); {
-	case theirs.ClusterId != own.ClusterId: // A stranger learns nothing.
-	case theirs.Version < own.Version:
-		return own
-	case theirs.Version > own.Version:
-		g.Heard(theirs.Addr, theirs.Version)
+// isUnknown is true of a layout that is either newer than the node's own or of another history, until it has been fetched.
+func (g *Gossip) isUnknown(theirs *nodepb.Version) bool {
+	return !g.cfg.Diverged(theirs.Addr, theirs.Timeline, theirs.Version) && !g.cfg.Layout().Includes(theirs.Timeline, theirs.Version)
+}
+
+func (g *Gossip) callBack(theirs *nodepb.Version) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	select {
+	case <-g.ahead:
+	default:
 	}
-	return new(api.Layout)
+	g.ahead <- theirs
+}
+
+// VersionOf names the layout of the node at addr.
+func VersionOf(addr string, layout *api.Layout) *nodepb.Version {
+	return &nodepb.Version{ClusterId: layout.ClusterId, Timeline: layout.Timeline, Version: layout.Version, Addr: addr}
+}
+
+// Answer is the callee's side of a call.
+func (g *Gossip) Answer(theirs *nodepb.Version) *nodepb.Comparison {
+	own := g.cfg.Layout()
+	if theirs.ClusterId != own.ClusterId { // A stranger learns nothing.
+		return new(nodepb.Comparison)
+	}
+	answer := &nodepb.Comparison{Version: VersionOf(g.cfg.Addr, own)}
+	if theirs.Fetch || theirs.Version < own.Version && own.Includes(theirs.Timeline, theirs.Version) {
+		answer.Layout = own
+	}
+	if g.isUnknown(theirs) {
+		g.callBack(theirs)
+	}
+	return answer
 }
 
 func offer[T any](to chan<- T, item T) {
@@ -138,7 +159,7 @@ func (g *Gossip) Introduce(ctx context.Context, addrs []string) {
 	for _, addr := range slices.Concat(neighbours(g.cfg.Layout(), g.cfg.Addr), addrs, g.cfg.Seeds) {
 		if !called[addr] && len(called) <= maxCalls {
 			called[addr] = true
-			all.Go(func() { g.call(ctx, addr) })
+			all.Go(func() { g.Call(ctx, addr) })
 		}
 	}
 	all.Wait()
@@ -171,8 +192,8 @@ func (g *Gossip) fetch(ctx context.Context) {
 	for {
 		select {
 		case theirs := <-g.ahead:
-			if theirs.Version > g.cfg.Layout().Version {
-				g.call(ctx, theirs.Addr)
+			if g.isUnknown(theirs) {
+				g.Call(ctx, theirs.Addr)
 			}
 		case <-ctx.Done():
 			return
@@ -190,7 +211,7 @@ func (g *Gossip) tell(ctx context.Context, addr string) {
 		g.calling[addr] = false
 		g.running.Go(func() {
 			for again := true; again; again = g.hangUp(addr) {
-				g.call(ctx, addr)
+				g.Call(ctx, addr)
 			}
 		})
 	}
@@ -209,14 +230,22 @@ func (g *Gossip) hangUp(addr string) (again bool) {
 	return again
 }
 
-// call ignores failure. There are other ways to every node, and later calls.
-func (g *Gossip) call(ctx context.Context, addr string) {
+// Call compares layouts with one node, and reports whether this one now has that node's layout or a descendant of it.
+// Gossip itself ignores failure, since there are other ways to every node, and later calls.
+func (g *Gossip) Call(ctx context.Context, addr string) (agrees bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTime)
 	defer cancel()
-	own := g.cfg.Layout()
-	version := &nodepb.Version{ClusterId: own.ClusterId, Version: own.Version, Addr: g.cfg.Addr}
-	theirs, err := nodepbconnect.NewGossipClient(g.cfg.Client, trust.URL(addr)).Compare(ctx, version)
-	if err == nil && theirs.ClusterId == own.ClusterId {
-		g.cfg.Learn(theirs)
+	client, own := nodepbconnect.NewGossipClient(g.cfg.Client, trust.URL(addr)), VersionOf(g.cfg.Addr, g.cfg.Layout())
+	answer, err := client.Compare(ctx, own)
+	if err == nil && answer.Version != nil && answer.Layout == nil && g.isUnknown(answer.Version) {
+		own.Fetch = true
+		answer, err = client.Compare(ctx, own)
 	}
+	if err != nil || answer.Version.GetClusterId() != own.ClusterId {
+		return false
+	}
+	if answer.Layout != nil {
+		g.cfg.Learn(answer.Version.Addr, answer.Layout)
+	}
+	return g.cfg.Layout().Includes(answer.Version.Timeline, answer.Version.Version)
 }

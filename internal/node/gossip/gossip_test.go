@@ -44,7 +44,10 @@ func newTown(t *testing.T, size int) *town {
 	}
 	for _, n := range w.nodes {
 		r := &resident{town: w}
-		r.Gossip = New(Config{Addr: n.Addr, Client: &http.Client{Transport: r}, Layout: r.layout.Load, Learn: r.learn})
+		r.Gossip = New(Config{
+			Addr: n.Addr, Client: &http.Client{Transport: r}, Layout: r.layout.Load,
+			Learn: func(_ string, layout *api.Layout) { r.learn(layout) }, Diverged: func(string, uint64, uint64) bool { return false },
+		})
 		_, r.handler = nodepbconnect.NewGossipHandler(r)
 		r.learn(&api.Layout{Version: 1})
 		w.at[n.Addr] = r
@@ -68,12 +71,13 @@ func (r *resident) learn(layout *api.Layout) {
 	}
 }
 
-func (r *resident) Compare(_ context.Context, theirs *nodepb.Version) (*api.Layout, error) {
-	layout := r.Answer(theirs)
-	if layout.Version > 0 {
+func (r *resident) Compare(_ context.Context, theirs *nodepb.Version) (*nodepb.Comparison, error) {
+	answer := r.Answer(theirs)
+	if layout := answer.Layout; layout != nil {
 		r.town.bodies.Add(1)
+		answer.Layout = &api.Layout{ClusterId: layout.ClusterId, Version: layout.Version}
 	}
-	return &api.Layout{ClusterId: layout.ClusterId, Version: layout.Version}, nil
+	return answer, nil
 }
 
 func (r *resident) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -157,7 +161,7 @@ func TestABurstOfChangesCostsFewWaves(t *testing.T) {
 
 func TestAnotherClusterIsToldNothing(t *testing.T) {
 	g := New(Config{Layout: func() *api.Layout { return &api.Layout{ClusterId: "ours", Version: 5} }})
-	if layout := g.Answer(&nodepb.Version{ClusterId: "theirs", Version: 1}); layout.Version != 0 {
-		t.Fatalf("it was told %v", layout)
+	if answer := g.Answer(&nodepb.Version{ClusterId: "theirs", Version: 1, Fetch: true}); answer.Version != nil || answer.Layout != nil {
+		t.Fatalf("it was told %v", answer)
 	}
 }

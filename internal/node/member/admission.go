@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -69,6 +70,16 @@ func (m *Member) callBack(ctx context.Context, addr string) *api.Error {
 	return nil
 }
 
+// checkFirstNewcomer lets a cluster that has only ever had one node grow only by a node that its --join names.
+// No copy of its folder from until now knows of another node, so its flags are all that can make such a copy wait (lone.go).
+func (m *Member) checkFirstNewcomer(layout *api.Layout, addr string) *api.Error {
+	if layout.LastNode > 1 || slices.Contains(m.cfg.Seeds, addr) {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "the cluster's one node must know of this one first: restart %s with %s in its --join, "+
+		"and keep it there, so that an old copy of its folder can never start alone", m.cfg.Addr, addr)
+}
+
 // admitAll puts all who are waiting into one change of the layout.
 func (m *Member) admitAll(ctx context.Context) {
 	for {
@@ -86,7 +97,10 @@ func (m *Member) admitAll(ctx context.Context) {
 		// If this fails, they get no layout, and apply again.
 		layout, _ := m.ChangeLayout(attempt, func(layout *api.Layout) *api.Error {
 			for _, a := range batch {
-				if !a.RejoinOnly {
+				if a.RejoinOnly {
+					continue
+				}
+				if a.refusal = m.checkFirstNewcomer(layout, a.Addr); a.refusal == nil {
 					a.refusal = directory.Admit(layout, a.Addr, a.Zone)
 				}
 			}

@@ -19,23 +19,35 @@ const saveEvery = 10 * time.Second
 // Layout is the newest that the node has heard of.
 func (m *Member) Layout() *api.Layout { return m.layout.Load() }
 
-// SetLayout puts a layout into effect and spreads it, unless it is no news.
-func (m *Member) SetLayout(layout *api.Layout) {
+// SetLayout takes a layout that this node has made, or has from the directory. It ignores one that is no news.
+func (m *Member) SetLayout(layout *api.Layout) { m.adopt(layout) }
+
+// adopt puts a layout into effect and spreads it, if it is news and can be believed. It gives the layout that
+// the node then has, and whether the two are of one history.
+func (m *Member) adopt(layout *api.Layout) (own *api.Layout, sameHistory bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if layout.Version <= m.Layout().Version {
-		return
+	own = m.Layout()
+	if known := own.DescendsFrom(layout); known || !m.believes(own, layout) {
+		return own, known
 	}
-	if before := m.layout.Swap(layout); layout.Removals() > before.Removals() {
+	m.layout.Store(layout)
+	if layout.Removals() > own.Removals() {
 		m.Replicas.CloseLinks() // A removed node hears of no more revocations, and may not know that it is out.
 	}
 	m.Keyring.SetLayout(layout)
 	m.Gossip.Spread()
 	m.Gateway.SetLayout(layout)
 	m.Replicas.SetLayout(layout)
+	m.announce()
+	m.cfg.Learned(layout)
+	return layout, true
+}
+
+// announce wakes those who watch the layout. It needs mu.
+func (m *Member) announce() {
 	close(m.outdated)
 	m.outdated = make(chan struct{})
-	m.cfg.Learned(layout)
 }
 
 // FetchLayout reads the layout from the directory, and takes it up.
@@ -49,23 +61,23 @@ func (m *Member) FetchLayout(ctx context.Context) (*api.Layout, error) {
 
 // ChangeLayout edits the layout in the directory, and takes up the result.
 func (m *Member) ChangeLayout(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
-	layout, err := directory.Change(ctx, m.trusted, edit)
+	layout, err := m.writer.Change(ctx, edit)
 	if err == nil {
 		m.SetLayout(layout)
 	}
 	return layout, err
 }
 
-// WatchLayout gives the layout, and a channel that is closed when there is a newer one.
+// WatchLayout gives the layout, and a channel that is closed when there is a newer one, or when Halted changes.
 func (m *Member) WatchLayout() (*api.Layout, <-chan struct{}) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.Layout(), m.outdated
 }
 
-// AwaitVersion reports whether the node had this version of the layout, or a later one, before ctx ended.
-func (m *Member) AwaitVersion(ctx context.Context, version uint64) bool {
-	return m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout.Version >= version })
+// AwaitVersion reports whether the node had this layout, or a descendant of it, before ctx ended.
+func (m *Member) AwaitVersion(ctx context.Context, timeline, version uint64) bool {
+	return m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout.Includes(timeline, version) })
 }
 
 func (m *Member) awaitLayout(ctx context.Context, fits func(*api.Layout) bool) bool {
@@ -122,14 +134,14 @@ func (m *Member) register(ctx context.Context) {
 func (m *Member) SaveLayout() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	layout := m.Layout()
-	if layout == m.saved {
+	identity := &nodepb.Identity{Node: m.ID, Layout: m.Layout(), Halted: m.Halted()}
+	if identity.Layout == m.saved.GetLayout() && identity.Halted == m.saved.GetHalted() {
 		return nil
 	}
-	if err := m.cfg.Folder.SaveIdentity(&nodepb.Identity{Node: m.ID, Layout: layout}); err != nil {
+	if err := m.cfg.Folder.SaveIdentity(identity); err != nil {
 		return err
 	}
-	m.saved = layout
+	m.saved = identity
 	return nil
 }
 

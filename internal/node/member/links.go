@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"strconv"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -24,13 +26,14 @@ const (
 	followerLink = "follower"
 )
 
-// A dialer says who it is, whom it expects, and the version of its layout.
+// A dialer says who it is, whom it expects, and which layout it has.
 const (
 	clusterHeader  = "Keelson-Cluster"
 	fromHeader     = "Keelson-From"
 	fromAddrHeader = "Keelson-From-Addr"
 	toHeader       = "Keelson-To"
 	layoutHeader   = "Keelson-Layout"
+	timelineHeader = "Keelson-Timeline"
 )
 
 var (
@@ -50,6 +53,7 @@ func (m *Member) dial(ctx context.Context, node, partition uint32, purpose strin
 		fromAddrHeader: {m.cfg.Addr},
 		toHeader:       {fmt.Sprint(node)},
 		layoutHeader:   {fmt.Sprint(layout.Version)},
+		timelineHeader: {fmt.Sprint(layout.Timeline)},
 	})
 }
 
@@ -84,7 +88,12 @@ func (m *Member) linkLocally(ctx context.Context, to gateway.Target) (near *tran
 func (m *Member) link(ctx context.Context, hosted *hosting.Hosted, follower bool, accept func() (*transport.Conn, error)) error {
 	select {
 	case <-m.introduced:
-		return hosted.Link(ctx, follower, accept)
+		return hosted.Link(ctx, follower, func() (*transport.Conn, error) {
+			if why := m.Halted(); why != "" { // the replica may have yet to be stopped
+				return nil, errors.New(why)
+			}
+			return accept()
+		})
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -95,7 +104,7 @@ func DialerAddr(r *http.Request) string { return r.Header.Get(fromAddrHeader) }
 
 // ServeLink answers another node's dial. It must be mounted at LinksPattern.
 func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
-	if err := m.greet(r.Header); err != nil {
+	if err := m.greet(r.Context(), r.Header); err != nil {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
@@ -125,11 +134,13 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 }
 
 // greet checks a dialer. If one of the two has the older layout, it will soon have the newer.
-func (m *Member) greet(dialer http.Header) error {
-	layout, from := m.Layout(), parseID(dialer.Get(fromHeader))
+func (m *Member) greet(ctx context.Context, dialer http.Header) error {
+	layout, from, addr := m.Layout(), parseID(dialer.Get(fromHeader)), dialer.Get(fromAddrHeader)
 	ours := dialer.Get(clusterHeader) == layout.ClusterId
-	if version := versionOf(dialer); ours && version != 0 {
-		m.Gossip.Heard(dialer.Get(fromAddrHeader), version)
+	timeline, _ := strconv.ParseUint(dialer.Get(timelineHeader), 10, 64) // 0 is that of the first layout
+	version := versionOf(dialer)
+	if ours && version != 0 {
+		m.Gossip.Heard(addr, timeline, version)
 	}
 	switch {
 	case !ours || parseID(dialer.Get(toHeader)) != m.ID:
@@ -137,8 +148,18 @@ func (m *Member) greet(dialer http.Header) error {
 			m.ID, layout.ClusterId, dialer.Get(toHeader), dialer.Get(clusterHeader))
 	case layout.Removed(from):
 		return fmt.Errorf("node %d has been removed from the cluster", from)
+	case m.hasDiverged(addr, timeline, version) || !m.sharesHistory(ctx, timeline, version):
+		return fmt.Errorf("the layout of node %d is not known to be of the same history as that of node %d", from, m.ID)
 	}
 	return nil
+}
+
+// sharesHistory tells whether a dialer's layout is an ancestor or a descendant of the node's own. Only gossip can
+// show that of one from an unknown timeline, so it waits a moment for that.
+func (m *Member) sharesHistory(ctx context.Context, timeline, version uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	return m.awaitLayout(ctx, func(own *api.Layout) bool { return own.Timeline == timeline || own.Includes(timeline, version) })
 }
 
 // versionOf is that of a dialer's layout, or 0 if it names none.

@@ -2,6 +2,8 @@
 //
 //	member.go      its parts, and the duties that it runs
 //	layout.go      its copy of the layout: how that is changed, learned and saved
+//	history.go     which layouts it believes, and what it does about another history
+//	lone.go        holding back lone voters until the layout is known to be current
 //	links.go       connections to and from other nodes' replicas
 //	status.go      asking nodes how they are, for operators and for the controller
 //	admission.go   letting new nodes in
@@ -14,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -30,7 +33,9 @@ type Config struct {
 	replicas.Machine
 	Addr, Zone string
 	// Seeds are the nodes that it was told to join.
-	Seeds    []string
+	Seeds []string
+	// Founded says that the cluster has just been founded, so that no layout can be newer than the identity's.
+	Founded  bool
 	Peers    peers.Client
 	Refusals *gateway.Refusals
 	// Describe gives a new status, with what the process knows of itself.
@@ -51,6 +56,7 @@ type Member struct {
 	Keyring  *access.Keyring
 	// Driver carries the requests of gRPC and JSON clients, and trusted the node's own to the directory.
 	Driver, trusted *driver.Driver
+	writer          directory.Writer
 
 	cfg Config
 	// life ends before Close.
@@ -60,13 +66,17 @@ type Member struct {
 	// introduced is closed once the node has asked around whether it is still part of the cluster.
 	introduced chan struct{}
 
+	diverged divergedNodes
+	lone     loneVoters
+
 	layout atomic.Pointer[api.Layout]
-	// mu orders changes of the layout. Each closes and replaces outdated.
+	halted atomic.Pointer[string]
+	// mu orders changes of the layout and of halted. Each closes and replaces outdated.
 	mu       sync.Mutex
 	outdated chan struct{}
 	// saving is held while the layout is written to the disk, and saved is the last that was.
 	saving sync.Mutex
-	saved  *api.Layout
+	saved  *nodepb.Identity
 	// kept is the last that keepDisk has dealt with, and belongs to that.
 	kept *api.Layout
 }
@@ -76,14 +86,24 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m := &Member{
 		ID: identity.Node, cfg: cfg, life: life, kept: identity.Layout,
 		applicants: make(chan *applicant, maxApplicants), introduced: make(chan struct{}), outdated: make(chan struct{}),
+		diverged: divergedNodes{nodes: map[string]divergedNode{}},
+		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
 	m.layout.Store(identity.Layout)
+	m.halted.Store(&identity.Halted)
+	m.lone.current.Store(cfg.Founded)
+	if identity.Halted != "" {
+		cfg.Logger.Error(identity.Halted)
+	}
 	m.Gateway = gateway.New(identity.Layout, m.dialLink)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
+		HoldLoneVoter: m.holdLoneVoter,
 	})
 	m.Keyring = access.NewKeyring(identity.Layout, m.FetchLayout)
-	m.Gossip = gossip.New(gossip.Config{Addr: cfg.Addr, Seeds: cfg.Seeds, Client: cfg.Peers.HTTP(0), Layout: m.Layout, Learn: m.SetLayout})
+	m.Gossip = gossip.New(gossip.Config{
+		Addr: cfg.Addr, Seeds: cfg.Seeds, Client: cfg.Peers.HTTP(0), Layout: m.Layout, Learn: m.learn, Diverged: m.hasDiverged,
+	})
 	if m.Driver, err = m.connect(gateway.Client{Refusals: cfg.Refusals}); err == nil {
 		m.trusted, err = m.connect(gateway.Client{Refusals: cfg.Refusals, Trusted: true})
 	}
@@ -91,6 +111,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		m.Close()
 		return nil, err
 	}
+	m.writer.Driver = m.trusted
 	m.Replicas.Start(life)
 	return m, nil
 }
@@ -99,6 +120,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
+		m.callUnheard, m.confirmLayout,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -19,6 +20,8 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	defer cancel()
 	status, layout := m.cfg.Describe(), m.Layout()
 	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
+	status.LayoutTimeline, status.Divergence = layout.Timeline, m.Divergence()
+	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
 	for _, hosted := range m.Replicas.All() {
 		status.Replicas = append(status.Replicas, hosted.Status(ctx))
 	}
@@ -42,8 +45,11 @@ func (m *Member) Ask(ctx context.Context, node *api.Node) *api.NodeStatus {
 		return &api.NodeStatus{Node: node, Error: peers.WithoutCode(err).Error()}
 	case status.ClusterId != layout.ClusterId || status.Node.GetId() != node.Id:
 		return &api.NodeStatus{Node: node, Error: "the node at this address is empty, or is another"}
-	case status.LayoutVersion > layout.Version:
-		m.Gossip.Heard(node.Addr, status.LayoutVersion) // nobody tells a node that has been removed
+	case m.hasDiverged(node.Addr, status.LayoutTimeline, status.LayoutVersion):
+		problem := cmp.Or(status.Error, "the cluster has two histories, and this node has the other; "+runbook)
+		return &api.NodeStatus{Node: node, Error: problem, Divergence: problem}
+	case !layout.Includes(status.LayoutTimeline, status.LayoutVersion):
+		m.Gossip.Heard(node.Addr, status.LayoutTimeline, status.LayoutVersion) // nobody tells a node that has been removed
 	}
 	status.Node = node
 	return status
@@ -114,7 +120,7 @@ func (m *Member) controlFrom(partition uint32, hosted *hosting.Hosted) {
 	if partition != directory.ID {
 		return
 	}
-	control := func(ctx context.Context) { directory.Control(ctx, controlled{m}, m.trusted, m.cfg.Logger) }
+	control := func(ctx context.Context) { directory.Control(ctx, controlled{m}, &m.writer, m.cfg.Logger) }
 	m.running.Go(func() { hosted.WhileLeading(m.life, control) })
 }
 

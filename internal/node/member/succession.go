@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,9 @@ const refoundEvery = 100 * time.Millisecond
 
 // Inherit saves the layout of a recovery, and then makes the bequeathed group anew in the background.
 func (m *Member) Inherit(ctx context.Context, bequest *nodepb.Bequest) error {
-	m.SetLayout(bequest.Layout)
+	if _, sameHistory := m.adopt(bequest.Layout); !sameHistory {
+		return errors.New("the cluster has two histories, and this node has the other; " + runbook)
+	}
 	if err := m.SaveLayout(); err != nil {
 		return fmt.Errorf("save the layout: %w", err)
 	}

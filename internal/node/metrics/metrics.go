@@ -32,7 +32,7 @@ const (
 type Node struct {
 	ID                uint32
 	Layout            *api.Layout
-	Ready             bool
+	Ready, Diverged   bool
 	Replicas          []hosting.Vitals
 	Clients           lobby.Usage
 	Refusals          *gateway.Refusals

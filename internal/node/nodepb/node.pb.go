@@ -24,9 +24,11 @@ const (
 
 // Identity is who a node is. It keeps this on its disk.
 type Identity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Layout        *api.Layout            `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Layout *api.Layout            `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Why the node runs no replica until an operator says so, or empty.
+	Halted        string `protobuf:"bytes,3,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,11 +77,20 @@ func (x *Identity) GetLayout() *api.Layout {
 	return nil
 }
 
+func (x *Identity) GetHalted() string {
+	if x != nil {
+		return x.Halted
+	}
+	return ""
+}
+
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Zone  string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
 	// For a cluster that is being restored: the partitions whose copies the node has.
-	Staged        []uint32 `protobuf:"varint,2,rep,packed,name=staged,proto3" json:"staged,omitempty"`
+	Staged []uint32 `protobuf:"varint,2,rep,packed,name=staged,proto3" json:"staged,omitempty"`
+	// The node's clock.
+	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +137,13 @@ func (x *Reservation) GetStaged() []uint32 {
 		return x.Staged
 	}
 	return nil
+}
+
+func (x *Reservation) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type Application struct {
@@ -199,10 +217,13 @@ func (x *Application) GetRejoinOnly() bool {
 
 // Version says which layout the node at an address has.
 type Version struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Addr          string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Addr      string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	Timeline  uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The caller wants the callee's layout in any case.
+	Fetch         bool `protobuf:"varint,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +279,73 @@ func (x *Version) GetAddr() string {
 	return ""
 }
 
+func (x *Version) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Version) GetFetch() bool {
+	if x != nil {
+		return x.Fetch
+	}
+	return false
+}
+
+// Comparison is empty for a node of another cluster.
+type Comparison struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Layout        *api.Layout            `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Comparison) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Comparison) GetLayout() *api.Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
 type Bequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Layout    *api.Layout            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -270,7 +358,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +370,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +383,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bequest) GetLayout() *api.Layout {
@@ -323,25 +411,33 @@ var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"J\n" +
+	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"b\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
-	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"9\n" +
+	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
+	"\x06halted\x18\x03 \x01(\tR\x06halted\"R\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
-	"\x06staged\x18\x02 \x03(\rR\x06staged\"u\n" +
+	"\x06staged\x18\x02 \x03(\rR\x06staged\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"u\n" +
 	"\vApplication\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vrejoin_only\x18\x04 \x01(\bR\n" +
-	"rejoinOnly\"V\n" +
+	"rejoinOnly\"\x88\x01\n" +
 	"\aVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04addr\x18\x03 \x01(\tR\x04addr\"v\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr\x12\x1a\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x14\n" +
+	"\x05fetch\x18\x05 \x01(\bR\x05fetch\"i\n" +
+	"\n" +
+	"Comparison\x12/\n" +
+	"\aversion\x18\x01 \x01(\v2\x15.keelson.node.VersionR\aversion\x12*\n" +
+	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"v\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
@@ -350,9 +446,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x19.keelson.node.Reservation\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
 	"\tAdmission\x126\n" +
-	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2\xa3\x01\n" +
-	"\x06Gossip\x124\n" +
-	"\aCompare\x12\x15.keelson.node.Version\x1a\x12.keelson.v1.Layout\x123\n" +
+	"\x05Admit\x12\x19.keelson.node.Application\x1a\x12.keelson.v1.Layout2\xa9\x01\n" +
+	"\x06Gossip\x12:\n" +
+	"\aCompare\x12\x15.keelson.node.Version\x1a\x18.keelson.node.Comparison\x123\n" +
 	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty\x12.\n" +
 	"\x06Relink\x12\x11.keelson.v1.Empty\x1a\x11.keelson.v1.Empty2B\n" +
 	"\n" +
@@ -371,38 +467,41 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Identity)(nil),    // 0: keelson.node.Identity
 	(*Reservation)(nil), // 1: keelson.node.Reservation
 	(*Application)(nil), // 2: keelson.node.Application
 	(*Version)(nil),     // 3: keelson.node.Version
-	(*Bequest)(nil),     // 4: keelson.node.Bequest
-	(*api.Layout)(nil),  // 5: keelson.v1.Layout
-	(*api.Empty)(nil),   // 6: keelson.v1.Empty
+	(*Comparison)(nil),  // 4: keelson.node.Comparison
+	(*Bequest)(nil),     // 5: keelson.node.Bequest
+	(*api.Layout)(nil),  // 6: keelson.v1.Layout
+	(*api.Empty)(nil),   // 7: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	5, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
-	5, // 1: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
-	0, // 2: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
-	0, // 3: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	2, // 4: keelson.node.Admission.Admit:input_type -> keelson.node.Application
-	3, // 5: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	3, // 6: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	6, // 7: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
-	4, // 8: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	1, // 9: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	6, // 10: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	5, // 11: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	5, // 12: keelson.node.Gossip.Compare:output_type -> keelson.v1.Layout
-	6, // 13: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	6, // 14: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
-	6, // 15: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	9, // [9:16] is the sub-list for method output_type
-	2, // [2:9] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6,  // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	3,  // 1: keelson.node.Comparison.version:type_name -> keelson.node.Version
+	6,  // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
+	6,  // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	0,  // 4: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
+	0,  // 5: keelson.node.Founding.Found:input_type -> keelson.node.Identity
+	2,  // 6: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	3,  // 7: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	3,  // 8: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	7,  // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	5,  // 10: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	1,  // 11: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	7,  // 12: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	6,  // 13: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4,  // 14: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
+	7,  // 15: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	7,  // 16: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	7,  // 17: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
@@ -416,7 +515,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -38,14 +38,16 @@ type Cluster struct {
 	Client    trust.Client
 	Authority *trust.Authority
 	CertsDir  string
+	// WitnessDir is the memory of the nodes' machine.
+	WitnessDir string
 
-	t               testing.TB
-	opts            Options
-	dir, witnessDir string
-	ports           []*port
-	nodes           []*node.Node
-	certs           []*trust.Certs
-	joins           [][]string
+	t     testing.TB
+	opts  Options
+	dir   string
+	ports []*port
+	nodes []*node.Node
+	certs []*trust.Certs
+	joins [][]string
 }
 
 // Start returns once the cluster is founded. Requests wait for its first leaders by themselves.
@@ -53,7 +55,7 @@ func Start(t testing.TB, opts Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, opts: opts, dir: t.TempDir()}
 	// Where there is no such folder, nodes do without.
-	c.witnessDir, _ = os.MkdirTemp(witness.Dir, "keelson-test-")
+	c.WitnessDir, _ = os.MkdirTemp(witness.Dir, "keelson-test-")
 	t.Cleanup(c.close)
 	if opts.Secure {
 		c.secure()
@@ -116,8 +118,18 @@ func (c *Cluster) startNode(join []string) (i int) {
 func (c *Cluster) AddNode() int {
 	c.t.Helper()
 	i := c.startNode(slices.Clone(c.Addrs))
+	if i == 1 {
+		c.Expect(c.Addrs[i])
+	}
 	c.Await("the new node to join", func() bool { return c.nodes[i].Layout() != nil })
 	return i
+}
+
+// Expect restarts the first node with another's address, as an operator must before a cluster of one can grow.
+func (c *Cluster) Expect(addr string) {
+	c.t.Helper()
+	c.joins[0] = append(c.joins[0], addr)
+	c.Restart(0)
 }
 
 // Node is node i, or nil while it is stopped.
@@ -181,7 +193,7 @@ func (c *Cluster) Restart(i int) {
 	c.Stop(i)
 	logs := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})
 	cfg := node.Config{
-		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.witnessDir,
+		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.WitnessDir,
 		Certs: c.certs[i], Logger: slog.New(logs).With("node", i+1),
 	}
 	if c.opts.Configure != nil {
@@ -198,7 +210,7 @@ func (c *Cluster) close() {
 		c.Stop(i)
 		port.Close()
 	}
-	if c.witnessDir != "" {
-		os.RemoveAll(c.witnessDir)
+	if c.WitnessDir != "" {
+		os.RemoveAll(c.WitnessDir)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/trust"
@@ -45,7 +44,7 @@ func (c Client) Succession(addr string) nodepbconnect.SuccessionClient {
 }
 
 // Survey asks many nodes at once, and gives the answers in the nodes' order. ask must have a time-out.
-func Survey[Answer any](nodes []*api.Node, ask func(*api.Node) Answer) []Answer {
+func Survey[Node, Answer any](nodes []Node, ask func(Node) Answer) []Answer {
 	answers := make([]Answer, len(nodes))
 	var all errgroup.Group
 	all.SetLimit(surveyedAtOnce)

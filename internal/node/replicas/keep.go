@@ -45,11 +45,14 @@ func (s *Set) Keep(ctx context.Context) {
 // settle starts and stops replicas as the layout says. unborn says that some are yet to come from a fork.
 func (s *Set) settle(ctx context.Context) (strays []uint32, unborn bool, err error) {
 	err = s.inTurn(ctx, func() error {
-		layout := s.cfg.Layouts.Layout()
+		layout, halted := s.cfg.Layouts.Layout(), s.cfg.Layouts.Halted() != ""
 		for id := range s.running {
-			if s.unwanted(layout, id) {
+			if halted || s.unwanted(layout, id) {
 				s.stop(id)
 			}
+		}
+		if halted {
+			return nil
 		}
 		folders, err := s.cfg.Folder.Replicas()
 		for _, id := range folders {
@@ -62,9 +65,15 @@ func (s *Set) settle(ctx context.Context) (strays []uint32, unborn bool, err err
 		for _, p := range layout.PartitionsOn(s.cfg.Node) {
 			if s.awaitsFork(ctx, p) {
 				unborn = true
-			} else {
-				s.start(p.Id)
+				continue
 			}
+			// If the group grows onto this node, a restart must not forget it: an old copy of a lone voter will ask.
+			if s.running[p.Id] == nil && len(p.Arriving) > 0 {
+				if err := s.cfg.Layouts.SaveLayout(); err != nil {
+					return fmt.Errorf("save the layout before starting a replica of partition %d: %w", p.Id, err)
+				}
+			}
+			s.start(p.Id)
 		}
 		return err
 	})
@@ -113,7 +122,7 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 		}
 		for _, id := range strays {
 			// A node that was removed keeps what it has, which may be the last copy of something.
-			if ctx.Err() == nil && s.unwanted(s.cfg.Layouts.Layout(), id) {
+			if ctx.Err() == nil && s.cfg.Layouts.Halted() == "" && s.unwanted(s.cfg.Layouts.Layout(), id) {
 				s.stop(id)
 				err = errors.Join(err, s.removeWitness(id), s.cfg.Folder.Trash(id))
 			}

@@ -52,6 +52,8 @@ type Layouts interface {
 	// FetchLayout takes up the directory's own.
 	FetchLayout(context.Context) (*api.Layout, error)
 	SaveLayout() error
+	// Halted is not empty while the node must run no replica, and delete none. WatchLayout tells of a change.
+	Halted() string
 }
 
 // Config is what replicas need from their node.
@@ -64,6 +66,8 @@ type Config struct {
 	DialPeer func(ctx context.Context, node, partition uint32) (*transport.Conn, error)
 	// Started hears of each replica that has been started, and must not block.
 	Started func(partition uint32, hosted *hosting.Hosted)
+	// HoldLoneVoter is that of replica.Config, for any partition.
+	HoldLoneVoter func(partition uint32, known *replica.Placement) string
 }
 
 // Set is the replicas that a node runs. They come and go with the layout:
@@ -158,9 +162,9 @@ func (s *Set) inTurn(ctx context.Context, do func() error) error {
 	}
 }
 
-// start does nothing if the replica runs. It needs a turn.
+// start does nothing if the replica runs, or the node is halted. It needs a turn.
 func (s *Set) start(partition uint32) {
-	if s.running[partition] != nil {
+	if s.running[partition] != nil || s.cfg.Layouts.Halted() != "" {
 		return
 	}
 	cfg := hosting.Config{
@@ -200,6 +204,8 @@ func (s *Set) configure(partition uint32) replica.Config {
 	cfg := replica.Config{
 		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
 		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, Logger: s.cfg.Logger.With("partition", partition)},
+
+		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
 	}
 	if file := s.openWitness(partition); file != nil {
 		cfg.Witness = file

@@ -39,9 +39,10 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 	}
 	if config.ClusterId != next.ClusterId {
 		// The old cluster went on after its backup, and others may hold the versions and fencing tokens
-		// that it gave out. No partition gives one in every microsecond, so these are above them all.
+		// that it gave out. The counter never passes the time in microseconds (see Leap), so this is above them all.
+		// Log time would not do, since it may still be catching up.
 		next.ClusterId = config.ClusterId
-		tx.head.Counter = max(tx.head.Counter, uint64(tx.Now)*1000)
+		tx.head.Counter = max(tx.head.Counter, uint64(config.RestoredMs)*1000)
 	}
 	if config.LayoutVersion > next.LayoutVersion {
 		next.LayoutVersion = config.LayoutVersion

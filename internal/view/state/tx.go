@@ -137,7 +137,14 @@ func (tx *Tx) Next() uint64 {
 func (tx *Tx) Last() uint64 { return tx.head.Counter }
 
 // Leap passes over numbers that lost entries may have given out.
-func (tx *Tx) Leap(by uint64) {
+//
+// A restore relies on the counter never being ahead of the time in microseconds. No partition gives out a number
+// in every microsecond, so only a leap could take it there. It therefore stops at nowMs, which by the same rule
+// is past every lost number. A clock that is behind the state itself is wrong, and is ignored.
+func (tx *Tx) Leap(by uint64, nowMs int64) {
+	if now := uint64(nowMs) * 1000; nowMs > tx.head.NowMs && now > tx.head.Counter {
+		by = min(by, now-tx.head.Counter)
+	}
 	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)

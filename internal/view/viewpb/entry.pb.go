@@ -263,7 +263,9 @@ type Config struct {
 	// As in the layout.
 	Recovered uint64 `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// If it is not the one that the state knows, the state has been restored from a backup.
-	ClusterId     string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// As in the layout.
+	RestoredMs    int64 `protobuf:"varint,80,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *Config) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Config) GetRestoredMs() int64 {
+	if x != nil {
+		return x.RestoredMs
+	}
+	return 0
 }
 
 // Head is the one row that every entry writes.
@@ -930,7 +939,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
-	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\x96\x02\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xb7\x02\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -941,7 +950,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\n" +
 	" \x01(\x04R\trecovered\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\"\xb2\x04\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
+	"\vrestored_ms\x18P \x01(\x03R\n" +
+	"restoredMs\"\xb2\x04\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +

@@ -29,7 +29,7 @@ func (c *cluster) survivor(p int) (recoverFrom func()) {
 		c.term++
 		part := c.partitions[p]
 		part.store, part.machine = s, view.New(s)
-		part.machine.Leap(1 << 40)
+		part.machine.Leap(1<<40, 0)
 		c.hearOfRecovery()
 	}
 }

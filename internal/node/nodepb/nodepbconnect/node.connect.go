@@ -242,8 +242,8 @@ func (UnimplementedAdmissionHandler) Admit(context.Context, *nodepb.Application)
 
 // GossipClient is a client for the keelson.node.Gossip service.
 type GossipClient interface {
-	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
-	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+	// Compare gives the callee's layout if that descends from the caller's. If it cannot tell, the callee calls back.
+	Compare(context.Context, *nodepb.Version) (*nodepb.Comparison, error)
 	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
 	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
 	// Relink has the callee close the links that gateways have to its replicas, so that each must show its version again.
@@ -261,7 +261,7 @@ func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 	baseURL = strings.TrimRight(baseURL, "/")
 	gossipMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Gossip").Methods()
 	return &gossipClient{
-		compare: connect.NewClient[nodepb.Version, api.Layout](
+		compare: connect.NewClient[nodepb.Version, nodepb.Comparison](
 			httpClient,
 			baseURL+GossipCompareProcedure,
 			connect.WithSchema(gossipMethods.ByName("Compare")),
@@ -284,13 +284,13 @@ func NewGossipClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 
 // gossipClient implements GossipClient.
 type gossipClient struct {
-	compare *connect.Client[nodepb.Version, api.Layout]
+	compare *connect.Client[nodepb.Version, nodepb.Comparison]
 	confirm *connect.Client[nodepb.Version, api.Empty]
 	relink  *connect.Client[api.Empty, api.Empty]
 }
 
 // Compare calls keelson.node.Gossip.Compare.
-func (c *gossipClient) Compare(ctx context.Context, req *nodepb.Version) (*api.Layout, error) {
+func (c *gossipClient) Compare(ctx context.Context, req *nodepb.Version) (*nodepb.Comparison, error) {
 	response, err := c.compare.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -318,8 +318,8 @@ func (c *gossipClient) Relink(ctx context.Context, req *api.Empty) (*api.Empty, 
 
 // GossipHandler is an implementation of the keelson.node.Gossip service.
 type GossipHandler interface {
-	// Compare gives the callee's layout if that is newer, and else an empty one. If it is older, the callee calls back.
-	Compare(context.Context, *nodepb.Version) (*api.Layout, error)
+	// Compare gives the callee's layout if that descends from the caller's. If it cannot tell, the callee calls back.
+	Compare(context.Context, *nodepb.Version) (*nodepb.Comparison, error)
 	// Confirm answers once the callee acts on this version or a later one, and has it on its disk.
 	Confirm(context.Context, *nodepb.Version) (*api.Empty, error)
 	// Relink has the callee close the links that gateways have to its replicas, so that each must show its version again.
@@ -368,7 +368,7 @@ func NewGossipHandler(svc GossipHandler, opts ...connect.HandlerOption) (string,
 // UnimplementedGossipHandler returns CodeUnimplemented from all methods.
 type UnimplementedGossipHandler struct{}
 
-func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*api.Layout, error) {
+func (UnimplementedGossipHandler) Compare(context.Context, *nodepb.Version) (*nodepb.Comparison, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Compare is not implemented"))
 }
 

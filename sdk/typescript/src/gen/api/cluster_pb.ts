@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/cluster.proto.
  */
 export const file_api_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSLeAgoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNIlwKBE5vZGUSCgoCaWQYASABKA0SDAoEYWRkchgCIAEoCRIMCgR6b25lGAMgASgJEh4KBGR1dHkYBCABKA4yEC5rZWVsc29uLnYxLkR1dHkSDAoEbG9zdBgFIAEoCCK8AgoJUGFydGl0aW9uEgoKAmlkGAEgASgNEgwKBHNsb3QYAiABKA0SEAoIc2xvdF9lbmQYAyABKA0SDQoFbm9kZXMYBCADKA0SDwoHbGVhdmluZxgFIAMoDRIOCgZwbGFjZWQYBiABKAQSDgoGcGFyZW50GAcgASgNEhEKCXNwbGl0dGluZxgIIAEoCBIQCghhcnJpdmluZxgJIAMoDRIQCghzcGxpdF9hdBgKIAEoDRISCgpvdGhlcl9oYWxmGAsgASgNEhYKDmJ5dGVzX2F0X3NwbGl0GAwgASgEEhAKCHJlc2l6aW5nGA0gASgIEhIKCnJlY292ZXJpZXMYHiABKA0SJgoHcmVmdXNlZBgoIAMoCzIVLmtlZWxzb24udjEuRW50cnlJdGVtEhIKCnJlb3BlbmluZ3MYKSABKA0i+wEKCFNldHRpbmdzEhcKD3dhdGNoX3dpbmRvd19tcxgBIAEoAxIgChhpZGVtcG90ZW5jeV9yZXRlbnRpb25fbXMYAiABKAMSGAoQcnVuX3JldGVudGlvbl9tcxgDIAEoAxIbChNzdHJlYW1fcmV0ZW50aW9uX21zGAQgASgDEhgKEHJlcGxhY2VfYWZ0ZXJfbXMYBSABKAMSGAoQYmFsYW5jZV9hZnRlcl9tcxgGIAEoAxIWCg5zcGxpdF9hZnRlcl9tcxgHIAEoAxIcChRzcGxpdF9jb21tYW5kc19wZXJfcxgIIAEoAxITCgtzcGxpdF9ieXRlcxgJIAEoAyKkBAoNUmVwbGljYVN0YXR1cxIRCglwYXJ0aXRpb24YASABKA0SDAoEcm9sZRgCIAEoCRIRCgltZW1iZXJfaWQYAyABKAQSDAoEdGVybRgEIAEoBBITCgtmaXJzdF9pbmRleBgFIAEoBBIUCgxjb21taXRfaW5kZXgYBiABKAQSFQoNYXBwbGllZF9pbmRleBgHIAEoBBIPCgdwcm9ibGVtGAggASgJEhAKCGNvbW1hbmRzGAkgASgEEg4KBnBsYWNlZBgKIAEoBBIMCgRzbG90GAsgASgNEhAKCHNsb3RfZW5kGAwgASgNEhAKCHN3ZWVwaW5nGA0gASgIEhYKDmNvbW1hbmRzX3Blcl9zGA4gASgEEg0KBWJ5dGVzGA8gASgEEg4KBmJlaGluZBgQIAMoDRITCgttaWRkbGVfc2xvdBgRIAEoDRIcChRzbWFsbGVyX2hhbGZfcGVyY2VudBgSIAEoDRIdCgNsZWQYEyABKAsyEC5rZWVsc29uLnYxLldvcmsSDgoGbGVhZGVyGBQgASgNEiQKB2hvbGRpbmcYHiABKAsyEy5rZWVsc29uLnYxLkhvbGRpbmcSDgoGZm9ybWF0GB8gASgNEioKCnF1YXJhbnRpbmUYKCABKAsyFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSLwoMZXZlcl9hcHBsaWVkGCkgASgLMhkua2VlbHNvbi52MS5BcHBsaWVkQm91bmRzIk0KBFdvcmsSEAoIY29tbWFuZHMYASABKAQSDQoFc3RlcHMYAiABKAQSJAoHY29tbWl0cxgDIAEoCzITLmtlZWxzb24udjEuTGF0ZW5jeSIsCgdMYXRlbmN5EhEKCWJvdW5kc191cxgBIAMoBBIOCgZjb3VudHMYAiADKAQiyAEKCk5vZGVTdGF0dXMSHgoEbm9kZRgBIAEoCzIQLmtlZWxzb24udjEuTm9kZRISCgpjbHVzdGVyX2lkGAIgASgJEisKCHJlcGxpY2FzGAMgAygLMhkua2VlbHNvbi52MS5SZXBsaWNhU3RhdHVzEg0KBWVycm9yGAQgASgJEhAKCHN0b3BwaW5nGAUgASgIEhYKDmxheW91dF92ZXJzaW9uGAYgASgEEiAKBWJ1aWxkGB4gASgLMhEua2VlbHNvbi52MS5CdWlsZCI/CgVCdWlsZBIPCgd2ZXJzaW9uGAEgASgJEg4KBmNvbW1pdBgCIAEoCRIVCg1uZXdlc3RfZm9ybWF0GAMgASgNIoUBCg1DbHVzdGVyU3RhdHVzEiIKBmxheW91dBgBIAEoCzISLmtlZWxzb24udjEuTGF5b3V0EiUKBW5vZGVzGAIgAygLMhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEikKCm9wZXJhdGlvbnMYAyADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJNCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIPCgdzdWJqZWN0GAIgASgNEhAKCHByb2dyZXNzGAMgASgJEg8KB3dhaXRpbmcYBCABKAkiTwoKT3BlcmF0aW9ucxIWCg5sYXlvdXRfdmVyc2lvbhgBIAEoBBIpCgpvcGVyYXRpb25zGAIgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iOwoESW5pdBINCgVhZGRycxgBIAMoCRISCgpwYXJ0aXRpb25zGAIgASgNEhAKCHJlcGxpY2FzGAMgASgNIu0DCglDb25maWd1cmUSHAoPd2F0Y2hfd2luZG93X21zGAEgASgDSACIAQESJQoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDSAGIAQESHQoQcnVuX3JldGVudGlvbl9tcxgDIAEoA0gCiAEBEiAKE3N0cmVhbV9yZXRlbnRpb25fbXMYBCABKANIA4gBARIdChByZXBsYWNlX2FmdGVyX21zGAUgASgDSASIAQESHQoQYmFsYW5jZV9hZnRlcl9tcxgGIAEoA0gFiAEBEhsKDnNwbGl0X2FmdGVyX21zGAcgASgDSAaIAQESIQoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKANIB4gBARIYCgtzcGxpdF9ieXRlcxgJIAEoA0gIiAEBQhIKEF93YXRjaF93aW5kb3dfbXNCGwoZX2lkZW1wb3RlbmN5X3JldGVudGlvbl9tc0ITChFfcnVuX3JldGVudGlvbl9tc0IWChRfc3RyZWFtX3JldGVudGlvbl9tc0ITChFfcmVwbGFjZV9hZnRlcl9tc0ITChFfYmFsYW5jZV9hZnRlcl9tc0IRCg9fc3BsaXRfYWZ0ZXJfbXNCFwoVX3NwbGl0X2NvbW1hbmRzX3Blcl9zQg4KDF9zcGxpdF9ieXRlcyJGCgdTZXREdXR5EgwKBG5vZGUYASABKA0SHgoEZHV0eRgCIAEoDjIQLmtlZWxzb24udjEuRHV0eRINCgVmb3JjZRgDIAEoCCIfCgtTZXRSZXBsaWNhcxIQCghyZXBsaWNhcxgBIAEoDSI7CgVTcGxpdBIRCglwYXJ0aXRpb24YASABKA0SCgoCYXQYAiABKA0SEwoLaWZfc2xvdF9lbmQYAyABKA0iGQoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0iLgoISGFuZE92ZXISEQoJcGFydGl0aW9uGAEgASgNEg8KB3RvX25vZGUYAiABKA0iGgoFVm91Y2gSEQoJcGFydGl0aW9uGAEgASgNIgcKBUVtcHR5KjYKBER1dHkSDQoJRFVUWV9IT1NUEAASDgoKRFVUWV9EUkFJThABEg8KC0RVVFlfUkVNT1ZFEAIyqgYKB0NsdXN0ZXISLAoESW5pdBIQLmtlZWxzb24udjEuSW5pdBoSLmtlZWxzb24udjEuTGF5b3V0EjYKBlN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaGS5rZWVsc29uLnYxLkNsdXN0ZXJTdGF0dXMSOAoLTG9jYWxTdGF0dXMSES5rZWVsc29uLnYxLkVtcHR5GhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEjIKCUdldExheW91dBIRLmtlZWxzb24udjEuRW1wdHkaEi5rZWVsc29uLnYxLkxheW91dBI4CglDb25maWd1cmUSFS5rZWVsc29uLnYxLkNvbmZpZ3VyZRoULmtlZWxzb24udjEuU2V0dGluZ3MSLQoFVm91Y2gSES5rZWVsc29uLnYxLlZvdWNoGhEua2VlbHNvbi52MS5FbXB0eRIzCghIYW5kT3ZlchIULmtlZWxzb24udjEuSGFuZE92ZXIaES5rZWVsc29uLnYxLkVtcHR5EjIKB1NldER1dHkSEy5rZWVsc29uLnYxLlNldER1dHkaEi5rZWVsc29uLnYxLkxheW91dBI6CgtTZXRSZXBsaWNhcxIXLmtlZWxzb24udjEuU2V0UmVwbGljYXMaEi5rZWVsc29uLnYxLkxheW91dBIuCgVTcGxpdBIRLmtlZWxzb24udjEuU3BsaXQaEi5rZWVsc29uLnYxLkxheW91dBI7Cg5MaXN0T3BlcmF0aW9ucxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk9wZXJhdGlvbnMSMgoHVXBncmFkZRITLmtlZWxzb24udjEuVXBncmFkZRoSLmtlZWxzb24udjEuTGF5b3V0EjQKB1JlY292ZXISEy5rZWVsc29uLnYxLlJlY292ZXIaFC5rZWVsc29uLnYxLlJlY292ZXJ5EjQKBlJlZnVzZRISLmtlZWxzb24udjEuUmVmdXNlGhYua2VlbHNvbi52MS5RdWFyYW50aW5lEjAKBlJlb3BlbhISLmtlZWxzb24udjEuUmVvcGVuGhIua2VlbHNvbi52MS5MYXlvdXRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_access, file_api_quarantine, file_api_recovery]);
+  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIvsBCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMipAQKDVJlcGxpY2FTdGF0dXMSEQoJcGFydGl0aW9uGAEgASgNEgwKBHJvbGUYAiABKAkSEQoJbWVtYmVyX2lkGAMgASgEEgwKBHRlcm0YBCABKAQSEwoLZmlyc3RfaW5kZXgYBSABKAQSFAoMY29tbWl0X2luZGV4GAYgASgEEhUKDWFwcGxpZWRfaW5kZXgYByABKAQSDwoHcHJvYmxlbRgIIAEoCRIQCghjb21tYW5kcxgJIAEoBBIOCgZwbGFjZWQYCiABKAQSDAoEc2xvdBgLIAEoDRIQCghzbG90X2VuZBgMIAEoDRIQCghzd2VlcGluZxgNIAEoCBIWCg5jb21tYW5kc19wZXJfcxgOIAEoBBINCgVieXRlcxgPIAEoBBIOCgZiZWhpbmQYECADKA0SEwoLbWlkZGxlX3Nsb3QYESABKA0SHAoUc21hbGxlcl9oYWxmX3BlcmNlbnQYEiABKA0SHQoDbGVkGBMgASgLMhAua2VlbHNvbi52MS5Xb3JrEg4KBmxlYWRlchgUIAEoDRIkCgdob2xkaW5nGB4gASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nEg4KBmZvcm1hdBgfIAEoDRIqCgpxdWFyYW50aW5lGCggASgLMhYua2VlbHNvbi52MS5RdWFyYW50aW5lEi8KDGV2ZXJfYXBwbGllZBgpIAEoCzIZLmtlZWxzb24udjEuQXBwbGllZEJvdW5kcyJNCgRXb3JrEhAKCGNvbW1hbmRzGAEgASgEEg0KBXN0ZXBzGAIgASgEEiQKB2NvbW1pdHMYAyABKAsyEy5rZWVsc29uLnYxLkxhdGVuY3kiLAoHTGF0ZW5jeRIRCglib3VuZHNfdXMYASADKAQSDgoGY291bnRzGAIgAygEIvUBCgpOb2RlU3RhdHVzEh4KBG5vZGUYASABKAsyEC5rZWVsc29uLnYxLk5vZGUSEgoKY2x1c3Rlcl9pZBgCIAEoCRIrCghyZXBsaWNhcxgDIAMoCzIZLmtlZWxzb24udjEuUmVwbGljYVN0YXR1cxINCgVlcnJvchgEIAEoCRIQCghzdG9wcGluZxgFIAEoCBIWCg5sYXlvdXRfdmVyc2lvbhgGIAEoBBIgCgVidWlsZBgeIAEoCzIRLmtlZWxzb24udjEuQnVpbGQSFwoPbGF5b3V0X3RpbWVsaW5lGFAgASgGEhIKCmRpdmVyZ2VuY2UYUSABKAkiPwoFQnVpbGQSDwoHdmVyc2lvbhgBIAEoCRIOCgZjb21taXQYAiABKAkSFQoNbmV3ZXN0X2Zvcm1hdBgDIAEoDSKFAQoNQ2x1c3RlclN0YXR1cxIiCgZsYXlvdXQYASABKAsyEi5rZWVsc29uLnYxLkxheW91dBIlCgVub2RlcxgCIAMoCzIWLmtlZWxzb24udjEuTm9kZVN0YXR1cxIpCgpvcGVyYXRpb25zGAMgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iTQoJT3BlcmF0aW9uEgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoDRIQCghwcm9ncmVzcxgDIAEoCRIPCgd3YWl0aW5nGAQgASgJIk8KCk9wZXJhdGlvbnMSFgoObGF5b3V0X3ZlcnNpb24YASABKAQSKQoKb3BlcmF0aW9ucxgCIAMoCzIVLmtlZWxzb24udjEuT3BlcmF0aW9uIjsKBEluaXQSDQoFYWRkcnMYASADKAkSEgoKcGFydGl0aW9ucxgCIAEoDRIQCghyZXBsaWNhcxgDIAEoDSLtAwoJQ29uZmlndXJlEhwKD3dhdGNoX3dpbmRvd19tcxgBIAEoA0gAiAEBEiUKGGlkZW1wb3RlbmN5X3JldGVudGlvbl9tcxgCIAEoA0gBiAEBEh0KEHJ1bl9yZXRlbnRpb25fbXMYAyABKANIAogBARIgChNzdHJlYW1fcmV0ZW50aW9uX21zGAQgASgDSAOIAQESHQoQcmVwbGFjZV9hZnRlcl9tcxgFIAEoA0gEiAEBEh0KEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKANIBYgBARIbCg5zcGxpdF9hZnRlcl9tcxgHIAEoA0gGiAEBEiEKFHNwbGl0X2NvbW1hbmRzX3Blcl9zGAggASgDSAeIAQESGAoLc3BsaXRfYnl0ZXMYCSABKANICIgBAUISChBfd2F0Y2hfd2luZG93X21zQhsKGV9pZGVtcG90ZW5jeV9yZXRlbnRpb25fbXNCEwoRX3J1bl9yZXRlbnRpb25fbXNCFgoUX3N0cmVhbV9yZXRlbnRpb25fbXNCEwoRX3JlcGxhY2VfYWZ0ZXJfbXNCEwoRX2JhbGFuY2VfYWZ0ZXJfbXNCEQoPX3NwbGl0X2FmdGVyX21zQhcKFV9zcGxpdF9jb21tYW5kc19wZXJfc0IOCgxfc3BsaXRfYnl0ZXMiRgoHU2V0RHV0eRIMCgRub2RlGAEgASgNEh4KBGR1dHkYAiABKA4yEC5rZWVsc29uLnYxLkR1dHkSDQoFZm9yY2UYAyABKAgiHwoLU2V0UmVwbGljYXMSEAoIcmVwbGljYXMYASABKA0iOwoFU3BsaXQSEQoJcGFydGl0aW9uGAEgASgNEgoKAmF0GAIgASgNEhMKC2lmX3Nsb3RfZW5kGAMgASgNIhkKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNIi4KCEhhbmRPdmVyEhEKCXBhcnRpdGlvbhgBIAEoDRIPCgd0b19ub2RlGAIgASgNIi0KBVZvdWNoEhYKCXBhcnRpdGlvbhgBIAEoDUgAiAEBQgwKCl9wYXJ0aXRpb24iBwoFRW1wdHkqNgoERHV0eRINCglEVVRZX0hPU1QQABIOCgpEVVRZX0RSQUlOEAESDwoLRFVUWV9SRU1PVkUQAjKqBgoHQ2x1c3RlchIsCgRJbml0EhAua2VlbHNvbi52MS5Jbml0GhIua2VlbHNvbi52MS5MYXlvdXQSNgoGU3RhdHVzEhEua2VlbHNvbi52MS5FbXB0eRoZLmtlZWxzb24udjEuQ2x1c3RlclN0YXR1cxI4CgtMb2NhbFN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk5vZGVTdGF0dXMSMgoJR2V0TGF5b3V0EhEua2VlbHNvbi52MS5FbXB0eRoSLmtlZWxzb24udjEuTGF5b3V0EjgKCUNvbmZpZ3VyZRIVLmtlZWxzb24udjEuQ29uZmlndXJlGhQua2VlbHNvbi52MS5TZXR0aW5ncxItCgVWb3VjaBIRLmtlZWxzb24udjEuVm91Y2gaES5rZWVsc29uLnYxLkVtcHR5EjMKCEhhbmRPdmVyEhQua2VlbHNvbi52MS5IYW5kT3ZlchoRLmtlZWxzb24udjEuRW1wdHkSMgoHU2V0RHV0eRITLmtlZWxzb24udjEuU2V0RHV0eRoSLmtlZWxzb24udjEuTGF5b3V0EjoKC1NldFJlcGxpY2FzEhcua2VlbHNvbi52MS5TZXRSZXBsaWNhcxoSLmtlZWxzb24udjEuTGF5b3V0Ei4KBVNwbGl0EhEua2VlbHNvbi52MS5TcGxpdBoSLmtlZWxzb24udjEuTGF5b3V0EjsKDkxpc3RPcGVyYXRpb25zEhEua2VlbHNvbi52MS5FbXB0eRoWLmtlZWxzb24udjEuT3BlcmF0aW9ucxIyCgdVcGdyYWRlEhMua2VlbHNvbi52MS5VcGdyYWRlGhIua2VlbHNvbi52MS5MYXlvdXQSNAoHUmVjb3ZlchITLmtlZWxzb24udjEuUmVjb3ZlchoULmtlZWxzb24udjEuUmVjb3ZlcnkSNAoGUmVmdXNlEhIua2VlbHNvbi52MS5SZWZ1c2UaFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSMAoGUmVvcGVuEhIua2VlbHNvbi52MS5SZW9wZW4aEi5rZWVsc29uLnYxLkxheW91dEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_access, file_api_quarantine, file_api_recovery]);
 
 /**
  * Layout is the directory's one record: the nodes, who owns which slots, and the settings.
@@ -115,6 +115,27 @@ export type Layout = Message<"keelson.v1.Layout"> & {
    * @generated from field: uint32 format = 31;
    */
   format: number;
+
+  /**
+   * With the version, this names the layout. It is random, and changes whenever another process writes the layout.
+   *
+   * @generated from field: fixed64 timeline = 80;
+   */
+  timeline: bigint;
+
+  /**
+   * The last layout of each earlier timeline that this one descends from, oldest first, and at most 1,024. Only between nodes.
+   *
+   * @generated from field: repeated keelson.v1.Ancestor ancestors = 81;
+   */
+  ancestors: Ancestor[];
+
+  /**
+   * When the cluster was restored from a backup, by the median of its nodes' clocks, or 0.
+   *
+   * @generated from field: int64 restored_ms = 82;
+   */
+  restoredMs: bigint;
 };
 
 /**
@@ -123,6 +144,30 @@ export type Layout = Message<"keelson.v1.Layout"> & {
  */
 export const LayoutSchema: GenMessage<Layout> = /*@__PURE__*/
   messageDesc(file_api_cluster, 0);
+
+/**
+ * Ancestor names an earlier layout.
+ *
+ * @generated from message keelson.v1.Ancestor
+ */
+export type Ancestor = Message<"keelson.v1.Ancestor"> & {
+  /**
+   * @generated from field: fixed64 timeline = 1;
+   */
+  timeline: bigint;
+
+  /**
+   * @generated from field: uint64 version = 2;
+   */
+  version: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.Ancestor.
+ * Use `create(AncestorSchema)` to create a new message.
+ */
+export const AncestorSchema: GenMessage<Ancestor> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 1);
 
 /**
  * @generated from message keelson.v1.Node
@@ -165,7 +210,7 @@ export type Node = Message<"keelson.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 1);
+  messageDesc(file_api_cluster, 2);
 
 /**
  * @generated from message keelson.v1.Partition
@@ -285,7 +330,7 @@ export type Partition = Message<"keelson.v1.Partition"> & {
  * Use `create(PartitionSchema)` to create a new message.
  */
 export const PartitionSchema: GenMessage<Partition> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 2);
+  messageDesc(file_api_cluster, 3);
 
 /**
  * Settings apply to the whole cluster.
@@ -356,7 +401,7 @@ export type Settings = Message<"keelson.v1.Settings"> & {
  * Use `create(SettingsSchema)` to create a new message.
  */
 export const SettingsSchema: GenMessage<Settings> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 3);
+  messageDesc(file_api_cluster, 4);
 
 /**
  * @generated from message keelson.v1.ReplicaStatus
@@ -519,7 +564,7 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
  * Use `create(ReplicaStatusSchema)` to create a new message.
  */
 export const ReplicaStatusSchema: GenMessage<ReplicaStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 4);
+  messageDesc(file_api_cluster, 5);
 
 /**
  * Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
@@ -552,7 +597,7 @@ export type Work = Message<"keelson.v1.Work"> & {
  * Use `create(WorkSchema)` to create a new message.
  */
 export const WorkSchema: GenMessage<Work> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 5);
+  messageDesc(file_api_cluster, 6);
 
 /**
  * Latency is a histogram. counts[i] took more than bounds_us[i-1], and at most bounds_us[i]. One more count has the rest.
@@ -576,7 +621,7 @@ export type Latency = Message<"keelson.v1.Latency"> & {
  * Use `create(LatencySchema)` to create a new message.
  */
 export const LatencySchema: GenMessage<Latency> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 6);
+  messageDesc(file_api_cluster, 7);
 
 /**
  * @generated from message keelson.v1.NodeStatus
@@ -622,6 +667,18 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
    * @generated from field: keelson.v1.Build build = 30;
    */
   build?: Build | undefined;
+
+  /**
+   * @generated from field: fixed64 layout_timeline = 80;
+   */
+  layoutTimeline: bigint;
+
+  /**
+   * If the cluster has two histories, what this node knows of that.
+   *
+   * @generated from field: string divergence = 81;
+   */
+  divergence: string;
 };
 
 /**
@@ -629,7 +686,7 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 7);
+  messageDesc(file_api_cluster, 8);
 
 /**
  * Build is the program that a node runs.
@@ -658,7 +715,7 @@ export type Build = Message<"keelson.v1.Build"> & {
  * Use `create(BuildSchema)` to create a new message.
  */
 export const BuildSchema: GenMessage<Build> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 8);
+  messageDesc(file_api_cluster, 9);
 
 /**
  * @generated from message keelson.v1.ClusterStatus
@@ -685,7 +742,7 @@ export type ClusterStatus = Message<"keelson.v1.ClusterStatus"> & {
  * Use `create(ClusterStatusSchema)` to create a new message.
  */
 export const ClusterStatusSchema: GenMessage<ClusterStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 9);
+  messageDesc(file_api_cluster, 10);
 
 /**
  * Operation is a change that the layout asks for, and that is not complete.
@@ -727,7 +784,7 @@ export type Operation = Message<"keelson.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 10);
+  messageDesc(file_api_cluster, 11);
 
 /**
  * @generated from message keelson.v1.Operations
@@ -749,7 +806,7 @@ export type Operations = Message<"keelson.v1.Operations"> & {
  * Use `create(OperationsSchema)` to create a new message.
  */
 export const OperationsSchema: GenMessage<Operations> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 11);
+  messageDesc(file_api_cluster, 12);
 
 /**
  * Init founds a cluster on running nodes, all of which must be empty.
@@ -782,7 +839,7 @@ export type Init = Message<"keelson.v1.Init"> & {
  * Use `create(InitSchema)` to create a new message.
  */
 export const InitSchema: GenMessage<Init> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 12);
+  messageDesc(file_api_cluster, 13);
 
 /**
  * Configure changes the settings that are set.
@@ -841,7 +898,7 @@ export type Configure = Message<"keelson.v1.Configure"> & {
  * Use `create(ConfigureSchema)` to create a new message.
  */
 export const ConfigureSchema: GenMessage<Configure> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 13);
+  messageDesc(file_api_cluster, 14);
 
 /**
  * SetDuty drains a node, removes it, or takes either back.
@@ -872,7 +929,7 @@ export type SetDuty = Message<"keelson.v1.SetDuty"> & {
  * Use `create(SetDutySchema)` to create a new message.
  */
 export const SetDutySchema: GenMessage<SetDuty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 14);
+  messageDesc(file_api_cluster, 15);
 
 /**
  * @generated from message keelson.v1.SetReplicas
@@ -891,7 +948,7 @@ export type SetReplicas = Message<"keelson.v1.SetReplicas"> & {
  * Use `create(SetReplicasSchema)` to create a new message.
  */
 export const SetReplicasSchema: GenMessage<SetReplicas> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 15);
+  messageDesc(file_api_cluster, 16);
 
 /**
  * @generated from message keelson.v1.Split
@@ -922,7 +979,7 @@ export type Split = Message<"keelson.v1.Split"> & {
  * Use `create(SplitSchema)` to create a new message.
  */
 export const SplitSchema: GenMessage<Split> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 16);
+  messageDesc(file_api_cluster, 17);
 
 /**
  * Upgrade raises the cluster's format for good. It is refused unless every node answers, and knows it.
@@ -941,7 +998,7 @@ export type Upgrade = Message<"keelson.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 17);
+  messageDesc(file_api_cluster, 18);
 
 /**
  * HandOver asks a partition's leader to pass the lead on.
@@ -965,7 +1022,7 @@ export type HandOver = Message<"keelson.v1.HandOver"> & {
  * Use `create(HandOverSchema)` to create a new message.
  */
 export const HandOverSchema: GenMessage<HandOver> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 18);
+  messageDesc(file_api_cluster, 19);
 
 /**
  * Vouch is an operator's word that a node's disk holds all that its replica ever acknowledged.
@@ -974,9 +1031,12 @@ export const HandOverSchema: GenMessage<HandOver> = /*@__PURE__*/
  */
 export type Vouch = Message<"keelson.v1.Vouch"> & {
   /**
-   * @generated from field: uint32 partition = 1;
+   * Without one, it is for all of the node's replicas. If the node has stopped them because the cluster has
+   * two histories, it starts them again instead.
+   *
+   * @generated from field: optional uint32 partition = 1;
    */
-  partition: number;
+  partition?: number | undefined;
 };
 
 /**
@@ -984,7 +1044,7 @@ export type Vouch = Message<"keelson.v1.Vouch"> & {
  * Use `create(VouchSchema)` to create a new message.
  */
 export const VouchSchema: GenMessage<Vouch> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 19);
+  messageDesc(file_api_cluster, 20);
 
 /**
  * @generated from message keelson.v1.Empty
@@ -997,7 +1057,7 @@ export type Empty = Message<"keelson.v1.Empty"> & {
  * Use `create(EmptySchema)` to create a new message.
  */
 export const EmptySchema: GenMessage<Empty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 20);
+  messageDesc(file_api_cluster, 21);
 
 /**
  * Duty is what an operator wants of a node.

@@ -1,0 +1,169 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// operated is a cluster with an operator, who talks to each node by its index.
+type operated struct {
+	*nodetest.Cluster
+	t       *testing.T
+	changes int64
+}
+
+func operate(t *testing.T, opts nodetest.Options) *operated {
+	t.Parallel()
+	return &operated{Cluster: nodetest.Start(t, opts), t: t}
+}
+
+func (c *operated) admin(i int) apiconnect.ClusterClient {
+	return apiconnect.NewClusterClient(c.Client.At(c.Addrs[i]))
+}
+
+func (c *operated) changeLayout(i int) {
+	c.changes++
+	c.Await("a change of the layout", func() bool {
+		_, err := c.admin(i).Configure(c.t.Context(), &api.Configure{WatchWindowMs: new(5000 + c.changes)})
+		return err == nil
+	})
+}
+
+func (c *operated) status(i int) *api.NodeStatus {
+	status, err := c.admin(i).LocalStatus(c.t.Context(), &api.Empty{})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return status
+}
+
+func (c *operated) awaitSameLayout(i, j int) {
+	c.Await("the same layout", func() bool { return c.Node(i).Layout().DescendsFrom(c.Node(j).Layout()) })
+	if divergence := c.status(i).Divergence; divergence != "" {
+		c.t.Fatal(divergence)
+	}
+}
+
+func (c *operated) awaitProblem(i int, words string) {
+	c.Await(words, func() bool {
+		return slices.ContainsFunc(c.status(i).Replicas, func(r *api.ReplicaStatus) bool { return strings.Contains(r.Problem, words) })
+	})
+}
+
+// requireNoWrite gives a node longer than an election takes, and than a lone voter listens for others.
+func (c *operated) requireNoWrite(i int) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := apiconnect.NewKeysClient(c.Client.At(c.Addrs[i])).Put(ctx, &api.Put{Key: "k"}); err == nil {
+		c.t.Fatalf("node %d has taken a write", i+1)
+	}
+}
+
+func TestANodeBelievesADescendantHoweverManyVersionsItHasMissed(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3})
+	c.changeLayout(2)
+	c.Stop(2)
+	for i := range api.MaxAncestors + 10 {
+		c.changeLayout(i / 100 % 2)
+	}
+	c.Restart(2)
+	c.awaitSameLayout(2, 0)
+}
+
+func TestANodeThatHasMissedTooManyTimelinesKeepsEverythingAndCanBeBroughtBack(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3})
+	c.Stop(2)
+	for i := range api.MaxAncestors + 10 {
+		c.changeLayout(i % 2)
+	}
+	if n := len(c.Node(0).Layout().Ancestors); n != api.MaxAncestors {
+		t.Fatalf("the layout has %d ancestors", n)
+	}
+	c.Restart(2)
+	c.Await("the node to say so", func() bool { return c.status(2).Divergence != "" })
+	connect(t, c.Addrs[0]).put("key", "kept")
+	if c.Node(2).Err() != nil || c.Node(2).Layout().Version != c.Layout.Version {
+		t.Fatalf("it has ended with %v, or believes %v", c.Node(2).Err(), c.Node(2).Layout())
+	}
+
+	// As the runbook says.
+	c.Stop(2)
+	if err := os.Rename(filepath.Join(c.Dir(2), "identity"), filepath.Join(t.TempDir(), "identity")); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart(2)
+	c.awaitSameLayout(2, 0)
+	connect(t, c.Addrs[2]).expect(linearizable, "key", "kept")
+}
+
+func TestNodesThatWereGivenUpWithALaterLayoutStopAndKeepEverything(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3})
+	c.Stop(2)
+	c.changeLayout(0)
+	c.awaitSameLayout(1, 0)
+	c.Stop(0)
+	c.Stop(1)
+	c.Restart(2)
+	c.Await("the recovery", func() bool {
+		_, err := c.admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+		return err == nil
+	})
+	c.Restart(0)
+	c.Restart(1)
+	for i := range 2 {
+		c.Await("the node to stop its replicas", func() bool { return c.status(i).Error != "" && len(c.status(i).Replicas) == 0 })
+	}
+	c.requireNoWrite(0)
+	connect(t, c.Addrs[2]).put("key", "value")
+	c.changeLayout(2)
+
+	// An operator who finds that theirs is the true history switches the heir off, and has them go on.
+	c.Stop(2)
+	for i := range 2 {
+		if _, err := c.admin(i).Vouch(t.Context(), &api.Vouch{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	connect(t, c.Addrs[0]).put("key", "value")
+}
+
+func TestAfterARebootLoneVotersWaitForEveryNodeOrForAnOperator(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3, Partitions: 2, Replicas: 1, Configure: func(_ int, cfg *node.Config) { cfg.WitnessDir = "" }})
+	connect(t, c.Addrs...).put("key", "kept")
+	directory := int(c.Layout.Partition(0).Nodes[0]) - 1
+	holder := int(c.Layout.Owner(api.NameSlot(api.DefaultNamespace, "key")).Nodes[0]) - 1
+	third := 3 - directory - holder
+	for _, end := range []func(){
+		func() { c.Restart(third) },
+		func() { _, _ = c.admin(directory).Vouch(t.Context(), &api.Vouch{}) }, // if it fails, so does the read
+	} {
+		for i := range c.Addrs {
+			c.Stop(i)
+		}
+		c.Restart(directory)
+		c.Restart(holder)
+		c.awaitProblem(directory, "waiting to hear from "+c.Addrs[third])
+		c.awaitProblem(holder, "waiting for the directory")
+		end()
+		connect(t, c.Addrs[holder]).expect(linearizable, "key", "kept")
+	}
+}
+
+func TestAClusterOfOneGrowsOnlyByANodeThatItWasToldOf(t *testing.T) {
+	c := operate(t, nodetest.Options{})
+	newcomer, lines := start(t, node.Config{Join: c.Addrs})
+	lines.await("restart " + c.Addrs[0] + " with " + newcomer.Addr() + " in its --join")
+	if nodes := c.Node(0).Layout().Nodes; len(nodes) != 1 {
+		t.Fatalf("the nodes are %v", nodes)
+	}
+}

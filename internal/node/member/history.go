@@ -1,0 +1,155 @@
+package member
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+)
+
+// A node believes only a layout that descends from its own. A layout that is neither a descendant nor an ancestor
+// shows that the cluster has two histories, and nothing in them says which is the true one. The node then reports
+// it, refuses links from the other history's nodes, and deletes nothing. journal/two-histories.md has the reasons.
+
+const (
+	// divergedTime is how long a node with another history is remembered after it was last heard from.
+	divergedTime = time.Minute
+	// maxDiverged bounds how many are remembered. The links of any others are refused too, but more slowly.
+	maxDiverged = 256
+
+	runbook = `see "Two histories" in docs/operations.md`
+)
+
+// divergedNodes are the nodes whose layouts belong to another history, by address.
+type divergedNodes struct {
+	mu    sync.Mutex
+	nodes map[string]divergedNode
+}
+
+type divergedNode struct {
+	timeline, version uint64
+	heardAt           time.Time
+}
+
+// add reports whether the node is new.
+func (d *divergedNodes) add(addr string, layout *api.Layout) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.expire()
+	_, known := d.nodes[addr]
+	if known || len(d.nodes) < maxDiverged {
+		d.nodes[addr] = divergedNode{layout.Timeline, layout.Version, time.Now()}
+	}
+	return !known
+}
+
+func (d *divergedNodes) expire() {
+	maps.DeleteFunc(d.nodes, func(_ string, n divergedNode) bool { return time.Since(n.heardAt) > divergedTime })
+}
+
+func (d *divergedNodes) addrs() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.expire()
+	return slices.Sorted(maps.Keys(d.nodes))
+}
+
+// hasDiverged tells whether the layout that a node says it has is known to be of another history.
+// If that layout is part of this node's own history, the other node has been mended, and is forgotten.
+func (m *Member) hasDiverged(addr string, timeline, version uint64) bool {
+	d := &m.diverged
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	n, known := d.nodes[addr]
+	switch {
+	case !known:
+		return false
+	case m.Layout().Includes(timeline, version):
+		delete(d.nodes, addr)
+		return false
+	case timeline != n.timeline || version < n.version:
+		return false
+	}
+	n.heardAt = time.Now()
+	d.nodes[addr] = n
+	return true
+}
+
+// believes tells whether a layout may take the place of the node's own.
+func (m *Member) believes(own, other *api.Layout) bool {
+	// A node that outlives a recovery was asked for its layout then. So whatever else it has came from the lost
+	// directory afterwards, and is void. That does not hold if the node is itself the whole directory.
+	survived := directory.Supersedes(other, own) && other.Version > own.Version && other.Addr(m.ID) == own.Addr(m.ID) &&
+		!slices.Equal(own.Partition(directory.ID).Hosts(), []uint32{m.ID})
+	return other.DescendsFrom(own) || survived
+}
+
+// learn takes the layout of the node at addr.
+func (m *Member) learn(addr string, other *api.Layout) {
+	own, sameHistory := m.adopt(other)
+	if sameHistory {
+		return
+	}
+	if m.diverged.add(addr, other) {
+		m.cfg.Logger.Error("the cluster has two histories: this node keeps all that it has, and takes nothing from the other; "+runbook,
+			"other", addr, "version", own.Version, "other_version", other.Version)
+	}
+	if m.mustHalt(own, other) {
+		m.halt(fmt.Sprintf("the cluster has two histories, and this node has stopped its replicas, since %s may have the true one; %s", addr, runbook))
+	}
+}
+
+// mustHalt tells whether this node could give wrong answers if the other history is the true one. As a rule its
+// groups protect themselves, since a replica that may be old waits for its peers. But a lone voter has no peers,
+// and nodes that a recovery has given up are a majority of their old groups.
+func (m *Member) mustHalt(own, other *api.Layout) bool {
+	if directory.Supersedes(own, other) || own.HasForgotten(other.Version) {
+		return false // The other node halts, if either must.
+	}
+	return directory.Supersedes(other, own) ||
+		slices.ContainsFunc(own.PartitionsOn(m.ID), func(p *api.Partition) bool { return len(p.Nodes)-len(p.Arriving) <= 1 })
+}
+
+// Halted says why the node runs no replica, or is empty. A halt outlasts restarts, and only an operator ends it.
+func (m *Member) Halted() string { return *m.halted.Load() }
+
+func (m *Member) halt(why string) {
+	if m.Halted() != "" {
+		return
+	}
+	m.cfg.Logger.Error(why)
+	if err := m.setHalted(why); err != nil {
+		m.cfg.Logger.Error("cannot save that the node has stopped its replicas, so do not restart it", "error", err)
+	}
+}
+
+func (m *Member) setHalted(why string) error {
+	m.mu.Lock()
+	m.halted.Store(&why)
+	m.Replicas.CloseLinks()
+	m.announce()
+	m.mu.Unlock()
+	return m.SaveLayout()
+}
+
+// Divergence says what the node knows of another history, or is empty.
+func (m *Member) Divergence() string {
+	var others string
+	if addrs := m.diverged.addrs(); len(addrs) > 0 {
+		others = fmt.Sprintf("the cluster has two histories, and %s has the other; %s", nameSome(addrs), runbook)
+	}
+	return cmp.Or(m.Halted(), others)
+}
+
+// nameSome keeps a message short, however many addresses there are.
+func nameSome(addrs []string) string {
+	if len(addrs) == 1 {
+		return addrs[0]
+	}
+	return fmt.Sprintf("%s (and %d more)", addrs[0], len(addrs)-1)
+}

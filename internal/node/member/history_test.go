@@ -1,0 +1,60 @@
+package member
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
+)
+
+// child is a layout on a new timeline, that many versions on.
+func child(parent *api.Layout, versions uint64, edit func(l *api.Layout, dir *api.Partition)) *api.Layout {
+	next := proto.CloneOf(parent)
+	next.Version += versions
+	directory.Branch(next, parent)
+	if edit != nil {
+		edit(next, next.Partitions[0])
+	}
+	return next
+}
+
+func TestWhatNodeOneMakesOfAnotherLayout(t *testing.T) {
+	root := &api.Layout{
+		Version: 1, LastNode: 3, Nodes: []*api.Node{{Id: 1, Addr: "a"}, {Id: 2, Addr: "b"}, {Id: 3, Addr: "c"}},
+		Partitions: []*api.Partition{{Id: directory.ID, Nodes: []uint32{1, 2, 3}}},
+	}
+	alone := func(_ *api.Layout, dir *api.Partition) { dir.Nodes = []uint32{1} }
+	growing := func(_ *api.Layout, dir *api.Partition) { dir.Arriving = []uint32{2, 3} }
+	recovered := func(_ *api.Layout, dir *api.Partition) { dir.Recoveries++ }
+	givenUp := func(l *api.Layout, dir *api.Partition) { dir.Recoveries, l.Nodes = 1, l.Nodes[1:] }
+	late := proto.CloneOf(root) // The lost directory went on in the timeline that the recovery left.
+	late.Version++
+	distant := child(root, 1, alone)
+	for range api.MaxAncestors {
+		distant = child(distant, 1, nil)
+	}
+	for name, test := range map[string]struct {
+		own, other      *api.Layout
+		believes, halts bool
+	}{
+		"a descendant":                      {root, child(child(root, 5, nil), 5, nil), true, false},
+		"a higher version of a sibling":     {child(root, 1, nil), child(root, 9, nil), false, false},
+		"a sibling that removes it":         {child(root, 1, nil), child(root, 9, func(l *api.Layout, _ *api.Partition) { l.Nodes = nil }), false, false},
+		"a sibling of a lone voter":         {child(root, 9, alone), child(root, 1, nil), false, true},
+		"of one that has yet to grow":       {child(root, 9, growing), child(root, 1, nil), false, true},
+		"a recovery that it has outlived":   {late, child(root, 1000, recovered), true, false},
+		"a recovery that has given it up":   {late, child(root, 1000, givenUp), false, true},
+		"a recovery that it was alone for":  {child(root, 1, alone), child(root, 1000, recovered), false, true},
+		"what its own recovery has voided":  {child(child(root, 1000, recovered), 1, alone), late, false, false},
+		"a descendant that has forgotten":   {root, distant, false, false},
+		"an ancestor that it has forgotten": {distant, root, false, false},
+	} {
+		m := &Member{ID: 1}
+		believes := m.believes(test.own, test.other)
+		if halts := !believes && m.mustHalt(test.own, test.other); believes != test.believes || halts != test.halts || test.own.DescendsFrom(test.other) {
+			t.Errorf("%s: it believes: %v, and halts: %v", name, believes, halts)
+		}
+	}
+}
