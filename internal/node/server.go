@@ -85,6 +85,10 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node is stopping: use another", http.StatusServiceUnavailable)
 		return
 	}
+	if why := m.Halted(); why != "" { // The client would believe this node's layout, and wait here for ever.
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
 	conn, err := transport.Accept(w, r)
 	if err != nil {
 		return // Accept has answered.

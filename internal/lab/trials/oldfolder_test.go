@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
@@ -125,7 +126,10 @@ func TestANodeWithAnotherHistoryStopsAndHarmsNoOther(t *testing.T) {
 					t.awaitStatus(stray, "waiting to hear from 127.")
 					t.operate("vouch", "--addr", stray.Addr, "--force")
 				}
-				t.put(stray, "astray")
+				client, err := keelson.Connect(t.ctx, keelson.Options{Addr: stray.Addr + "," + others[0].Addr})
+				t.check(err)
+				defer client.Close()
+				t.check(texts.Put(t.ctx, client, "k", "astray"))
 				for i := range changes {
 					_, err := stray.Admin.Configure(t.ctx, &api.Configure{WatchWindowMs: new(int64(5000 + i))})
 					t.check(err)
@@ -142,7 +146,10 @@ func TestANodeWithAnotherHistoryStopsAndHarmsNoOther(t *testing.T) {
 				t.requireSilence(stray)
 
 				// The disks of the other two are proven, so they are a majority.
-				t.awaitValue(others[0], "true")
+				if value, err := texts.Get(t.ctx, client, "k"); value != "true" {
+					t.Fatalf("a client of the node that has stopped gets %q: %v", value, err)
+				}
+				t.check(client.Close())
 				t.check(others[0].Kill(), others[1].Kill(), stray.Kill(), stray.Start(t.ctx))
 				t.requireSilence(stray)
 				for _, folder := range folders {

@@ -71,6 +71,15 @@ func (g *Gateway) SetLayout(layout *api.Layout) {
 	}
 }
 
+// CloseClients ends every client's connection, so that each looks for a node again.
+func (g *Gateway) CloseClients() {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for conn := range g.clients {
+		go conn.Close()
+	}
+}
+
 // Close ends every link and every client's connection.
 func (g *Gateway) Close() {
 	g.mu.Lock()

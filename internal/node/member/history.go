@@ -111,8 +111,12 @@ func (m *Member) mustHalt(own, other *api.Layout) bool {
 	if directory.Supersedes(own, other) || own.HasForgotten(other.Version) {
 		return false // The other node halts, if either must.
 	}
-	return directory.Supersedes(other, own) ||
-		slices.ContainsFunc(own.PartitionsOn(m.ID), func(p *api.Partition) bool { return len(p.Nodes)-len(p.Arriving) <= 1 })
+	return directory.Supersedes(other, own) || slices.ContainsFunc(own.PartitionsOn(m.ID), mayHaveOneVoter)
+}
+
+// mayHaveOneVoter looks at the group both as it will be after any move, and as it was before.
+func mayHaveOneVoter(p *api.Partition) bool {
+	return len(p.Nodes) == 1 || len(p.Hosts())-len(p.Arriving) <= 1
 }
 
 // Halted says why the node runs no replica, or is empty. A halt outlasts restarts, and only an operator ends it.
@@ -132,6 +136,7 @@ func (m *Member) setHalted(why string) error {
 	m.mu.Lock()
 	m.halted.Store(&why)
 	m.Replicas.CloseLinks()
+	m.Gateway.CloseClients()
 	m.announce()
 	m.mu.Unlock()
 	return m.SaveLayout()
