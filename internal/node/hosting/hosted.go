@@ -31,6 +31,8 @@ const turnPatience = 50 * time.Millisecond
 // handOverTime is how long a leader tries to pass the lead on.
 const handOverTime = 2 * time.Second
 
+var errStarting = errors.New("starting")
+
 // Config is what a hosted replica needs from its node.
 type Config struct {
 	Replica replica.Config
@@ -74,7 +76,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	h := &Hosted{
 		cfg: cfg, logger: cfg.Replica.Logger.With("partition", cfg.Replica.Group),
 		stop: stop, stopped: make(chan struct{}),
-		problem: errors.New("starting"), changed: make(chan struct{}),
+		problem: errStarting, changed: make(chan struct{}),
 	}
 	h.layout.Store(layout)
 	go h.run(ctx)
@@ -174,6 +176,7 @@ func (h *Hosted) MayFork(ctx context.Context, slot uint32) bool {
 
 // Vouch passes on an operator's word for the disk.
 func (h *Hosted) Vouch(ctx context.Context) error {
+	h.await(ctx, func(l *loop) bool { return l != nil || !errors.Is(h.problem, errStarting) })
 	return h.call(ctx, func(l *loop) { l.partition.Vouch() })
 }
 

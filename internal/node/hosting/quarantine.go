@@ -62,7 +62,7 @@ func (h *Hosted) sitOutQuarantine(ctx context.Context) (err error) {
 		return ctx.Err()
 	}
 	h.logger.Warn("an operator has ended the replica's quarantine")
-	h.change(func() { h.problem = errors.New("starting") })
+	h.change(func() { h.problem = errStarting })
 	// The file says how far the replica has ever applied, so it must be gone for good before the replica applies more.
 	disk := h.cfg.Replica.FS
 	if err := disk.Remove(h.quarantinePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {

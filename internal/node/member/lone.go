@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -107,15 +108,20 @@ func (m *Member) callUnheard(ctx context.Context) {
 
 // confirmLayout asks the directory for its layout, once a replica waits for that.
 func (m *Member) confirmLayout(ctx context.Context) {
-	if !receive(ctx, m.lone.anyWaits) {
-		return
+	if receive(ctx, m.lone.anyWaits) {
+		_ = m.confirm(ctx) // fails only when ctx ends
 	}
-	for pause := (driver.Backoff{}); m.tryToConfirm(ctx) != nil; {
-		if pause.Wait(ctx) != nil {
-			return
+}
+
+func (m *Member) confirm(ctx context.Context) error {
+	for pause := (driver.Backoff{}); !m.lone.current.Load(); {
+		if err := m.tryToConfirm(ctx); err == nil {
+			m.lone.current.Store(true)
+		} else if pause.Wait(ctx) != nil {
+			return err
 		}
 	}
-	m.lone.current.Store(true)
+	return nil
 }
 
 func (m *Member) tryToConfirm(ctx context.Context) error {
@@ -154,13 +160,17 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 			return api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.ID, *partition)
 		}
 	}
-	for _, hosted := range all {
-		if hosted == m.Replicas.Get(directory.ID) {
+	var failed error
+	for _, hosted := range all { // The directory comes first.
+		alone := hosted == m.Replicas.Get(directory.ID) && mayHaveOneVoter(m.Layout().Partition(directory.ID))
+		if alone {
 			m.lone.unchecked.Store(true)
 		}
-		if err := hosted.Vouch(ctx); err != nil {
-			return err
+		err := hosted.Vouch(ctx)
+		if err == nil && alone {
+			err = m.confirm(ctx) // No partition may take a write before the new timeline has begun.
 		}
+		failed = errors.Join(failed, err)
 	}
-	return nil
+	return failed
 }
