@@ -1,7 +1,7 @@
 // Package gateway lets any node answer for every partition. It takes calls, sorts them by slot and
 // forwards them in batches, without decoding them.
 //
-// client.go reads a client's calls, Forward sorts them, and a route (route.go) keeps each until it is answered.
+// client.go reads a client's calls, and served.go counts their memory. Forward sorts them, and a route (route.go) keeps each until it is answered.
 // link.go finds and keeps a route's way to the leader. wire.go is either end of a connection.
 package gateway
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -152,6 +153,84 @@ func TestThePopOfAClientThatHasGoneIsAbandoned(t *testing.T) {
 					return
 				}
 			}
+		}
+	})
+}
+
+// crowd serves clients in front of a leader that answers only what a test tells it to.
+type crowd struct {
+	*Gateway
+	t     *testing.T
+	lobby *lobby.Lobby
+	links chan *transport.Conn
+}
+
+func newCrowd(t *testing.T) *crowd {
+	c := &crowd{t: t, lobby: lobby.New(t.Context(), 384<<20, func(int) {}), links: make(chan *transport.Conn, 1)}
+	layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
+	c.Gateway = New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+		near, far := transport.Pipe()
+		t.Cleanup(func() { far.Close() })
+		c.links <- far
+		return near, nil
+	})
+	t.Cleanup(c.Close)
+	return c
+}
+
+// send has a new client make calls of one size, and returns the count of their answers so far.
+func (c *crowd) send(calls, size int) *atomic.Int64 {
+	client, served := transport.Pipe()
+	c.t.Cleanup(func() { client.Close() })
+	go c.Serve(c.t.Context(), served, Client{Refusals: new(Refusals), Memory: c.lobby.Enter(func() {})})
+	answered := new(atomic.Int64)
+	answered.Store(-1) // for the greeting
+	go func() {
+		for answers, err := client.Receive(); err == nil; answers, err = client.Receive() {
+			answered.Add(int64(len(answers)))
+		}
+	}()
+	for tag := range uint64(calls) {
+		if err := client.SendWait(c.t.Context(), &api.Call{Tag: 1 + tag, Query: make([]byte, size)}); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	synctest.Wait()
+	return answered
+}
+
+func TestAFullRouteRefusesTheHeaviestClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		heavy, light := c.send(2*routeBytes>>16, 1<<16), c.send(1, 1<<20)
+		if time.Sleep(2 * maxRefusalDelay); heavy.Load() == 0 || light.Load() != 0 {
+			t.Errorf("%d calls of the heavy client were refused, and %d of the light one", heavy.Load(), light.Load())
+		}
+	})
+}
+
+func TestTheMoreAClientHasUnderWayTheLaterItHearsOfARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		heavy, light := c.send(1000, 1), c.send(1, 1)
+		leader := Calls{Conn: <-c.links}
+		var refusals []*api.Answer
+		for len(refusals) < 1001 {
+			calls, err := leader.Receive()
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, call := range calls {
+				refusals = append(refusals, &api.Answer{Tag: call.Tag, Reply: crowded})
+			}
+		}
+		Answers{leader.Conn}.Answer(refusals)
+		if time.Sleep(maxRefusalDelay / 2); heavy.Load() != 0 || light.Load() != 1 {
+			t.Errorf("the heavy client has %d answers, and the light one %d", heavy.Load(), light.Load())
+		}
+		time.Sleep(maxRefusalDelay)
+		if held := c.lobby.Usage().Held; heavy.Load() != 1000 || held > 1000*callBytes {
+			t.Errorf("the heavy client has %d answers in the end, and %d bytes are held", heavy.Load(), held)
 		}
 	})
 }

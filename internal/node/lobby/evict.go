@@ -45,8 +45,8 @@ func (l *Lobby) noteShortage() {
 
 // relieve runs while memory is scarce. What is given back is garbage at first, so that must be collected sooner too.
 func (l *Lobby) relieve() {
-	defer collector.Tighten()()
 	for calm := time.Duration(0); calm < calmTime; calm += relieveEvery {
+		collector.Tighten()
 		select {
 		case <-time.After(relieveEvery):
 		case <-l.life.Done():

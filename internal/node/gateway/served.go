@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/transport"
+)
+
+// Memory is one client's account in the budget for all of them.
+type Memory interface {
+	transport.Meter
+	// Fits tells whether TryReserve would succeed.
+	Fits(size int) bool
+	// Release gives memory back, without counting that as progress by the client.
+	Release(size int)
+}
+
+// callBytes is about what an unanswered call costs besides its body, here and at a leader on the same node.
+const callBytes = 1 << 10
+
+func costOf(body []byte) int { return len(body) + callBytes }
+
+// served is a client while it is connected. It is the Sender of that client's calls.
+type served struct {
+	Client
+	conn   *transport.Conn
+	number uint64
+	// unanswered is the cost of its calls. settled is the part of that which the next Answer gives back.
+	unanswered, settled atomic.Int64
+}
+
+// reserve waits for the memory to decode and keep the calls in some messages, and returns how much that is.
+// Nothing is read from the client meanwhile.
+func (s *served) reserve(ctx context.Context, messages [][]byte) (cost int, err error) {
+	for _, message := range messages {
+		cost += costOf(message)
+	}
+	switch {
+	case s.Memory == nil:
+	case len(messages[0]) > transport.LargeBytes:
+		s.Memory.Hold(cost) // It has waited for its buffer, which the connection gives back before it reads again.
+	default:
+		err = s.Memory.Reserve(ctx, cost)
+	}
+	return cost, err
+}
+
+func (s *served) release(cost int) {
+	if s.Memory != nil && cost > 0 {
+		s.Memory.Release(cost)
+	}
+}
+
+// accept refuses the calls that are malformed, and strips the others of all that a client has no business to send.
+func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
+	accepted = slices.DeleteFunc(calls, func(call *api.Call) bool {
+		if err := check(call, s.Trusted); err != nil {
+			s.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
+			return true
+		}
+		*call = api.Call{
+			Tag: call.Tag, Slot: call.Slot, Command: call.Command, Query: call.Query, Stale: call.Stale,
+			AbandonOnClose: call.AbandonOnClose, Grant: s.Grant, Client: s.number,
+		}
+		body, _ := bodyOf(call)
+		cost += costOf(body)
+		return false
+	})
+	s.unanswered.Add(int64(cost))
+	return accepted, cost
+}
+
+// Answer refuses the large replies that the client has no memory for. It will ask for them again.
+func (s *served) Answer(answers []*api.Answer) {
+	settled := s.settled.Swap(0)
+	unanswered := s.unanswered.Add(-settled) + settled
+	s.release(int(settled))
+	if s.Memory != nil {
+		size := 0
+		for _, answer := range answers {
+			if len(answer.Reply) > smallReplyBytes && !s.Memory.Fits(size+len(answer.Reply)) {
+				answer.Reply, answer.Resent = crowded, true
+			}
+			size += len(answer.Reply)
+		}
+		if slices.ContainsFunc(answers, isOverloaded) {
+			answers = s.delayRefusals(answers, min(time.Duration(unanswered/callBytes)*delayPerCall, maxRefusalDelay))
+		}
+	}
+	s.send(answers)
+}
+
+func (s *served) send(answers []*api.Answer) {
+	Answers{s.conn}.Answer(answers) // which may turn more of them into refusals
+	for _, answer := range answers {
+		if code := api.CodeOf(answer.Reply); code != 0 {
+			s.Refusals.Add(code)
+		}
+	}
+}
+
+// A client hears that it was refused as OVERLOADED only after delayPerCall for each callBytes that it has under way.
+// The longest delay is well below the time after which an SDK takes a call for lost.
+const (
+	delayPerCall    = time.Millisecond
+	maxRefusalDelay = time.Second
+	// A client that has earned floodDelay is a sign of a flood.
+	floodDelay = 100 * time.Millisecond
+)
+
+func isOverloaded(answer *api.Answer) bool {
+	return api.CodeOf(answer.Reply) == api.Code_CODE_OVERLOADED
+}
+
+// delayRefusals returns the answers that can be sent now. A client that follows each refusal with another call at once
+// would keep the link to the leader full, and every other client's calls would stand behind its own. Holding back the
+// refusals slows it down, and unlike not reading from its connection, does not hold up its other calls.
+func (s *served) delayRefusals(answers []*api.Answer, delay time.Duration) (prompt []*api.Answer) {
+	var late []*api.Answer
+	for _, a := range answers {
+		if isOverloaded(a) {
+			late = append(late, &api.Answer{Tag: a.Tag, Reply: bytes.Clone(a.Reply), Index: a.Index, Partition: a.Partition, Resent: a.Resent})
+		} else {
+			prompt = append(prompt, a)
+		}
+	}
+	if delay >= floodDelay {
+		collector.Tighten()
+	}
+	cost := len(late) * callBytes
+	s.unanswered.Add(int64(cost))
+	s.Memory.Hold(cost) // Their calls have just given back as much.
+	time.AfterFunc(delay, func() {
+		s.unanswered.Add(int64(-cost))
+		s.release(cost)
+		s.send(late)
+	})
+	return prompt
+}
