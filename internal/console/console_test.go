@@ -137,6 +137,15 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 	s.press("Cancel")
 	s.press("Cancel run")
 	s.see("Ended canceled", "give_back_reserve commit · compensation")
+
+	s.do(chromedp.KeyEvent("/"))
+	s.submit("Run id, or any part of one", "{truck-1}/order-1")
+	s.press("{truck-1}/order-1")
+	s.press("1 signal undelivered")
+	s.see("Undelivered messages", "signal acepted", "ended as completed without reading")
+	s.press("Discard all")
+	s.press("Discard")
+	s.see("1 job discarded.", "Nothing is undelivered.")
 }
 
 func TestEachReasonToBeStuckHasItsSentence(t *testing.T) {

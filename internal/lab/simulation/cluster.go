@@ -59,6 +59,7 @@ type cluster struct {
 	streams streams
 	jobs    jobs
 	runs    runs
+	carts   carts
 	backups backups
 	limits  limits
 

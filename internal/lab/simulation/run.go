@@ -59,8 +59,10 @@ func (c *cluster) startLoad() {
 	pace := func(usual time.Duration) time.Duration { return usual * pick(c, slowness) }
 	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(300*time.Millisecond)
 	backupGap := pace(2 * time.Second)
+	c.newCarts()
 	for _, id := range idsFrom(firstUserID, userNodes) {
 		user := c.startClient(id)
+		user.repeat(runGap/2, (*task).useCart)
 		for range 2 {
 			user.repeat(keyGap, (*task).useKey)
 		}
@@ -105,6 +107,7 @@ func (c *cluster) windDown() {
 	c.runWhile(c.unfinished)
 	c.Run(virtual.StraggleTime) // for requests that were given up
 	c.asAuditor((*task).awaitRuns)
+	c.asAuditor((*task).awaitCarts)
 	c.asAuditor((*task).drainJobs)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {
 		c.Node(id).Kill()

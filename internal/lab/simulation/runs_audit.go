@@ -56,6 +56,7 @@ func (t *task) auditRuns() {
 		delete(undelivered, r.id)
 		c.auditEnd(r, history.Run, recorded)
 	}
+	t.auditCarts(undelivered)
 	c.require(len(undelivered) == 0, signalsOnce, "nothing else should be undelivered: %v", undelivered)
 	for _, route := range c.routes {
 		count := numberOf(t.ask(&api.Query{Kind: get(counterOf(route))}).GetKey())

@@ -87,7 +87,7 @@ func (t *task) awaitRenewal(l *lease) {
 
 func (t *task) claim(l *lease) {
 	for !l.ended && !l.split {
-		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}}}
+		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}}}
 		cmd := command(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
 		cmd.Slot, cmd.WaitMs = l.slot, 1000
 		asked := t.c.Now()
@@ -99,11 +99,14 @@ func (t *task) claim(l *lease) {
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
 			l.users++
 			l.dozing = false
-			if claimed.First {
+			activate := func(t *task) { t.activate(l, claimed) }
+			if claimed.Workflow == cartWorkflow {
+				activate = func(t *task) { t.activateCart(claimed) }
+			} else if claimed.First {
 				t.c.sawBegin(t.c.runs.byID[claimed.Hold.RunId], asked)
 			}
 			t.spawn(func(t *task) {
-				t.activate(l, claimed)
+				activate(t)
 				l.users--
 			})
 		}

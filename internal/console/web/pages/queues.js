@@ -11,6 +11,9 @@ import { bounds } from "./verdict.js";
 
 const listed = 200;
 
+// It has a dead letter for each signal, start or write that was accepted and could not be delivered.
+export const undeliveredQueue = "keelson.undelivered";
+
 const oldest = (queue) => (queue.oldestPushedAtMs ? duration(Date.now() - num(queue.oldestPushedAtMs)) : "–");
 
 const columns = [
@@ -46,7 +49,7 @@ export function queue(page) {
   const draw = async () => {
     const { queues } = await page.call("Queues/List", { prefix: name, limit: 1 });
     const found = queues?.find((queue) => queue.queue === name) ?? { jobs: {} };
-    const { ready, leased, waiting, held, dead } = found.jobs;
+    const { ready, leased, waiting, held, dead, dropped } = found.jobs;
     samples.add({ ready: num(ready), leased: num(leased), age: ready ? Date.now() - num(found.oldestPushedAtMs) : 0 });
     return [
       tiles([
@@ -54,6 +57,7 @@ export function queue(page) {
         ["Held by a limit", count(held), held && "warn"], ["Dead letters", count(dead), dead && "bad"],
       ]),
       h("div.pair", plot("Jobs", samples, [["ready", "ready"], ["leased", "leased"]], count), plot("Oldest ready job", samples, [["age", "age"]], duration)),
+      dropped && h("p.quiet", `${plural(dropped, "older message")} had to be deleted to make room.`),
       held && (await heldBack(page, name)),
       found.jobs.overcounted && overcounted(),
     ];
@@ -71,27 +75,47 @@ async function heldBack(page, queue) {
   ], usages)));
 }
 
+// Each is what it will do, and what is said once it is done.
+const deadLetterActions = {
+  Redrive: ["A job that is redriven gets fresh attempts, at the back of the queue.", "redriven"],
+  Discard: ["A job that is discarded is deleted for good.", "discarded"],
+};
+
+const jobColumns = [
+  ["Pushed", (job) => ago(job.pushedAtMs)],
+  ["Attempts", (job) => count(job.attempt), "number"],
+  ["Last error", (job) => clip(job.lastError ?? "Its lease ran out.", 400), "wide"],
+];
+
+const undeliveredColumns = [
+  ["When", (job) => ago(job.pushedAtMs)],
+  ["What", ({ undelivered: u = {} }) => [u.queue ? "job" : u.kind, " ", h("b", u.signal ?? u.workflow)]],
+  ["For", ({ undelivered: u = {} }) => (u.signal || u.workflow ? link("run", u.target) : u.target)],
+  ["Why", (job) => clip(job.lastError ?? "", 400), "wide"],
+];
+
 function deadLetters(page, queue) {
-  const redrive = (title, jobId) => () => confirmed({
-    title, verb: "Redrive", text: "A job that is redriven gets fresh attempts, at the back of the queue.",
+  const discardOrRedrive = (verb, jobId) => action(jobId ? verb : `${verb} all`, "admin", () => confirmed({
+    title: `${verb} ${jobId ?? "every dead letter"}?`, verb, text: deadLetterActions[verb][0], danger: verb === "Discard",
     act: async () => {
-      const { jobs } = await page.call("Queues/Redrive", { queue, jobId });
+      const { jobs } = await page.call("Queues/Redrive", { queue, jobId, discard: verb === "Discard" });
       go("queue", page.params);
-      return `${plural(jobs, "job")} redriven.`;
+      return `${plural(jobs, "job")} ${deadLetterActions[verb][1]}.`;
     },
-  });
+  }), jobId && "plain");
+  const undelivered = queue === undeliveredQueue;
+  // Redriving an undelivered message would not deliver it, so that is left to the programs which consume the queue.
+  const actions = (jobId) => [!undelivered && discardOrRedrive("Redrive", jobId), " ", discardOrRedrive("Discard", jobId)];
   return h("section.card",
-    h("div.heading", h("h2", "Dead letters"), action("Redrive all", "admin", redrive("Redrive every dead letter?"))),
+    h("div.heading", h("h2", undelivered ? "Undelivered messages" : "Dead letters"), h("div.actions", actions())),
     paged(page, {
       load: byName(page, "Queues/ListDead", { queue }, "jobs"),
-      nothing: "No job has used up its attempts.",
+      nothing: undelivered ? "Nothing is undelivered." : "No job has used up its attempts.",
       columns: [
         ["Job", (job) => h("code", job.id)],
-        ["Pushed", (job) => ago(job.pushedAtMs)],
-        ["Attempts", (job) => count(job.attempt), "number"],
-        ["Last error", (job) => clip(job.lastError ?? "Its lease ran out.", 400), "wide"],
+        ...(undelivered ? undeliveredColumns : jobColumns),
         ["Payload", (job) => expandable(job.payload), "wide"],
-        ["Action", (job) => action("Redrive", "admin", redrive(`Redrive ${job.id}?`, job.id), "plain"), "number"],
+        ["Action", (job) => actions(job.id), "number"],
       ],
     }));
 }

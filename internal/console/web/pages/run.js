@@ -7,21 +7,22 @@ import { num, plural, time, word } from "../kit/format.js";
 import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
+import { undeliveredQueue } from "./queues.js";
 import { timeline } from "./timeline.js";
 import { gist, hasEnded, isBlocked, statusBadge, unread, verdict } from "./verdict.js";
 
 export function run(page) {
-  const runId = page.params.name;
+  const { name: runId, uid } = page.params;
   // A history may be megabytes, so it is fetched again only when the run has moved, and a long one less often.
-  const progress = (run) => [run.createdAtMs, run.generation, run.steps].join();
+  const progress = (run) => [run.uid, run.generation, run.steps].join();
   let history, fetchedSteps;
   const draw = async () => {
     fetchedSteps = 0;
-    let run = await unlessAbsent(page.call("Workflows/Describe", { runId }));
+    let run = await unlessAbsent(page.call("Workflows/Describe", { runId, uid }));
     if (!run) return absent(runId);
     if (!history || progress(history.run) !== progress(run)) {
       // One that is too large to send must not keep the run's state from its reader.
-      history = await page.call("Workflows/History", { runId }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
+      history = await page.call("Workflows/History", { runId, uid: run.uid }).catch((error) => (error.code === "too_large" ? { run, error } : Promise.reject(error)));
       [run, fetchedSteps] = [history.run, num(history.run.steps)];
     }
     return [banner(page, run, history), h("div.columns", h("div.stack", card("Timeline", timeline(run, history)), wholeError(run)), h("div.stack", details(run, history)))];
@@ -41,6 +42,7 @@ function banner(page, run, { events }) {
     h("div", statusBadge(run), h("p#verdict", sentence),
       advice && h("p.quiet", advice),
       run.unreadSignals && h("p.quiet", unread(run)),
+      run.undeliveredSignals && h("p.quiet", h("a", { href: href("queue", { name: undeliveredQueue }) }, `${plural(run.undeliveredSignals, "signal")} undelivered`), "."),
       run.cancelRequested && !hasEnded(run) && h("p.quiet", "It has been canceled, and ends when its compensations are done.")),
     !hasEnded(run) && h("div.actions", actions(page, run)));
 }
@@ -63,6 +65,9 @@ function details(run, { input, incarnation }) {
       ["Fairness key", run.fairnessKey],
       ["Parent", run.parentRunId && link("run", run.parentRunId)],
       ["Continued as new", run.generation && plural(run.generation, "time")],
+      ["Uid", h("code", run.uid)],
+      ["Replaces", run.previousUid && h("a", { href: href("run", { name: run.runId, uid: run.previousUid }) }, "an earlier run with this id")],
+      ["Asked for again", run.repeatedStarts && plural(run.repeatedStarts, "time")],
       ["Trace", run.trace?.traceparent?.split("-")[1]],
     ])),
     incarnation && card("Input", value(input, incarnation)),
@@ -84,7 +89,7 @@ function actions(page, run) {
     const final = verb === "Cancel" || verb === "Terminate";
     return action(verb, right, () => {
       const reason = h("input#reason");
-      const act = () => page.call(`Workflows/${verb}`, { runId: run.runId, reason: reason.value }).then(() => done);
+      const act = () => page.call(`Workflows/${verb}`, { runId: run.runId, uid: run.uid, reason: reason.value }).then(() => done);
       confirmed({ title: `${verb} this run?`, text, verb: `${verb} run`, danger: final, fields: verb !== "Resume" && field("Reason (optional)", reason), act });
     });
   };
@@ -99,8 +104,8 @@ function signal(page, run) {
   // With a key, trying again after an unknown outcome cannot deliver it twice.
   const key = `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
   const act = async () => {
-    const { accepted } = await page.call("Workflows/Signal", { runId: run.runId, name: name.value, payload: btoa(latin1(payload.value)), key });
-    return accepted ? "Signal sent." : "The signal was dropped: the run has ended, or has it already.";
+    const { accepted } = await page.call("Workflows/Signal", { runId: run.runId, uid: run.uid, name: name.value, payload: btoa(latin1(payload.value)), key });
+    return accepted ? "Signal sent." : "The run has this signal already.";
   };
   confirmed({
     title: "Send a signal", verb: "Send signal", act, fields: [field("Name", name), field("Payload", payload)],

@@ -50,7 +50,7 @@ function entry(tone, title, beside, when, ...content) {
 
 function kind({ kind, place, compensating }) {
   const branch = place?.branch && `branch ${place.branch.slice(0, -1)}`;
-  return h("span.quiet", [word(kind), branch, compensating && "compensation"].filter(Boolean).join(" · "));
+  return h("span.quiet", [word(kind).replace("set_aside", "set aside"), branch, compensating && "compensation"].filter(Boolean).join(" · "));
 }
 
 function step(event, run) {

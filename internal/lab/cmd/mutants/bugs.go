@@ -29,6 +29,15 @@ var bugs = []bug{
 	{"no-fencing", []edit{
 		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
+	{"unread-signals-vanish", []edit{
+		{"internal/view/workflow/mailbox.go", "unreadToDeadLetter(tx, closed, name, signal)", "_ = name"},
+	}},
+	{"signals-are-not-handed-over", []edit{
+		{"internal/view/workflow/life.go", "r.giveUpOnFirstSignal()", "r.closeMailbox(&r.SignalsWithStart)"},
+	}},
+	{"next-run-forgets-signal-keys", []edit{
+		{"internal/view/workflow/reuse.go", "= keys, plain, withStart", "= new(pb.Tape), plain, withStart; _ = keys"},
+	}},
 	{"effects-in-a-later-entry", []edit{
 		{"internal/view/workflow/step.go", "event, _, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
 		{"internal/view/workflow/remote.go", "func serveRequest(", `
