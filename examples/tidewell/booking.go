@@ -47,10 +47,15 @@ type Service struct {
 	Notices func(Order) [][]byte
 	// GuardedAdd has the log judge each reservation, where otherwise the worker reads and swaps.
 	GuardedAdd bool
+	// Pay, if set, takes the place of the step that charges for the load, and Version numbers the code that results.
+	Pay     func(run *keelson.Run, o Order) error
+	Version uint32
 }
 
 // Register makes a worker turn each order into a booking.
-func (s *Service) Register(w *keelson.Worker) { Booking.HandleQueue(w, Orders, s.book) }
+func (s *Service) Register(w *keelson.Worker) {
+	Booking.HandleQueue(w, Orders, s.book, keelson.HandleOptions{Version: s.Version})
+}
 
 var (
 	legs    = []string{"reserve", "second_leg"}
@@ -95,19 +100,27 @@ func (s *Service) book(run *keelson.Run, o Order) (r Receipt, err error) {
 		return r, err
 	}
 
-	_, err = keelson.Call(run, "charge", func(ctx context.Context, key string) (struct{}, error) {
-		err := s.Gateway.Charge(ctx, key, o.ID)
-		if errors.Is(err, gateway.ErrDeclined) {
-			err = keelson.Permanent(err)
-		}
-		return struct{}{}, err
-	}, patiently)
+	err = s.pay(run, o)
 	if errors.Is(err, gateway.ErrDeclined) {
 		r.Status = Declined
 		return r, giveBack(run)
 	}
 	r.Status = Paid
 	return r, err
+}
+
+func (s *Service) pay(run *keelson.Run, o Order) error {
+	if s.Pay != nil {
+		return s.Pay(run, o)
+	}
+	_, err := keelson.Call(run, "charge", func(ctx context.Context, key string) (struct{}, error) {
+		err := s.Gateway.Charge(ctx, key, o.ID)
+		if errors.Is(err, gateway.ErrDeclined) {
+			err = keelson.Permanent(err)
+		}
+		return struct{}{}, err
+	}, patiently)
+	return err
 }
 
 // adjust is a step that changes a truck's free pallets, but never to below zero.

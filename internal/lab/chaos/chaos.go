@@ -150,6 +150,7 @@ func playFaults(ctx context.Context, c *cluster.Cluster, workers *crew, opts Opt
 	err = parallel.All(
 		func() error { return dealer.Deal(ctx, random(0), until, opts.Aimed) },
 		func() error { return workers.harass(ctx, random(1), until, report) },
+		func() error { return workers.deploy(ctx, random(3), until, load.Record) },
 	)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell/gateway"
@@ -28,8 +30,17 @@ type crew struct {
 	addrs       []string
 	gateway     *gateway.Server
 	gatewayAddr string
-	workers     []*process.Process
-	lives       int
+	workers     []*worker
+	lives       atomic.Int64
+}
+
+// worker is a worker process through all of its lives.
+type worker struct {
+	*process.Process
+	// busy is held while a fault or a deploy has the worker down.
+	busy sync.Mutex
+	// version is that of the booking's code.
+	version uint32
 }
 
 // start leaves the crew to be closed, also if it fails.
@@ -47,22 +58,22 @@ func (c *crew) start(seed uint64) (err error) {
 	for i := range 3 {
 		name := fmt.Sprint("worker", i+1)
 		env := append(os.Environ(), c.credentials.Environment()...)
-		c.workers = append(c.workers, &process.Process{Name: name, Env: env, Log: filepath.Join(c.dir, name+".log")})
+		c.workers = append(c.workers, &worker{Process: &process.Process{Name: name, Env: env, Log: filepath.Join(c.dir, name+".log")}})
 		err = errors.Join(err, c.spawn(c.workers[i]))
 	}
 	return err
 }
 
 // spawn gives each life of a worker its own record, and another node to try first.
-func (c *crew) spawn(worker *process.Process) error {
+func (c *crew) spawn(worker *worker) error {
 	program, err := process.Program(workerProgram)
 	if err != nil {
 		return err
 	}
-	c.lives++
-	addrs := c.addrs[c.lives%len(c.addrs)] + "," + strings.Join(c.addrs, ",")
-	record := filepath.Join(c.dir, fmt.Sprint(worker.Name, "-", c.lives, ".steps"))
-	return worker.Start(program, "--work", record, "--addr", addrs, "--gateway", c.gatewayAddr)
+	life := int(c.lives.Add(1))
+	addrs := c.addrs[life%len(c.addrs)] + "," + strings.Join(c.addrs, ",")
+	record := filepath.Join(c.dir, fmt.Sprint(worker.Name, "-", life, ".steps"))
+	return worker.Start(program, "--work", record, "--addr", addrs, "--gateway", c.gatewayAddr, "--version", fmt.Sprint(worker.version))
 }
 
 // harass kills and freezes workers, one at a time. A freeze may outlast the worker's leases.
@@ -79,15 +90,53 @@ func (c *crew) harass(ctx context.Context, random *rand.Rand, until time.Time, r
 		if random.IntN(2) == 0 {
 			op.Name, down, up = "freeze a worker", worker.Pause, worker.Resume
 		}
-		if err := down(); err != nil {
-			return errors.Join(err, worker.Crash())
-		}
-		rest(8 * time.Second)
-		if err := up(); err != nil {
+		if err := worker.interrupt(down, func() { rest(8 * time.Second) }, up); err != nil {
 			return err
 		}
 		report(history.DoneNow(op))
 	}
+}
+
+// interrupt takes the worker down, and brings it up again after meanwhile has returned.
+func (w *worker) interrupt(down func() error, meanwhile func(), up func() error) error {
+	w.busy.Lock()
+	defer w.busy.Unlock()
+	if err := down(); err != nil {
+		return errors.Join(err, w.Crash())
+	}
+	meanwhile()
+	return up()
+}
+
+// deploy rolls out one version of the booking's code after another, a worker at a time. Each begins as a canary that
+// is taken back, and is then rolled out, back and out again. In the end all workers have the newest version.
+func (c *crew) deploy(ctx context.Context, random *rand.Rand, until time.Time, note func(...history.Op)) error {
+	going := func() bool { return ctx.Err() == nil && time.Now().Before(until) }
+	for version := uint32(1); going(); version++ {
+		canary := []*worker{c.workers[random.IntN(len(c.workers))]}
+		for _, stage := range []struct {
+			workers []*worker
+			version uint32
+		}{{canary, version}, {canary, version - 1}, {c.workers, version}, {c.workers, version - 1}, {c.workers, version}} {
+			for _, worker := range stage.workers {
+				if going() {
+					wait.For(ctx, time.Duration(random.Int64N(int64(3*time.Second))))
+				} else if stage.version < version || worker.version == version {
+					continue
+				}
+				op := history.Op{Kind: history.Deploy, Name: worker.Name, Number: uint64(stage.version), Call: history.Now()}
+				stop := worker.Terminate
+				if random.IntN(2) == 0 {
+					stop = worker.Kill
+				}
+				if err := worker.interrupt(stop, func() { worker.version = stage.version }, func() error { return c.spawn(worker) }); err != nil {
+					return err
+				}
+				note(history.DoneNow(op))
+			}
+		}
+	}
+	return nil
 }
 
 // close returns all that the workers wrote down. Its error tells of workers that had ended by themselves.

@@ -27,8 +27,8 @@ func Judge(out io.Writer, ops []history.Op) (err error) {
 	fmt.Fprintf(out, "%d operations: %d done, %d not applied, %d with an unknown outcome; %d kinds of fault\n",
 		len(ops), outcomes[history.Done], outcomes[history.NotApplied], outcomes[history.Unknown], len(struck))
 	for _, v := range history.Check(ops) {
-		// Two promises are put to the test only by their own faults, which a short run may not come to.
-		probed := v.Promise == history.CatchesUp || v.Promise == history.Minority
+		// Three promises are put to the test only by their own faults, which a short run may not come to.
+		probed := v.Promise == history.CatchesUp || v.Promise == history.Minority || v.Promise == history.Deploys
 		word := "kept"
 		switch {
 		case len(v.Broken) > 0:

@@ -46,6 +46,9 @@ func printHappenings(out io.Writer, c *cluster.Cluster, ops []history.Op) {
 		if op.Kind == history.Fault && op.Outcome == history.Done && op.Expect != "" {
 			hits["a fault struck "+op.Expect]++
 		}
+		if op.Kind == history.Deploy {
+			hits["a deploy restarted a worker"]++
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(hits)) {
 		fmt.Fprintf(out, "hit %5d  %s\n", hits[name], name)

@@ -186,7 +186,7 @@ func (t *trial) startWorker() clients.Workload {
 	t.check(err)
 	ctx, stop := context.WithCancel(t.ctx)
 	var running sync.WaitGroup
-	running.Go(func() { _ = clients.RunWorker(ctx, strings.Join(t.Addrs(), ","), payments, steps) })
+	running.Go(func() { _ = clients.RunWorker(ctx, strings.Join(t.Addrs(), ","), payments, 0, steps) })
 	t.Cleanup(func() {
 		stop()
 		running.Wait()

@@ -67,9 +67,11 @@ func (a *actor) book(shipper string) tidewell.Order {
 
 func (a *actor) auditBooking(ctx context.Context, o tidewell.Order) error {
 	id := tidewell.RunID(o.Trucks[0], o.ID)
-	if _, err := a.awaitEnd(ctx, id); err != nil {
+	h, err := a.awaitEnd(ctx, id) // Nobody resumes a booking, so this fails if a deploy has left one for an operator.
+	if err != nil {
 		return err
 	}
+	a.noteInsurance(o, h)
 	receipt, err := tidewell.Booking.Await(ctx, a.client, id)
 	if err != nil {
 		return fmt.Errorf("booking %s: %w", id, err)

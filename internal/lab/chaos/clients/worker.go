@@ -25,7 +25,8 @@ func (r workerRecord) note(op history.Op) {
 }
 
 // RunWorker is a worker process's whole life. It writes down each step that it begins or hears of.
-func RunWorker(ctx context.Context, addr, gatewayAddr string, file io.Writer) error {
+// version is that of the booking's code.
+func RunWorker(ctx context.Context, addr, gatewayAddr string, version uint32, file io.Writer) error {
 	connecting, cancel := context.WithTimeout(ctx, cluster.HealTimeout) // every node may be down
 	defer cancel()
 	client, err := keelson.Connect(connecting, keelson.Options{Addr: addr})
@@ -42,7 +43,8 @@ func RunWorker(ctx context.Context, addr, gatewayAddr string, file io.Writer) er
 	courier.Handle(w, runCourier)
 	chore.Handle(w, func(run *keelson.Run, p plan) (string, error) { return p.Token, tallyStep(run, "chore", p.Far, p) })
 	bookings := &tidewell.Service{
-		Gateway: gateway.NewClient(gatewayAddr),
+		Pay:     payments{r, gateway.NewClient(gatewayAddr), version}.pay,
+		Version: version,
 		Notices: func(o tidewell.Order) [][]byte { return [][]byte{[]byte(o.ID)} },
 	}
 	bookings.Register(w)

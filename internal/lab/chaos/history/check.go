@@ -32,6 +32,7 @@ func Check(ops []Op) []Verdict {
 	c.checkRuns()
 	c.checkSteps()
 	c.checkBookings()
+	c.checkCharges()
 	c.checkProbes()
 	c.checkScans()
 	c.checkCounts()

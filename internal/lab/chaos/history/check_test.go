@@ -108,6 +108,8 @@ func (s *story) workflows() {
 	s.add("effects", Op{Kind: Kept, Name: "w", Values: []string{"r/a"}})
 	s.add("", Op{Kind: Booked, Name: "o", Value: "paid", Values: []string{"t"}, Number: 3})
 	s.add("charged", Op{Kind: Charged, Name: "o"})
+	s.add("", Op{Kind: Charging, Name: "o", Expect: "charge's key"})
+	s.add("charging", Op{Kind: Charging, Name: "o", Expect: "charge's key", Number: 1})
 	s.add("truck", Op{Kind: Truck, Name: "t", Number: 3})
 }
 
@@ -195,6 +197,8 @@ var doctorings = []struct {
 	{"a timer fires early", NeverEarly, func(_ *story, op ops) { op["slept"].Span = time.Minute }},
 	{"a run begins twice", RunsEnd, func(s *story, _ ops) { s.again("start") }},
 	{"a run fails", RunsEnd, func(_ *story, op ops) { op["ended"].Value = "failed" }},
+	{"a charge's key changes in a deploy", Deploys, func(_ *story, op ops) { op["charging"].Expect = "other" }},
+	{"two charges share a key", Bookings, func(_ *story, op ops) { op["charging"].Name = "p" }},
 	{"a booking is charged twice", Bookings, func(s *story, _ ops) { s.again("charged") }},
 	{"room is reserved twice", Bookings, func(_ *story, op ops) { op["truck"].Number = 6 }},
 	{"a refused put applies", Honest, func(_ *story, op ops) { op["late put"].Outcome = NotApplied }},

@@ -121,14 +121,16 @@ const (
 	Slept    Kind = "slept"    // a timer of Span lay between the two steps in Values
 	Effect   Kind = "effect"   // an Append that a history tells of. Without Expect its offset is not known.
 
-	Booked  Kind = "booked"  // Number pallets on the trucks in Values, with the status Value
-	Truck   Kind = "truck"   // had Number pallets taken in the end
-	Charged Kind = "charged" // the gateway moved money for the booking
+	Booked   Kind = "booked"   // Number pallets on the trucks in Values, with the status Value
+	Truck    Kind = "truck"    // had Number pallets taken in the end
+	Charged  Kind = "charged"  // the gateway moved money for the booking
+	Charging Kind = "charging" // a worker with the version Number was about to ask for that, with the idempotency key Expect
 )
 
 // Faults, and questions to the nodes that they hit.
 const (
 	Fault    Kind = "fault"    // Name hit the nodes in Values, at the moment Expect of a split or a move
+	Deploy   Kind = "deploy"   // the worker Name was restarted with the version Number
 	Calm     Kind = "calm"     // a partition was split, and nothing else happened
 	Isolated Kind = "isolated" // a request to a node that could reach no other
 	Comeback Kind = "comeback" // a node with a lost disk read Value from a key that held Expect

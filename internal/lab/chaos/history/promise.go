@@ -26,6 +26,7 @@ const (
 	Counts
 	Relayed
 	Seamless
+	Deploys
 	promises
 )
 
@@ -52,5 +53,6 @@ func (p Promise) String() string {
 		Counts:       "a queue's counts are right",
 		Relayed:      "what steps send arrives once, in order",
 		Seamless:     "a split without faults causes no error",
+		Deploys:      "a call keeps its key through a deploy",
 	}[p]
 }

@@ -78,3 +78,21 @@ func (c *checker) checkBookings() {
 		c.hold(Bookings, truck.Number == taken[truck.Name], "a truck's load is not that of its paid bookings", truck, taken[truck.Name])
 	}
 }
+
+// checkCharges holds each charge to one key of its own. Those that workers of different versions have made count for deploys.
+func (c *checker) checkCharges() {
+	keyOwners := map[string]Op{}
+	for _, attempts := range c.byName(Charging) {
+		first := attempts[0]
+		for _, attempt := range attempts {
+			promise := Bookings
+			if attempt.Number != first.Number {
+				promise = Deploys
+			}
+			owner, used := keyOwners[attempt.Expect]
+			c.hold(promise, attempt.Expect == first.Expect, "a charge's idempotency key changed", first, attempt)
+			c.hold(Bookings, !used || owner.Name == attempt.Name, "two charges share an idempotency key", owner, attempt)
+			keyOwners[attempt.Expect] = attempt
+		}
+	}
+}

@@ -24,6 +24,7 @@ var (
 	work    = flag.String("work", "", "be a worker, and write down steps in this file")
 	addr    = flag.String("addr", "", "with --work: the nodes")
 	gateway = flag.String("gateway", "", "with --work: the payment gateway")
+	version = flag.Uint("version", 0, "with --work: the version of the booking's code")
 )
 
 func main() {
@@ -79,5 +80,5 @@ func beWorker(ctx context.Context) error {
 		return err
 	}
 	defer record.Close()
-	return clients.RunWorker(ctx, *addr, *gateway, record)
+	return clients.RunWorker(ctx, *addr, *gateway, uint32(*version), record)
 }
