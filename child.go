@@ -1,6 +1,8 @@
 package keelson
 
 import (
+	"fmt"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -15,14 +17,14 @@ type Child[Out any] struct {
 // [Child.Wait] fails with [ErrAlreadyExists], and the start goes to [Undelivered].
 func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
 	start := wf.start(id, input, options)
-	err, uid := start.err, ""
-	if err == nil {
-		event := run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect)
-		if err = decodeFailure(event.Failure); err == nil {
-			id, uid = event.Effects[0].Name, event.Effects[0].Uid
-		}
+	if start.err != nil {
+		run.branch.Bug(fmt.Sprintf("the step %q: %v", name, start.err))
 	}
-	return Child[Out]{name, id, uid, err}, err
+	event := run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect)
+	if err := decodeFailure(event.Failure); err != nil {
+		return Child[Out]{name: name, id: id, err: err}, err
+	}
+	return Child[Out]{name: name, id: event.Effects[0].Name, uid: event.Effects[0].Uid}, nil
 }
 
 // Wait is a step that ends with the child's result or error. If the parent is canceled while it

@@ -68,6 +68,8 @@ type Error struct {
 	Offset uint64
 
 	cause error
+	// misuse is set if the error matches errMisuse.
+	misuse bool
 }
 
 func codeError(code api.Code, message string) error {
@@ -98,7 +100,7 @@ func (e *Error) Error() string {
 // Is matches an Error with the same code, and ErrNotApplied or ErrOutcomeUnknown.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && other.Code == e.Code || target == e.outcome()
+	return ok && other.Code == e.Code || target == e.outcome() || e.misuse && target == errMisuse
 }
 
 // Unwrap leads to the context's error, if that ended the request.
@@ -111,8 +113,13 @@ func (e *Error) outcome() error {
 	return ErrNotApplied
 }
 
+// errMisuse matches the errors of invalidf.
+var errMisuse = errors.New("the SDK was misused")
+
+// invalidf is for a mistake in the calling code that the SDK finds by itself. In a workflow, such an error blocks the run.
 func invalidf(format string, args ...any) error {
-	return publicError(api.Errorf(api.Code_CODE_INVALID, format, args...))
+	refusal := api.Errorf(api.Code_CODE_INVALID, format, args...)
+	return &Error{Code: refusal.Code.Name(), Message: refusal.Message, cause: refusal, misuse: true}
 }
 
 // checkCount refuses a number that the wire would turn into another.

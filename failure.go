@@ -19,7 +19,7 @@ var (
 	// ErrTerminated means that the run was ended from outside, without running any more code.
 	ErrTerminated = errors.New("the run was terminated")
 	// ErrRefused means that Keelson would not accept the step, and that none of its effects applied.
-	// The error also matches the reason, such as [ErrOutOfBounds], [ErrCrossRoute] or [ErrTooLarge].
+	// The error also matches the reason, such as [ErrOutOfBounds] or [ErrTooLarge].
 	ErrRefused = errors.New("the step was refused")
 )
 
@@ -35,8 +35,9 @@ var (
 )
 
 // Permanent marks an error from a step's code as final: it is recorded as the step's outcome, where
-// other errors lead to another attempt. ErrInvalid, ErrTooLarge and ErrCrossRoute are final as they
-// are, and so in a [Commit] are ErrNotFound and ErrConflict.
+// other errors lead to another attempt. ErrInvalid and ErrTooLarge are final as they are, and so in a
+// [Commit] are ErrNotFound and ErrConflict. But a mistake that only other code can mend is never recorded, and
+// blocks the run instead: ErrCrossRoute, a value that cannot be stored, or another misuse of the SDK.
 func Permanent(err error) error {
 	if err == nil {
 		return nil
@@ -50,7 +51,7 @@ func (p permanent) Unwrap() error { return p.error }
 
 func isPermanent(err error) bool {
 	_, marked := errors.AsType[permanent](err)
-	return marked || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrCrossRoute)
+	return marked || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge)
 }
 
 // Failure is an error as it was recorded. Steps and runs hand back their errors in this form, also

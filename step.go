@@ -72,7 +72,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 			result, err = encodeResult(value, err)
 			return err
 		})
-		attempt := attemptOf(result, err)
+		attempt := attemptOf(name, result, err)
 		if err != nil && cmd != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
 			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
 		}
@@ -103,7 +103,8 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 // For a step without a result there is [Run.Call].
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
 	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
-		return attemptOf(encodeResult(fn(ctx, key)))
+		result, err := encodeResult(fn(ctx, key))
+		return attemptOf(name, result, err)
 	}))
 }
 
@@ -126,8 +127,13 @@ func encodeResult[T any](value T, err error) ([]byte, error) {
 	return encode(value)
 }
 
-func attemptOf(result []byte, err error) worker.Attempt {
+// attemptOf panics at an error that only other code can mend, which blocks the run. Recorded as the step's outcome, it would
+// fail the run for good, and a call that has had its effect but cannot store its result would look as if it had failed.
+func attemptOf(step string, result []byte, err error) worker.Attempt {
 	if err != nil {
+		if errors.Is(err, errMisuse) || errors.Is(err, ErrCrossRoute) {
+			panic(fmt.Sprintf("the step %q: %v", step, err))
+		}
 		return worker.Attempt{Failure: encodeFailure(err), Permanent: isPermanent(err)}
 	}
 	return worker.Attempt{Result: result}

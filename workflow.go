@@ -51,6 +51,9 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 }
 
 func (r *Run) finish(result []byte, err error) *api.Finish {
+	if errors.Is(err, errMisuse) {
+		r.branch.Bug(err.Error())
+	}
 	next, again := continuationOf(err)
 	if again {
 		result, err = next.input, nil

@@ -21,9 +21,6 @@ func TestKeelsonsOwnNoEndsACommit(t *testing.T) {
 	}{
 		`no key "count/b"`: {func(tx *keelson.Tx) error { _, err := counts.GetTx(tx, "b"); return err }, keelson.ErrNotFound},
 		`not as expected`:  {func(tx *keelson.Tx) error { return counts.CreateTx(tx, "a", 5) }, keelson.ErrConflict},
-		`the step "step" touches`: {
-			func(tx *keelson.Tx) error { return errors.Join(counts.PutTx(tx, "a", 5), counts.PutTx(tx, "b", 5)) }, keelson.ErrCrossRoute,
-		},
 	} {
 		t.Run(says, func(t *testing.T) {
 			bothWays(t, func(t *testing.T, env *keelsontest.Env) {
@@ -32,6 +29,55 @@ func TestKeelsonsOwnNoEndsACommit(t *testing.T) {
 				})
 				wantError(t, err, mistake.want, says)
 				want(t, "count", count(t, env, "a"), 1)
+			})
+		})
+	}
+}
+
+func TestAMistakeThatADeployCanMendIsNotRecorded(t *testing.T) {
+	t.Parallel()
+	type hidden struct{ amount int }
+	commit := func(fn func(*keelson.Tx) error) code {
+		return func(run *keelson.Run) error { return run.Commit("step", fn) }
+	}
+	for name, mistake := range map[string]struct {
+		code code
+		says string
+	}{
+		"writes on two routes": {commit(func(tx *keelson.Tx) error {
+			return errors.Join(counts.PutTx(tx, "a", 5), counts.PutTx(tx, "b", 5))
+		}), `the step "step" touches`},
+		"a value in a step": {commit(func(tx *keelson.Tx) error {
+			return keelson.NewKeys[hidden]("").PutTx(tx, "a", hidden{1})
+		}), "no exported field"},
+		"a call's result": {func(run *keelson.Run) error {
+			_, _ = keelson.Call(run, "step", func(context.Context, string) (hidden, error) { return hidden{1}, nil })
+			return nil
+		}, "no exported field"},
+		"a child's input": {func(run *keelson.Run) error {
+			_, _ = keelson.NewWorkflow[hidden, string]("child").StartChild(run, "step", "child", hidden{1})
+			return nil
+		}, "no exported field"},
+		"the next input": {func(*keelson.Run) error {
+			return keelson.NewWorkflow[hidden, string]("flow").ContinueAsNew(hidden{1})
+		}, "no exported field"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bothWays(t, func(t *testing.T, env *keelsontest.Env) {
+				booking := func(step code) func(*keelson.Run, string) (string, error) {
+					return func(run *keelson.Run, _ string) (string, error) {
+						run.Compensate(write("undone"))
+						return "", steps(write("a"), step)(run)
+					}
+				}
+				flow.Handle(env.Worker, booking(mistake.code))
+				_, err := flow.Execute(t.Context(), env.Client, "r", "")
+				wantError(t, err, keelson.ErrPanic, mistake.says)
+
+				flow.Handle(env.Deploy(), booking(write("b")))
+				_, err = flow.Await(t.Context(), env.Client, "r")
+				check(t, err)
+				want(t, "counts", []int{count(t, env, "a"), count(t, env, "b"), count(t, env, "undone")}, []int{1, 1, 0})
 			})
 		})
 	}

@@ -222,7 +222,6 @@ func TestRefusedStepIsRecordedAndTheRunGoesOn(t *testing.T) {
 	t.Parallel()
 	for reason, fn := range map[error]func(tx *keelson.Tx) (string, error){
 		keelson.ErrOutOfBounds: func(tx *keelson.Tx) (string, error) { return "", errorOf(counts.AddWithinTx(tx, "{a}b", -1, 0, 9)) },
-		keelson.ErrCrossRoute:  func(tx *keelson.Tx) (string, error) { return "", counts.PutTx(tx, "b", 1) },
 		keelson.ErrTooLarge:    func(*keelson.Tx) (string, error) { return strings.Repeat("x", 1<<20+1), nil },
 		keelson.ErrLeaseLost:   func(tx *keelson.Tx) (string, error) { return "", keelson.Lease("1:1@a").AckTx(tx) },
 	} {

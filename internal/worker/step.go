@@ -123,6 +123,9 @@ func (s *step) record(cmd *api.Command) *api.Event {
 // eventOf gives the event of an outcome, which for a refusal it has to record first.
 func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 	if refusal := outcome.Refusal; refusal != nil {
+		if refusal.Code == api.Code_CODE_CROSS_ROUTE {
+			s.Bug(refusal.Message)
+		}
 		outcome = s.send(s.failed(refused(refusal)))
 		if outcome.Refusal != nil {
 			s.abandon(outcome.Refusal)

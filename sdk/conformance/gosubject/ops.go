@@ -100,7 +100,7 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			deadline = max(deadline, step.WakeAt.UnixMilli())
 		}
 		return object{"deadline": deadline, "status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
-			"uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
+			"served": info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
 			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
 		history, err := c.RunHistory(ctx, r.Run, which)

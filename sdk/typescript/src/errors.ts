@@ -45,9 +45,12 @@ export function refuse(code: Code, message: string, options?: ErrorOptions): Kee
   return new KeelsonError(create(ErrorSchema, { code, message }), options);
 }
 
+/** @internal A mistake in the calling code that the SDK has found by itself. In a workflow, it blocks the run. */
+export class Misuse extends KeelsonError {}
+
 /** @internal */
 export function invalid(message: string, options?: ErrorOptions): KeelsonError {
-  return refuse(Code.INVALID, message, options);
+  return new Misuse(create(ErrorSchema, { code: Code.INVALID, message }), options);
 }
 
 /** @internal */

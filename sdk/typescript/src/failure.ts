@@ -1,7 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { json } from "./codec.js";
 import { storable } from "./driver/limits.js";
-import { codeName, KeelsonError, messageOf, type ErrorCode } from "./errors.js";
+import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api/runs_pb.js";
 
@@ -74,8 +74,13 @@ export class PermanentError extends Error {
 
 /** @internal */
 export function isPermanent(thrown: unknown): boolean {
-  const isFinal = (error: unknown) => error instanceof KeelsonError && ["invalid", "too_large", "cross_route"].includes(error.code);
+  const isFinal = (error: unknown) => error instanceof KeelsonError && ["invalid", "too_large"].includes(error.code);
   return chainOf(thrown).some((error) => error instanceof PermanentError || isFinal(error));
+}
+
+/** @internal Whether only other code can mend this, so that it must block the run and not be recorded. */
+export function isMisuse(thrown: unknown): boolean {
+  return chainOf(thrown).some((error) => error instanceof Misuse || (error instanceof KeelsonError && error.code === "cross_route"));
 }
 
 /** @internal */

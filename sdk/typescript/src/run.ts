@@ -7,7 +7,7 @@ import { failedWith, type Attempt, type Policy, type Product } from "./engine/at
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
 import { messageOf, refuse } from "./errors.js";
-import { Failure, isCancellation, isConflict, recordOf } from "./failure.js";
+import { Failure, isCancellation, isConflict, isMisuse, recordOf } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
@@ -162,7 +162,7 @@ export class Run<In = never> {
 
   /** A step that ends after so many milliseconds, or at a time, by the cluster's clock. It fails only if the run is canceled. */
   async sleep(name: string, until: number | Date): Promise<void> {
-    const wait = timerOf(typeof until === "number" ? { timeoutMs: until } : { until });
+    const wait = this.#orBlock(() => timerOf(typeof until === "number" ? { timeoutMs: until } : { until }));
     const { failure } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
     if (failure && failure.kind !== Failure_Kind.TIMEOUT) throw new Failure(failure);
   }
@@ -173,7 +173,7 @@ export class Run<In = never> {
   wait<T>(signal: Signal<T>, deadline: Deadline): Promise<Received<T> | undefined>;
   async wait({ name, codec }: Signal<unknown>, deadline?: Deadline): Promise<unknown> {
     const branch = this.#branch;
-    for (let timer = deadline && timerOf(deadline); ;) {
+    for (let timer = deadline && this.#orBlock(() => timerOf(deadline)); ;) {
       const wait = { signal: name, ...timer };
       const { failure, result, place, deadlineMs } = await branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
       if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
@@ -234,7 +234,7 @@ export class Run<In = never> {
     input: ChildIn,
     options: StartOptions = {},
   ): Promise<Child<Out>> {
-    const sent = [{ kind: workflow.startEffect(id, input, options) }];
+    const sent = this.#orBlock(() => [{ kind: workflow.startEffect(id, input, options) }]);
     const event = await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent }));
     await this.#outcome(event, json);
     const { name: recordedId, uid } = event.effects[0]!;
@@ -322,6 +322,18 @@ export class Run<In = never> {
     return cause;
   }
 
+  /**
+   * Prepares a step, and blocks the run if that throws. Otherwise code could catch the error and go on without the step, and the
+   * mended code would no longer match the history.
+   */
+  #orBlock<T>(prepare: () => T): T | undefined {
+    try {
+      return prepare();
+    } catch (bug) {
+      return void this.#branch.run.panic(bug);
+    }
+  }
+
   /** Decodes a step's record, also the first time, so that a replay can see no difference. */
   #outcome<T>({ failure, result, place, name }: Event, codec: Codec<T>): T | Promise<never> {
     if (failure) throw new Failure(failure);
@@ -351,7 +363,7 @@ class Context implements CallContext {
 }
 
 function isBug(thrown: unknown): boolean {
-  return [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
+  return isMisuse(thrown) || [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
 }
 
 function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions): Policy {

@@ -129,6 +129,7 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
         open: openSteps.map(showStep),
         generation,
         lostLeases,
+        served: run.served,
         ...identity,
         is: nameOf(failure),
         message: failure?.message,

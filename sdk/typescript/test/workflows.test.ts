@@ -163,15 +163,21 @@ describe("a workflow", { concurrency: true }, () => {
     );
   });
 
-  test("fails clearly if a result cannot be stored", async (t) => {
+  test("fails clearly if a result is too large, and is blocked if one cannot be stored", async (t) => {
     const odd = workflow("odd", async (run, what: string) => {
       if (what === "nested") await run.commit("c", async (tx) => ({ sum: await counts.add(tx, "n", 1) }));
       if (what === "large step") await run.call("c", () => "x".repeat(2 << 20));
       return what === "bigint" ? 1n : "x".repeat(2 << 20);
     });
     const client = await serve(t, [odd]);
-    for (const [what, code] of Object.entries({ nested: "invalid", bigint: "invalid", "large step": "too_large", large: "too_large" })) {
+    for (const [what, code] of Object.entries({ "large step": "too_large", large: "too_large" })) {
       await assert.rejects(odd.execute(client, what, what), { name: "Failure", code });
+    }
+    for (const what of ["nested", "bigint"]) {
+      await odd.start(client, what, what);
+      const { failure, steps } = await until(client, what, (run) => run.failure);
+      assert.deepEqual([failure!.kind, steps], ["panic", 0]);
+      assert.match(failure!.message, /cannot be stored/);
     }
     assert.equal(await counts.get(client, "n"), undefined);
   });

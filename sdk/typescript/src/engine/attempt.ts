@@ -2,7 +2,7 @@ import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import type { Turn } from "../driver/turn.js";
-import { isPermanent, recordOf } from "../failure.js";
+import { isMisuse, isPermanent, recordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
 import type { Execution } from "./execution.js";
@@ -21,6 +21,8 @@ export interface Product {
   failure?: Failure;
   /** The failure is the step's outcome. */
   permanent?: boolean;
+  /** The failure is a mistake that only other code can mend. */
+  misuse?: boolean;
   conditions?: Condition[];
   effects?: Effect[];
   sent?: Effect[];
@@ -28,7 +30,7 @@ export interface Product {
 }
 
 export function failedWith(thrown: unknown): Product {
-  return { failure: recordOf(thrown), permanent: isPermanent(thrown) };
+  return { failure: recordOf(thrown), permanent: isPermanent(thrown), misuse: isMisuse(thrown) };
 }
 
 /** Doubles with each failure. */

@@ -182,6 +182,10 @@ export class Step {
     }
     const { result, failure, conditions, effects, sent } = product;
     if (!failure) return this.#command({ result, sent }, conditions, effects);
+    if (product.misuse) {
+      this.#turn?.pass();
+      return this.#run.panic(`the step "${this.name}": ${failure.message}`);
+    }
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {
@@ -229,6 +233,7 @@ export class Step {
 
   /** Gives the event of an outcome, which for a refusal it has to record first. */
   async #settle(outcome: StepOutcome): Promise<Event> {
+    if (outcome.refusal?.code === Code.CROSS_ROUTE) return this.#run.panic(outcome.refusal.message);
     if (outcome.refusal) outcome = await this.#send(this.#failed(refused(outcome.refusal)));
     const { refusal, event } = outcome;
     if (refusal) {
