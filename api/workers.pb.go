@@ -451,9 +451,11 @@ type Activation struct {
 	// have begun a call that is not recorded: the run must then stay on that holder's path.
 	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	// The highest Step.needs_version so far.
-	NeedsVersion  uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// The run has been blocked, so each call must be opened before its code starts: see Retry.postponed.
+	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Activation) Reset() {
@@ -596,6 +598,13 @@ func (x *Activation) GetNeedsVersion() uint32 {
 		return x.NeedsVersion
 	}
 	return 0
+}
+
+func (x *Activation) GetOpenCallsFirst() bool {
+	if x != nil {
+		return x.OpenCallsFirst
+	}
+	return false
 }
 
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -1866,7 +1875,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb9\x04\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe3\x04\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1887,7 +1896,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\fdue_since_ms\x18\x0e \x01(\x03R\n" +
 	"dueSinceMs\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
-	"\rneeds_version\x18G \x01(\rR\fneedsVersion\"\xba\x01\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
+	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
 	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"G\n" +

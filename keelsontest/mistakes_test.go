@@ -74,7 +74,11 @@ func TestAMistakeThatADeployCanMendIsNotRecorded(t *testing.T) {
 				_, err := flow.Execute(t.Context(), env.Client, "r", "")
 				wantError(t, err, keelson.ErrPanic, mistake.says)
 
-				flow.Handle(env.Deploy(), booking(write("b")))
+				mended := write("b")
+				if name == "a call's result" { // The call has been made, so it must stay.
+					mended = steps(emptyCall("step"), mended)
+				}
+				flow.Handle(env.Deploy(), booking(mended))
 				_, err = flow.Await(t.Context(), env.Client, "r")
 				check(t, err)
 				want(t, "counts", []int{count(t, env, "a"), count(t, env, "b"), count(t, env, "undone")}, []int{1, 1, 0})

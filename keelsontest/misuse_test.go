@@ -33,6 +33,10 @@ func both(branches ...code) code {
 	return func(run *keelson.Run) error { return keelson.Parallel(run, "both", branches...) }
 }
 
+func emptyCall(name string) code {
+	return func(run *keelson.Run) error { return run.Call(name, func(context.Context, string) error { return nil }) }
+}
+
 func nap(run *keelson.Run) error { return keelson.Sleep(run, "nap", time.Hour) }
 
 // deploy starts the run "r" with some code, and returns the way to deploy other code under it.
@@ -199,8 +203,11 @@ func TestMisusedRunWaitsForADeploy(t *testing.T) {
 				want(t, "writes", count(t, env, "a"), 0)
 
 				mended := steps()
-				if strings.Contains(says, "has ended") { // That run has recorded a step.
+				switch { // What has begun must stay.
+				case strings.Contains(says, "has ended"):
 					mended = both()
+				case strings.Contains(says, "outer"):
+					mended = emptyCall("outer")
 				}
 				flow.Handle(env.Deploy(), func(run *keelson.Run, _ string) (string, error) { return "", mended(run) })
 				_, err = flow.Await(t.Context(), env.Client, "r")

@@ -14,7 +14,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 		key := s.idempotencyKey()
 		s.checkForCancel()
 		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
-			if cmd := s.announceVersion(); cmd != nil {
+			if cmd := s.openFirst(); cmd != nil {
 				return cmd
 			}
 			if !s.beginCall() {
@@ -32,17 +32,21 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	})
 }
 
-// announceVersion gives a command that only opens the call, if the code has taken a new version's path that the
-// partition has not heard of. Otherwise an older worker could take the run over, and never learn of the call.
-func (s *step) announceVersion() *api.Command {
+// openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks
+// for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
+// otherwise take the run over, and never learn of the call.
+func (s *step) openFirst() *api.Command {
 	v := &s.run.versions
-	v.noteRecorded(s.announced) // The step is only tried again once that command has been accepted.
-	if _, unrecorded := v.need(); !unrecorded {
+	if s.opening != nil { // The step is only tried again once that command has been accepted.
+		v.noteRecorded(s.opening.NeedsVersion)
+		return nil
+	}
+	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst {
 		return nil
 	}
 	cmd := s.command()
 	cmd.Step.Retry = &api.Retry{Postponed: true}
-	s.announced = cmd.Step.NeedsVersion
+	s.opening = cmd.Step
 	return cmd
 }
 

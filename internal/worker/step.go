@@ -22,8 +22,8 @@ type step struct {
 	occurrence uint32
 	// called is set once a call's code has been run in this activation.
 	called bool
-	// announced is the version that a call has been opened with, if any.
-	announced uint32
+	// opening is what has opened a call ahead of its code, if anything.
+	opening *api.Step
 	// open is set if an earlier activation left the step open.
 	open  *api.OpenStep
 	ready time.Time

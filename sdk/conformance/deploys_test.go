@@ -62,6 +62,11 @@ func loseInCall(c client, script string, edition int, labels string) call {
 	return worker
 }
 
+func awaitBlocked(c client, run, by string) {
+	c.t.Helper()
+	eventually(c.t, "the run to be blocked", func() bool { return c.begin(`describe {"run": %q}`, run).value().(object)["is"] == by })
+}
+
 // checkCalls awaits the run's end, and checks that just these calls were made, each under one key of its own.
 func checkCalls(c client, labels string, workers ...call) {
 	c.t.Helper()
@@ -113,10 +118,7 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 				deploy(name+"/back and forward", func(lost, heir client) {
 					canary := loseInCall(lost, change.script, 1, change.after)
 					old := heir.begin("work")
-					blocked := map[bool]string{false: "r", true: "kid"}[name == "in a child"]
-					eventually(heir.t, "the run to say that it is blocked", func() bool {
-						return heir.begin(`describe {"run": %q}`, blocked).value().(object)["is"] == "mismatch"
-					})
+					awaitBlocked(heir, map[bool]string{false: "r", true: "kid"}[name == "in a child"], "mismatch")
 					checkCalls(heir, change.after, canary, old, heir.begin(`work {"edition": 1}`))
 					old.stop()
 				})
@@ -127,6 +129,14 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 			})
 			deploy("the question is back", func(lost, heir client) {
 				checkCalls(heir, after, loseInCall(lost, script, 2, after), heir.begin(`work {"edition": 1}`))
+			})
+			deploy("a blocked run", func(lost, heir client) {
+				script := list(`{"op": "bug"}`, strings.Replace(changed(charge, twin), `"count": 1, "target": 2`, `"count": 2`, 1))
+				lost.begin(`start {"run": "r", "steps": [%s]}`, script).value()
+				broken := lost.begin("work")
+				awaitBlocked(lost, "r", "panic")
+				broken.stop()
+				checkCalls(heir, "charge", loseInCall(lost, script, 1, "charge"), heir.begin(`work {"edition": 2}`))
 			})
 			deploy("no version", func(lost, heir client) {
 				script := list(`{"op": "call", "name": "insure", "edition": 1}`, inParallel(`{"op": "now", "edition": 1}, `+charge))

@@ -270,6 +270,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion = r.Version, r.NeedsVersion
+		a.OpenCallsFirst = r.Blocks > 0
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
 		a.Probation = r.probationTerms()

@@ -45,6 +45,7 @@ func announce(name string) *api.Command {
 func TestABlockedRunBacksOff(t *testing.T) {
 	c, w, h := story(t)
 	for i := range 3 {
+		h.step("0", announce("a")) // That is no progress: the call's own code may be what panics.
 		h.block()
 		want(t, "reason", c.describe(h.id()).Failure.Message, "a bug")
 		c.pass(second << i)
@@ -167,6 +168,18 @@ func TestTheVersionRisesOnlyWhenNoCallCanBeUnderWay(t *testing.T) {
 		"handed back": {func(_ *cluster, _ *worker, h *held) { h.handBack() }, 1},
 		"settled":     {func(_ *cluster, _ *worker, h *held) { h.handBackSettled() }, 2},
 		"blocked":     {func(_ *cluster, _ *worker, h *held) { h.block() }, 2},
+		"lost while blocked": {func(c *cluster, _ *worker, h *held) {
+			h.block()
+			w := c.deployed(1, 0)
+			want(c.t, "calls are opened first", w.take().OpenCallsFirst, true)
+			w.giveUp()
+		}, 2},
+		"lost once it is no longer blocked": {func(c *cluster, _ *worker, h *held) {
+			h.block()
+			w := c.deployed(1, 0)
+			w.take().step("0", call("a", "1"))
+			w.giveUp()
+		}, 1},
 		"waits": {func(c *cluster, _ *worker, h *held) {
 			h.step("0", yielding(sleep(1)))
 			c.pass(2)

@@ -190,7 +190,7 @@ func releaseHeld(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
 	held := tx.Key(HeldRuns).Uint(number)
 	rows, next := tx.Batch(held, held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
-		r.Unsettled = true
+		r.unsettle()
 		if how == expired {
 			r.loseLease()
 		} else {

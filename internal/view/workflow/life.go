@@ -31,7 +31,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	if r.Revoked {
 		y.Reason = nil // Whatever the worker has to say is out of date.
 	}
-	r.Unsettled = r.Unsettled || !y.Settled
+	if !y.Settled {
+		r.unsettle()
+	}
 	if y.Reason != nil && !y.GetHandBack() {
 		r.Losses = nil // The worker has lived through all that the code had to do.
 	}

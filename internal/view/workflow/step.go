@@ -25,7 +25,9 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return r.answerOutOfPlace(step)
 	}
 	step.Place = barePlace(tx, step.Place)
-	r.unblock()
+	if !onlyOpens(step) {
+		r.unblock()
+	}
 	r.noteProgress(step)
 	r.NeedsVersion = max(r.NeedsVersion, min(step.NeedsVersion, r.Version))
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
@@ -66,7 +68,7 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		event.Result, event.Failure = nil, r.Cancel
 		r.passCancel(step.Wait.GetChildRunId(), step.Wait.GetChildUid())
 		r.record(event)
-	case step.Retry.GetPostponed() && step.Retry.AfterMs == 0:
+	case onlyOpens(step):
 		r.open(step)
 		r.save()
 		outcome := r.outcome(nil)

@@ -26,6 +26,14 @@ func (r *run) adoptVersion(version uint32) {
 	}
 }
 
+// unsettle is for a holder that goes without saying that all of its calls are recorded. The holder of a run that is still
+// blocked has opened each call before making it, so there is no doubt. If there were, the run would be kept on the old
+// path, which may be just the one that is broken.
+func (r *run) unsettle() { r.Unsettled = r.Unsettled || r.Blocks == 0 }
+
+// onlyOpens tells whether a step says no more than that a call is about to be made.
+func onlyOpens(step *api.Step) bool { return step.Retry.GetPostponed() && step.Retry.AfterMs == 0 }
+
 // versionAt is the version under which the step at a place began, or would begin now.
 func (r *run) versionAt(place *api.Place) uint32 {
 	if o := r.openAt(place); o != nil {

@@ -116,14 +116,15 @@ export class Step {
     const [run, lease] = [this.#run, this.#lease];
     if (this.branch.answeredBySite && !this.branch.compensating) await this.#checkForCancel(this.branch.answeredBySite);
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
-    let announced = 0;
+    let openedWith: number | undefined;
     return this.#persist(async () => {
-      // The partition must know of a new version's path before a call is made on it, or an older worker could take the run
-      // over and never learn of the call. The step is tried again only once that command has been accepted.
-      const { versions } = run;
-      versions.recorded = Math.max(versions.recorded, announced);
-      if (versions.needed > versions.recorded) {
-        announced = versions.needed;
+      // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
+      // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call.
+      const { versions, activation } = run;
+      if (openedWith !== undefined) {
+        versions.recorded = Math.max(versions.recorded, openedWith); // The step is only tried again once that has been accepted.
+      } else if (versions.needed > versions.recorded || activation.openCallsFirst) {
+        openedWith = versions.needed;
         return this.#command({ retry: { postponed: true } });
       }
       if (!lease.beginCall(run, this.name)) return this.#postponed("the worker has too many calls in progress");
