@@ -27,6 +27,10 @@ func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, opti
 	return Child[Out]{name: name, id: event.Effects[0].Name, uid: event.Effects[0].Uid}, nil
 }
 
+// ID is the child's id, as its start was recorded. Use it to signal the child. A fork has another id than
+// the run that it was copied from, so there an id that is made from [Run.ID] would name no run.
+func (c Child[Out]) ID() string { return c.id }
+
 // Wait is a step that ends with the child's result or error. If the parent is canceled while it
 // waits here, so is the child.
 func (c Child[Out]) Wait(run *Run) (out Out, err error) {

@@ -28,7 +28,8 @@ type Run struct {
 	undo   []func(*Run) error
 }
 
-// ID is the run's id.
+// ID is the run's id. In a fork it is the fork's, also while the steps that were copied are replayed. So if a later
+// step needs a name that an earlier one made from it, return that name as the earlier step's result.
 func (r *Run) ID() string { return r.branch.RunID() }
 
 // Logger is that of [WorkerOptions], with the workflow, the run's id and its trace's. It is silent while the

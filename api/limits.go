@@ -70,6 +70,8 @@ const (
 	ReserveHistoryBytes = 1 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
+	// MaxForkDepth bounds the forks, one of another, through which a run's effects are passed on.
+	MaxForkDepth = 100
 	// ProbationsAtOnce bounds the runs that one worker begins together when each is suspected of crashing workers.
 	ProbationsAtOnce = 16
 	// MaxAbandonedAttempts bounds the attempts that a worker has given up at their time-outs, and whose code has not returned.

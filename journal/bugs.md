@@ -715,6 +715,15 @@ records a refusal if there is none. A signal then stays unread.
 
 **Test.** `TestNoCallBeginsAfterAStepThatSucceededAtItsSiteAfterACancel`.
 
+## A fork lost its children
+
+**Cause.** The SDKs waited for the id that the code had passed to the child's start. In a fork, code that names a child after its own run's id then names a run that does not exist. And a child obeyed
+only its parent's cancel, so canceling a fork left the children that it had taken over running.
+
+**Fix.** The id comes from the recorded start. A fork remembers the runs whose effects it has taken over, and its cancel names them.
+
+**Tests.** The story `operators`, and `TestAForksCancelReachesTheChildrenThatItHasTakenOver`.
+
 ## A call could kill every worker, or hang, while its run looked healthy
 
 **Cause.** Nothing counted the leases that a run had lost, and Go's worker waited for a step's code for as long as that took.

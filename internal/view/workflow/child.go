@@ -60,7 +60,7 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		takeFollow(tx, notice.RunId, notice.Follower)
 	case *pb.Notice_Cancel:
 		r := load(tx, notice.RunId)
-		if parent := r.parent(); !r.endDecided() && parent.GetRunId() == notice.Follower.RunId && parent.Ticket == notice.Follower.Ticket {
+		if !r.endDecided() && r.obeys(notice) {
 			r.cancel(kind.Cancel)
 			further, r.outbox = r.outbox, nil
 			r.save()
@@ -76,6 +76,17 @@ func (r *run) parent() *pb.Follower {
 		return nil
 	}
 	return r.Followers[0]
+}
+
+// obeys tells whether a cancel comes from the run's parent, or from a fork that has taken over the step which started it.
+func (r *run) obeys(cancel *pb.Notice) bool {
+	parent, sender := r.parent(), cancel.Follower
+	if parent == nil {
+		return false
+	}
+	isParent := func(incarnation []byte) bool { return bytes.Equal(incarnation, parent.Incarnation) }
+	return parent.RunId == sender.RunId && parent.Ticket == sender.Ticket ||
+		parent.ChildUid == sender.ChildUid && slices.ContainsFunc(cancel.Predecessors, isParent)
 }
 
 // takeFollow answers a run that wants to hear of the end of another.
@@ -182,13 +193,15 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	r.save()
 }
 
-// passCancel cancels a child that was being waited for. The child ignores anyone but its parent.
+// passCancel cancels a child that was being waited for. A fork may not have begun to follow it yet.
 func (r *run) passCancel(id, uid string) {
 	if id == "" {
 		return
 	}
-	if child := r.child(id, uid); child != nil && child.End == nil {
-		notice := &pb.Notice{RunId: id, Follower: r.asFollower(uid, child.Ticket), Kind: &pb.Notice_Cancel{Cancel: r.Cancel}}
+	if child := r.child(id, uid); child.GetEnd() == nil && (child != nil || len(r.Predecessors) > 0) {
+		notice := &pb.Notice{
+			RunId: id, Follower: r.asFollower(uid, child.GetTicket()), Predecessors: r.Predecessors, Kind: &pb.Notice_Cancel{Cancel: r.Cancel},
+		}
 		r.outbox = append(r.outbox, noticeMessage(notice, nil))
 	}
 }

@@ -84,20 +84,21 @@ func TestAnEndForAFormerSelfReachesNobody(t *testing.T) {
 	c.wantHistory(parent.id(), "0:child 1:await=second")
 }
 
-func TestAForkCanAwaitItsSourcesChildButNotCancelIt(t *testing.T) {
+func TestAForkCanAwaitItsSourcesChildButAStrangerCannotCancelIt(t *testing.T) {
 	family(t, func(c *cluster, w *worker, parent *held, cw *worker, id string) {
 		parent.step("0", child(id))
 		c.settle()
 		kid := cw.take()
 		c.control(parent.id(), terminate)
+		// A fork from before the child's start has not taken it over.
 		canceled, patient := in(home, "canceled"), in(home, "patient")
-		c.do(&api.Fork{RunId: parent.id(), NewRunId: canceled, FromStep: 1})
-		w.take().step("1", awaitChild(id))
+		c.do(&api.Fork{RunId: parent.id(), NewRunId: canceled})
+		w.take().step("0", awaitChild(id))
 		c.control(canceled, cancel)
 		c.settle()
 		want(c.t, "cancel requested", c.describe(id).CancelRequested, false)
 		c.control(canceled, terminate)
-		c.do(&api.Fork{RunId: canceled, NewRunId: patient, FromStep: 1})
+		c.do(&api.Fork{RunId: parent.id(), NewRunId: patient, FromStep: 1})
 		w.take().step("1", awaitChild(id))
 		kid.finish("done")
 		c.settle()

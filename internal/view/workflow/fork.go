@@ -32,8 +32,16 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	}
 	r.inheritVersion(source, events)
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
+	takesOver := slices.ContainsFunc(events, couldBeUndone)
+	if takesOver {
+		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
+	}
+	if len(r.Predecessors) > api.MaxForkDepth {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "the effects of run %q have passed through %d forks, which is the limit: "+
+			"fork it from before its first step with effects", source.id, api.MaxForkDepth)
+	}
 	r.save()
-	if slices.ContainsFunc(events, couldBeUndone) {
+	if takesOver {
 		source.Heir = r.id
 		if !source.ended() {
 			why := failure(api.Failure_KIND_TERMINATED, "its fork "+r.id+" has taken over its effects")

@@ -115,7 +115,7 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 	case "parallel":
 		return w.parallel(run, step)
 	case "child":
-		child, _ := script.StartChild(run, step.Name, step.Run, step.Steps, step.startOptions())
+		child, _ := script.StartChild(run, step.Name, strings.ReplaceAll(step.Run, "SELF", run.ID()), step.Steps, step.startOptions())
 		return child.Wait(run)
 	case "compensate":
 		run.Compensate(func(run *keelson.Run) error {

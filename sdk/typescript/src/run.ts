@@ -95,7 +95,10 @@ export class Run<In = never> {
     this.#continueWith = continueWith;
   }
 
-  /** The run's id. */
+  /**
+   * The run's id. In a fork it is the fork's, also while the steps that were copied are replayed. So if a later step needs a name that
+   * an earlier one made from it, return that name as the earlier step's result. A `Child` has its recorded id.
+   */
   get id(): string {
     return this.#branch.run.id;
   }

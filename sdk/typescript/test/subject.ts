@@ -294,7 +294,7 @@ class Worker {
         return `(${(await run.parallel(name, branches)).join("|")})`;
       }
       case "child":
-        return run.waitForChild(await run.startChild(name, script, step.run, step.steps, startOptions(step)));
+        return run.waitForChild(await run.startChild(name, script, step.run.replace("SELF", run.id), step.steps, startOptions(step)));
       case "twins": {
         const first = await run.startChild("first", script, step.run, step.steps);
         const second = await run.startChild("second", script, step.run, step.old);

@@ -412,7 +412,9 @@ type Notice struct {
 	// With a start: those of the job that becomes the run.
 	Permits []*viewpb.Permit `protobuf:"bytes,7,rep,name=permits,proto3" json:"permits,omitempty"`
 	// With a start: the queue of that job.
-	Queue         string `protobuf:"bytes,50,opt,name=queue,proto3" json:"queue,omitempty"`
+	Queue string `protobuf:"bytes,50,opt,name=queue,proto3" json:"queue,omitempty"`
+	// With a cancel: the follower's predecessors, whose children it may cancel too.
+	Predecessors  [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *Notice) GetQueue() string {
 		return x.Queue
 	}
 	return ""
+}
+
+func (x *Notice) GetPredecessors() [][]byte {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
 }
 
 type isNotice_Kind interface {
@@ -650,7 +659,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\xd6\x02\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\xfa\x02\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -659,7 +668,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
-	"\x05queue\x182 \x01(\tR\x05queueB\x06\n" +
+	"\x05queue\x182 \x01(\tR\x05queue\x12\"\n" +
+	"\fpredecessors\x18< \x03(\fR\fpredecessorsB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x05Probe\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +

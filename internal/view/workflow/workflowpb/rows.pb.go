@@ -112,7 +112,9 @@ type Run struct {
 	UndeliveredSignals uint32        `protobuf:"varint,56,opt,name=undelivered_signals,json=undeliveredSignals,proto3" json:"undelivered_signals,omitempty"`
 	RepeatedStarts     uint32        `protobuf:"varint,57,opt,name=repeated_starts,json=repeatedStarts,proto3" json:"repeated_starts,omitempty"`
 	// Set from when a worker's lease expires with the run until the run next gets on.
-	Losses        *Losses `protobuf:"bytes,60,opt,name=losses,proto3" json:"losses,omitempty"`
+	Losses *Losses `protobuf:"bytes,60,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Of a fork: the incarnations of the runs whose effects it has taken over, the oldest first.
+	Predecessors  [][]byte `protobuf:"bytes,61,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *Run) GetRepeatedStarts() uint32 {
 func (x *Run) GetLosses() *Losses {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *Run) GetPredecessors() [][]byte {
+	if x != nil {
+		return x.Predecessors
 	}
 	return nil
 }
@@ -1627,7 +1636,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xea\x0f\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x8e\x10\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1688,7 +1697,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tsuccessor\x187 \x01(\v2#.keelson.view.workflow.PendingStartR\tsuccessor\x12/\n" +
 	"\x13undelivered_signals\x188 \x01(\rR\x12undeliveredSignals\x12'\n" +
 	"\x0frepeated_starts\x189 \x01(\rR\x0erepeatedStarts\x125\n" +
-	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\"\xc4\x01\n" +
+	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\x12\"\n" +
+	"\fpredecessors\x18= \x03(\fR\fpredecessors\"\xc4\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
 	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
