@@ -56,7 +56,7 @@ var kindNeeds = map[api.Right]string{
 	api.Right_RIGHT_READ: `get scan changes read describe_run describe_queue describe_stream describe_group history
 		list_dead list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
-	api.Right_RIGHT_WORKER: `claim renew yield finish await_step`,
+	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step`,
 	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control fork set_limit`,
 }
 
