@@ -39,6 +39,7 @@ SIM_SEEDS ?= 1000
 SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/cmd/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
 sim: ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
 	$(SIMULATE) -test.run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
+	go test ./internal/lab/simulation -count=1 -timeout=0 -run=LargeValuesAndTrees -first=$(SIM_SEED) -heavy-seeds=$$(($(SIM_SEEDS) / 100 + 1))
 
 sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each request
 	$(SIMULATE) -test.run='^TestSeed$$' -seed=$(SIM_SEED) -requests

@@ -30,9 +30,10 @@ const (
 // Route is the part of a name that decides where it lives: what is inside its first braces, or
 // else all of it.
 func Route(name string) string {
-	if _, rest, ok := strings.Cut(name, "{"); ok {
-		if inside, _, ok := strings.Cut(rest, "}"); ok && inside != "" {
-			return inside
+	// Every operation comes here several times, and strings.Cut costs more than this.
+	if open := strings.IndexByte(name, '{'); open >= 0 {
+		if length := strings.IndexByte(name[open+1:], '}'); length > 0 {
+			return name[open+1:][:length]
 		}
 	}
 	return name

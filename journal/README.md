@@ -97,6 +97,7 @@ In about the order of the work.
 | [The benchmark](benchmark.md) | Everything is drawn from a seed, so that an audit can check every answer. Also, what that cannot see. |
 | [The baseline](baseline.md) | The first version that ran a booking, which could not carry the peak. |
 | [Batching](batching.md) | A busy leader's entries are up to 3 ms apart: 14 to 27% less CPU, for 1.7 ms at the median. |
+| [A budget for each entry](entry-budget.md) | The state counts rows and bytes. What an entry has no budget for goes into a later one, so no request can exhaust a replica. |
 | [The cost of applying](apply-cost.md) | Start the garbage collector early, and reuse memory. Both aims were missed. |
 | [Earlier figures](earlier-figures.md) | Every run from before the work on the peak. |
 | [The commit cycle](commit-cycle.md) | Entries overlap, followers apply several at a time, and fewer threads are woken. |

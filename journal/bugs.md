@@ -744,3 +744,19 @@ A relative: a lone voter that found out that it had strayed was rebuilt like a d
 
 **Cause:** a recovery put the counter of a restored cluster eleven days ahead of the clock, which the next restore counts on. A relative: a restore went by log time, which one slow clock can hold at the time of the backup.
 **Fix:** [a recovery's leap stops at the time, and a restore goes by the median of its nodes' clocks](two-histories.md#counters). `TestVersionsAndFencingTokensNeverGoBackThroughRestoresAndRecoveries`.
+
+## One request could stop a partition
+
+**Found by** reading the views for loops and rows whose size a client controls, and trying them. [entry-budget.md](entry-budget.md) has the design and the numbers.
+
+- **A refused remote step kept the key's value in its run's row**, for each branch, and the store held every replaced copy of that row until the entry ended. The refusal now has only the key's name and
+  version, and the store keeps only small rows for reuse. `TestRefusedRemoteStepsKeepNoValuesInTheirRun`, `TestReplacedLargeRowsAreNotKeptUntilRecycle`.
+- **A cancel went down a tree of runs by recursion, in one command.** It is now a loop, which leaves the rest to later entries. `TestACancelGoesDownATreeOverManyEntries`.
+- **Forks and waits multiplied large rows.** `TestManyForksOfALargeRunTakeManyEntries`, `TestALargeResultReachesItsWaitersOverManyEntries`.
+- **The cron parser accepts a field with no value**, and its search then tries every minute of five years. `TestACronFieldWithoutValuesIsRefusedWithoutASearch`.
+- **Loops that were bounded by rows were not bounded by bytes:** a transaction's operations, a step's outbox, trimming the change log, forgetting replies, releasing a lease's runs, a claim, reading the workers'
+  leases, and pages that pass over rows. Forgetting a run's children, voiding leases after a recovery, and listing a few slots' schedules had no bound at all. The files `budget_test.go` have their tests.
+- **A claim that was sent again cost the leader all its runs' histories as they were by then**, for each copy, and was not counted. `TestARepeatedClaimOfRunsThatHaveGrownIsBounded`.
+- **A leader did unbounded work in one turn of its loop:** answering woken reads, answering the readers of a busy key, judging parked claims, and reading the outbox, all of which it read again
+  whenever a full channel had room. `TestCostlyReadsAreSpreadOverTurnsOfTheLoop`, `TestReadersInLineForALargeKeyGetOnlySoManyBytesAtOnce`, `TestManyWideClaimsAreLookedAtOverTurnsOfTheLoop`,
+  `TestALongOutboxOfLargeMessagesIsReadInShares`.

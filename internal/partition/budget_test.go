@@ -143,3 +143,25 @@ func TestManyWideClaimsAreLookedAtOverTurnsOfTheLoop(t *testing.T) {
 	}
 	want(t, "runs claimed", len(d.reply(last).Results[0].GetClaim().Runs), 1)
 }
+
+func TestALongOutboxOfLargeMessagesIsReadInShares(t *testing.T) {
+	const messages = 64
+	p := newTrip(t)
+	for i := range uint32(messages) {
+		step := &api.Step{Hold: p.hold, Place: &api.Place{Number: i}, Name: "send", Kind: api.StepKind_STEP_KIND_COMMIT}
+		step.Sent = []*api.Effect{putLarge(p.key)}
+		p.home.send(&api.Command{Step: step})
+		p.home.commit()
+	}
+	before := p.home.p.ViewsWork()
+	for i := 0; i < len(p.home.relayed); i++ {
+		p.site.submit(&api.Call{Relay: p.home.relayed[i]})
+		p.site.commit()
+		p.home.receipts[i](nil)
+		p.home.commit()
+	}
+	tag := p.site.ask(&api.Query{Namespace: "test", Kind: &api.Query_Get{Get: &api.Get{Key: p.key}}})
+	p.site.commit()
+	want(t, "writes that arrived", p.site.reply(tag).GetKey().Version, messages)
+	want(t, "the outbox was read about once", p.home.p.ViewsWork()-before < 2*messages*api.MaxValueBytes, true)
+}

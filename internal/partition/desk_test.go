@@ -24,8 +24,9 @@ type desk struct {
 	leading bool
 	tags    uint64
 	answers map[uint64]*api.Answer
-	// relayed are the batches that it has sent, none of which is ever answered.
-	relayed [][]byte
+	// relayed are the batches that it has sent, none of which is answered unless a test calls its receipt.
+	relayed  [][]byte
+	receipts []func(*api.Error)
 	// glance is how much time passes at each look at the clock.
 	glance time.Duration
 }
@@ -65,8 +66,8 @@ func (d *desk) Mono() time.Duration {
 	return d.now
 }
 
-func (d *desk) Relay(_ uint32, batch []byte, _ func(*api.Error)) {
-	d.relayed = append(d.relayed, batch)
+func (d *desk) Relay(_ uint32, batch []byte, done func(*api.Error)) {
+	d.relayed, d.receipts = append(d.relayed, batch), append(d.receipts, done)
 }
 
 func (d *desk) Answer(answers []*api.Answer) {
