@@ -123,6 +123,9 @@ func (c *Client) fillSender(ctx context.Context, cmd *api.Command) {
 
 // do applies a command in the Client's namespace.
 func (c *Client) do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
+	if err := checkOutsideTx(ctx); err != nil {
+		return nil, err
+	}
 	c.fillSender(ctx, cmd)
 	reply, err := c.driver.Do(ctx, cmd)
 	return reply, publicError(err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 )
 
 // Codec is a type that brings its own stored form in place of JSON, for speed or size. It is
@@ -29,7 +30,7 @@ func encode[T any](value T) ([]byte, error) {
 	case *[]byte:
 		return append([]byte{}, *raw...), nil // a Tx keeps it, and nil would mean "not set"
 	case *string:
-		return []byte(*raw), nil
+		return encodeText(*raw)
 	case *struct{}:
 		return []byte(nothing), nil
 	case *int64:
@@ -54,6 +55,32 @@ func encode[T any](value T) ([]byte, error) {
 	return data, nil
 }
 
+// encodeText stores a string as it is, unless decodeText would take that for a string in JSON.
+func encodeText(text string) ([]byte, error) {
+	if data := []byte(text); !isJSONString(data) {
+		return data, nil
+	}
+	var quoted bytes.Buffer
+	encoder := json.NewEncoder(&quoted)
+	encoder.SetEscapeHTML(false) // as in JavaScript, so that both SDKs store the same bytes
+	err := encoder.Encode(text)
+	return bytes.TrimSuffix(quoted.Bytes(), []byte("\n")), err
+}
+
+// decodeText also reads a string in JSON, which is how TypeScript stores one by default.
+func decodeText(data []byte) string {
+	if !isJSONString(data) {
+		return string(data)
+	}
+	var text string
+	_ = json.Unmarshal(data, &text) // it has been checked
+	return text
+}
+
+func isJSONString(data []byte) bool {
+	return len(data) >= 2 && data[0] == '"' && data[len(data)-1] == '"' && utf8.Valid(data) && json.Valid(data)
+}
+
 // hidesAllFields tells whether t is a struct with data, of which JSON would keep none.
 func hidesAllFields(t reflect.Type) bool {
 	if t.Kind() == reflect.Pointer {
@@ -70,7 +97,7 @@ func decode[T any](data []byte) (value T, err error) {
 	case *[]byte:
 		*raw = bytes.Clone(data)
 	case *string:
-		*raw = string(data)
+		*raw = decodeText(data)
 	case Codec:
 		err = raw.DecodeKeelson(data)
 	case *struct{}:

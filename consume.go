@@ -16,6 +16,8 @@ const (
 	defaultConcurrency = 16
 	// jobsPerPop bounds what one pop asks for. More room than that is filled by pops side by side.
 	jobsPerPop = 128
+	// stopGrace is how long a consumer that was told to stop goes on trying to report what it has done.
+	stopGrace = time.Second
 )
 
 // ErrAcked is for a handler of [Queue.Consume] to return once it has acked its job itself. That saves
@@ -34,8 +36,8 @@ type ConsumeOptions struct {
 	Logger *slog.Logger
 }
 
-// Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and
-// returns nil. It leases only as many jobs as it can start at once, and extends each lease while
+// Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and,
+// for at most a second more, for their acks. It then returns nil. It leases only as many jobs as it can start at once, and extends each lease while
 // handle runs. A job is acked if handle returns nil, and released if it fails or panics.
 //
 // The context that handle is given ends with ctx, or when the lease is lost. handle may ack the job
@@ -130,8 +132,7 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	if failure == nil {
 		failure = k.handleLeased(ctx, job, asked)
 	}
-	// The outcome is worth reporting even while shutting down, for as long as the lease may last.
-	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.opts.Lease)
+	reporting, cancel := withGrace(ctx, time.Now().Add(k.opts.Lease))
 	defer cancel()
 	var err error
 	switch {
@@ -146,6 +147,18 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	// A lost lease is no news: handle has acked the job itself, or another consumer has it now.
 	if err != nil && !errors.Is(err, ErrLeaseLost) {
 		k.opts.Logger.Warn("a job's outcome was not recorded, so it may run again", "queue", k.queue.name, "job", job.ID, "error", err)
+	}
+}
+
+// withGrace returns a context for reporting the outcome of work that was done under ctx. The report
+// is worth making even while shutting down, but must not hold the shutdown up while the cluster is
+// away. So the context ends at the deadline, or stopGrace after ctx has ended.
+func withGrace(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
+	graceful, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	stopWatching := context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, cancel) })
+	return graceful, func() {
+		stopWatching()
+		cancel()
 	}
 }
 

@@ -13,7 +13,8 @@ type Counters struct{ Keys[int64] }
 // NewCounters declares counters, which are named as in [NewKeys].
 func NewCounters(prefix string) Counters { return Counters{Keys[int64]{prefix: prefix}} }
 
-// WithTTL returns a handle whose puts and swaps make the counter expire after ttl.
+// WithTTL returns a handle whose writes, adds among them, make the counter expire ttl after the write.
+// An add through a handle without a TTL leaves the expiry as it is.
 func (n Counters) WithTTL(ttl time.Duration) Counters { return Counters{n.Keys.WithTTL(ttl)} }
 
 // Add changes a counter, and returns the sum. An absent key counts as 0. An add reads nothing, so it
@@ -41,6 +42,6 @@ func (n Counters) AddWithinTx(tx *Tx, key string, delta, least, most int64) (Pen
 }
 
 func (n Counters) add(key string, delta int64, least, most *int64) write {
-	add := &api.Add{Key: n.prefix + key, Delta: delta, Min: least, Max: most}
+	add := &api.Add{Key: n.prefix + key, Delta: delta, Min: least, Max: most, TtlMs: api.Millis(n.ttl)}
 	return write{effect: &api.Effect{Kind: &api.Effect_Add{Add: add}}}
 }

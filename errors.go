@@ -70,6 +70,9 @@ type Error struct {
 	cause error
 	// misuse is set if the error matches errMisuse.
 	misuse bool
+	// recorded is set if the Error is the cause of a Failure. That one step was not applied says nothing
+	// about its run, so such an Error matches neither ErrNotApplied nor ErrOutcomeUnknown.
+	recorded bool
 }
 
 func codeError(code api.Code, message string) error {
@@ -100,7 +103,7 @@ func (e *Error) Error() string {
 // Is matches an Error with the same code, and ErrNotApplied or ErrOutcomeUnknown.
 func (e *Error) Is(target error) bool {
 	other, ok := target.(*Error)
-	return ok && other.Code == e.Code || target == e.outcome() || e.misuse && target == errMisuse
+	return ok && other.Code == e.Code || !e.recorded && target == e.outcome() || e.misuse && target == errMisuse
 }
 
 // Unwrap leads to the context's error, if that ended the request.

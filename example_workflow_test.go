@@ -72,7 +72,7 @@ func ExampleWorkflow() {
 	// Output: reminded Ada <nil>
 }
 
-var errDeclined = errors.New("the card was declined")
+var errDeclined = keelson.NewError("declined", "the card was declined")
 
 // bank takes the money at the first attempt, but its answer is lost.
 type bank struct{ receipts map[string]string }

@@ -1,10 +1,14 @@
 package keelson
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"reflect"
 	"slices"
-	"unicode/utf8"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
@@ -13,25 +17,25 @@ import (
 // A step or a run that did not fail by its own code matches one of these with [errors.Is].
 var (
 	// ErrTimeout means that the timer came before the signal.
-	ErrTimeout = errors.New("the wait timed out")
+	ErrTimeout = ownError("timeout", "the wait timed out")
 	// ErrCanceled means that the run was canceled. Return it, and the run's compensations are done.
-	ErrCanceled = errors.New("the run was canceled")
+	ErrCanceled = ownError("canceled", "the run was canceled")
 	// ErrTerminated means that the run was ended from outside, without running any more code.
-	ErrTerminated = errors.New("the run was terminated")
+	ErrTerminated = ownError("terminated", "the run was terminated")
 	// ErrRefused means that Keelson would not accept the step, and that none of its effects applied.
 	// The error also matches the reason, such as [ErrOutOfBounds] or [ErrTooLarge].
-	ErrRefused = errors.New("the step was refused")
+	ErrRefused = ownError("refused", "the step was refused")
 )
 
 // [RunInfo.Err] matches one of these while a run is blocked: its code keeps it from going on. It is offered to every
 // other worker, and tried again after a growing back-off, so it goes on by itself when mended code is deployed.
 var (
 	// ErrPanic means that the code has panicked, or has misused the SDK.
-	ErrPanic = errors.New("the workflow's code panicked")
+	ErrPanic = ownError("panic", "the workflow's code panicked")
 	// ErrMismatch means that the code does not fit the run's input or history, or has too low a version.
-	ErrMismatch = errors.New("the code does not match the run's history")
+	ErrMismatch = ownError("mismatch", "the code does not match the run's history")
 	// ErrCrashed means that workers die soon after they begin the run's code. It is tried in isolation, and then paused.
-	ErrCrashed = errors.New("the run crashes its workers")
+	ErrCrashed = ownError("crashed", "the run crashes its workers")
 )
 
 // Permanent marks an error from a step's code as final: it is recorded as the step's outcome, where
@@ -54,67 +58,160 @@ func isPermanent(err error) bool {
 	return marked || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge)
 }
 
+// Coded is an error that is still recognised after it has been recorded. An error with no code in its
+// chain keeps only its message, and matches nothing.
+//
+// For an error without data, use [NewError]. For one with data, give your own type this method. Its
+// exported fields are recorded as JSON, and [errors.As] fills them in again from a [Failure].
+type Coded interface {
+	error
+	// FailureCode is a name such as "card_declined". Live runs depend on it, so it must never change.
+	FailureCode() string
+}
+
+// NewError declares an error that [errors.Is] recognises by its code: after a step, at a replay, in
+// another process, and when it was thrown in another language. The message may change at any time.
+// It panics if the code is empty, or begins with "keelson." or "keelson:".
+func NewError(code, message string) error {
+	return &Failure{Code: checkedCode(code), Message: message}
+}
+
+// The codes of Keelson's own errors begin with ownPrefix, or with requestPrefix for an [Error].
+const (
+	ownPrefix     = "keelson."
+	requestPrefix = "keelson:"
+)
+
+func ownError(code, message string) error { return &Failure{Code: ownPrefix + code, Message: message} }
+
+func isOwnCode(code string) bool {
+	return strings.HasPrefix(code, ownPrefix) || strings.HasPrefix(code, requestPrefix)
+}
+
+func checkedCode(code string) string {
+	if code == "" || isOwnCode(code) {
+		panic(fmt.Sprintf("keelson: an error's code must not be empty, or begin with %q or %q, but it is %q", ownPrefix, requestPrefix, code))
+	}
+	return code
+}
+
+// contextErrors have codes, since a step's code so often fails with one.
+var contextErrors = map[string]error{
+	ownPrefix + "deadline_exceeded": context.DeadlineExceeded,
+	ownPrefix + "aborted":           context.Canceled,
+}
+
 // Failure is an error as it was recorded. Steps and runs hand back their errors in this form, also
 // the first time, so that code takes the same path at a replay and in another process.
 //
-// It matches, with [errors.Is], every error that the original wrapped, by that error's text. So
-// your own sentinel errors work as usual, as long as their text stays the same. [errors.As] cannot
-// reach the original's type: return such data as a result.
+// With [errors.Is] and [errors.As] it matches each [Coded] error that the original was or wrapped, each
+// of Keelson's own errors, an [*Error] among them, and the errors of a context. Text is never compared.
 type Failure struct {
+	// Code and Details are those of the outermost [Coded] error of the user's, if there was one.
+	Code    string
+	Details json.RawMessage
+	// Message is the original error's whole text.
 	Message string
-	marks   []string
+
+	causes []error
 }
 
-// A failure remembers at most maxMarks wrapped errors, each by its first markRunes.
-const (
-	maxMarks  = 64
-	markRunes = 256
-)
-
-// Error is the original error's text.
+// Error returns the message.
 func (f *Failure) Error() string { return f.Message }
 
-// Is tells whether the original error was, or wrapped, one with target's text.
-func (f *Failure) Is(target error) bool { return slices.Contains(f.marks, markOf(target)) }
+// FailureCode returns the code.
+func (f *Failure) FailureCode() string { return f.Code }
 
-// markOf is what a Failure remembers an error by: the code of an *Error, and the text of any other.
-func markOf(err error) string {
-	if e, ok := err.(*Error); ok { //nolint:errorlint // each link of a chain has its own mark
-		return "keelson:" + e.Code
-	}
-	text := err.Error()
-	if len(text) <= markRunes && utf8.ValidString(text) {
-		return text
-	}
-	runes := []rune(text)
-	return string(runes[:min(len(runes), markRunes)])
+// Unwrap returns the errors in the original's chain that had a code.
+func (f *Failure) Unwrap() []error { return f.causes }
+
+// Is tells whether target is a [Coded] error with the same code.
+func (f *Failure) Is(target error) bool {
+	coded, ok := target.(Coded) //nolint:errorlint // errors.Is does not unwrap its target either
+	return ok && f.Code != "" && coded.FailureCode() == f.Code
 }
 
-func appendMarks(marks []string, err error) []string {
-	if err == nil {
-		return marks
+// As rebuilds an error of the user's own [Coded] type from the details, if it has the failure's code.
+// Like any change of a stored type, a change of its fields must leave it able to read old details.
+func (f *Failure) As(target any) bool {
+	to := reflect.ValueOf(target).Elem()
+	if f.Code == "" || isOwnCode(f.Code) || to.Kind() == reflect.Interface || !to.Type().Implements(reflect.TypeFor[Coded]()) {
+		return false
 	}
-	if mark := markOf(err); !slices.Contains(marks, mark) {
-		marks = append(marks, mark)
+	made := reflect.New(to.Type())
+	if to.Kind() == reflect.Pointer {
+		made.Elem().Set(reflect.New(to.Type().Elem()))
+	}
+	var err error
+	if len(f.Details) > 0 && string(f.Details) != "null" {
+		err = json.Unmarshal(f.Details, made.Interface())
+	}
+	if made.Elem().Interface().(Coded).FailureCode() != f.Code {
+		return false
+	}
+	if err != nil { // To report no match would send a live run down another path than it first took.
+		panic(fmt.Sprintf("keelson: the recorded details of the error %q do not fit a %v: %v", f.Code, to.Type(), err))
+	}
+	to.Set(made.Elem())
+	return true
+}
+
+// requestDetails are the details of an [Error] that is the cause of a failure.
+type requestDetails struct {
+	OutcomeUnknown bool   `json:"outcomeUnknown,omitempty"`
+	Offset         uint64 `json:"offset,omitempty"`
+}
+
+// causeOf returns what is recorded of one error in a chain, or nil if it has no code. It panics if the
+// error cannot be recorded, which blocks the run until its code is mended.
+func causeOf(err error) *api.Cause {
+	var code string
+	var details any
+	switch e := err.(type) { //nolint:errorlint // each link of a chain is a cause of its own
+	case *Failure:
+		if e.Code == "" {
+			return nil
+		}
+		return &api.Cause{Code: e.Code, Details: e.Details}
+	case *Error:
+		code, details = requestPrefix+e.Code, requestDetails{e.OutcomeUnknown, e.Offset}
+	case Coded:
+		code, details = checkedCode(e.FailureCode()), e
+	default:
+		for code, known := range contextErrors {
+			if err == known { //nolint:errorlint // as above
+				return &api.Cause{Code: code}
+			}
+		}
+		return nil
+	}
+	data, problem := json.Marshal(details)
+	if problem != nil {
+		panic(fmt.Sprintf("keelson: the fields of the error %q cannot be recorded as JSON: %v", code, problem))
+	}
+	return &api.Cause{Code: code, Details: data}
+}
+
+// appendCauses walks an error's chain in the order of errors.As, and keeps the first error with each code.
+func appendCauses(causes []*api.Cause, err error) []*api.Cause {
+	cause := causeOf(err)
+	if cause != nil && !slices.ContainsFunc(causes, func(c *api.Cause) bool { return c.Code == cause.Code }) {
+		causes = append(causes, cause)
 	}
 	switch e := err.(type) { //nolint:errorlint // this is the walk along the chain
-	case *Failure:
-		marks = append(marks, e.marks...)
 	case interface{ Unwrap() error }:
-		marks = appendMarks(marks, e.Unwrap())
+		causes = appendCauses(causes, e.Unwrap())
 	case interface{ Unwrap() []error }:
 		for _, inner := range e.Unwrap() {
-			marks = appendMarks(marks, inner)
+			causes = appendCauses(causes, inner)
 		}
 	}
-	return marks
+	return causes
 }
 
 func encodeFailure(err error) *api.Failure {
 	failure := worker.NewFailure(api.Failure_KIND_APPLICATION, err.Error())
-	marks := appendMarks(nil, err)
-	// Sentinels lie at the end of a chain.
-	failure.Details, _ = json.Marshal(marks[max(len(marks)-maxMarks, 0):])
+	failure.Causes = appendCauses(nil, err)
 	return failure
 }
 
@@ -128,24 +225,32 @@ var failureKinds = map[api.Failure_Kind]error{
 	api.Failure_KIND_CRASHED:    ErrCrashed,
 }
 
-// decodeFailure ignores details that it cannot read, which another SDK may have written.
 func decodeFailure(failure *api.Failure) error {
 	if failure == nil {
 		return nil
 	}
 	f := &Failure{Message: failure.Message}
-	if failure.Kind == api.Failure_KIND_REFUSED {
-		if refusal := new(api.Error); refusal.UnmarshalVT(failure.Details) == nil {
-			f.marks = append(f.marks, markOf(codeError(refusal.Code, "")))
-		}
-	} else if len(failure.Details) > 0 {
-		_ = json.Unmarshal(failure.Details, &f.marks)
-	}
 	if kind := failureKinds[failure.Kind]; kind != nil {
-		f.marks = append(f.marks, kind.Error())
-		if f.Message == "" {
-			f.Message = kind.Error()
+		f.Message = cmp.Or(f.Message, kind.Error())
+		f.causes = append(f.causes, kind)
+	}
+	if refusal := new(api.Error); failure.Kind == api.Failure_KIND_REFUSED && refusal.UnmarshalVT(failure.Details) == nil {
+		f.causes = append(f.causes, &Error{Code: refusal.Code.Name(), Message: f.Message, recorded: true})
+	}
+	for _, cause := range failure.Causes {
+		f.causes = append(f.causes, errorOfCause(cause, f.Message))
+		if f.Code == "" && !isOwnCode(cause.Code) {
+			f.Code, f.Details = cause.Code, cause.Details
 		}
 	}
 	return f
+}
+
+func errorOfCause(cause *api.Cause, message string) error {
+	if code, ok := strings.CutPrefix(cause.Code, requestPrefix); ok {
+		var details requestDetails
+		_ = json.Unmarshal(cause.Details, &details) // There may be none.
+		return &Error{Code: code, Message: message, OutcomeUnknown: details.OutcomeUnknown, Offset: details.Offset, recorded: true}
+	}
+	return cmp.Or[error](contextErrors[cause.Code], &Failure{Code: cause.Code, Message: message, Details: cause.Details})
 }

@@ -68,6 +68,14 @@ func (f fixture) gives(want any) func(got any, err error) {
 	}
 }
 
+// byRival makes a write that stands for another client's, in the middle of a transaction's function. It needs
+// a goroutine of its own, since the SDK refuses a write through the Client that comes from that function.
+func byRival(write func() error) error {
+	done := make(chan error)
+	go func() { done <- write() }()
+	return <-done
+}
+
 func errorOf[T any](_ T, err error) error { return err }
 
 // gathered is one part of each item.

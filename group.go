@@ -35,7 +35,8 @@ type GroupOptions struct {
 // has been read. handle gets one stream's records in order, and different streams' at the same time.
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
-// so only a member that dies, or loses its lease, leaves some to be handled again.
+// so a member leaves some to be handled again only if it dies, loses its lease, or cannot reach the
+// cluster within the second for which it tries to once ctx has ended.
 func (st Streams[T]) Consume(
 	ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error,
 ) error {
@@ -107,7 +108,7 @@ func (m *member[T]) serve(ctx context.Context) error {
 	}
 	m.reading.Wait()
 	// If this fails, the lease ends the membership, and the last records are handled again.
-	leaving, cancel := context.WithDeadline(context.WithoutCancel(ctx), *m.leaseEnd.Load())
+	leaving, cancel := withGrace(ctx, *m.leaseEnd.Load())
 	defer cancel()
 	_, _ = m.sync(leaving, &api.SyncGroup{Leave: true})
 	if ctx.Err() != nil {

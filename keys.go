@@ -35,7 +35,7 @@ type Entry[T any] struct {
 	Value T
 	// Version rises with each write, and is never reused. It is 0 if the key is absent.
 	Version uint64
-	// ExpiresAt is zero for never.
+	// ExpiresAt is zero for never. For a TTL that the Tx itself has set, it is an estimate by this machine's clock.
 	ExpiresAt time.Time
 }
 

@@ -53,29 +53,42 @@ func TestKeyOperationsInATransaction(t *testing.T) {
 	f.ok(numbers.Put(f.ctx, f.client, "old", 10))
 	old, err := numbers.Lookup(f.ctx, f.client, "old")
 	f.ok(err)
-	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
-		f.fails(errorOf(numbers.GetTx(tx, "a")), keelson.ErrNotFound, keelson.ErrNotApplied)
-		f.gives(keelson.Entry[int64]{Key: "a"})(numbers.LookupTx(tx, "a"))
-		f.ok(numbers.CreateTx(tx, "a", 1))
-		f.fails(numbers.CreateTx(tx, "a", 2), keelson.ErrConflict)
-		f.fails(errorOf(numbers.SwapValueTx(tx, "a", 2, 3)), keelson.ErrConflict)
-		f.ok(errorOf(numbers.SwapValueTx(tx, "a", 1, 3)))
-		f.ok(errorOf(numbers.AddTx(tx, "a", 4)))
-		f.gives(int64(7))(numbers.GetTx(tx, "a"))
+	// A write that fails also fails its transaction, so the ones that are to fail are tried only in the first.
+	for _, lose := range []bool{true, false} {
+		err := f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+			conflicts := func(write func() error) {
+				if lose {
+					f.fails(write(), keelson.ErrConflict)
+				}
+			}
+			f.fails(errorOf(numbers.GetTx(tx, "a")), keelson.ErrNotFound, keelson.ErrNotApplied)
+			f.gives(keelson.Entry[int64]{Key: "a"})(numbers.LookupTx(tx, "a"))
+			f.ok(numbers.CreateTx(tx, "a", 1))
+			conflicts(func() error { return numbers.CreateTx(tx, "a", 2) })
+			conflicts(func() error { return errorOf(numbers.SwapValueTx(tx, "a", 2, 3)) })
+			f.ok(errorOf(numbers.SwapValueTx(tx, "a", 1, 3)))
+			f.ok(errorOf(numbers.AddTx(tx, "a", 4)))
+			f.gives(int64(7))(numbers.GetTx(tx, "a"))
 
-		f.fails(errorOf(numbers.SwapTx(tx, "old", old.Version+1, 0)), keelson.ErrConflict)
-		f.ok(errorOf(numbers.SwapTx(tx, "old", old.Version, 11)))
-		f.fails(numbers.DeleteVersionTx(tx, "old", old.Version), keelson.ErrConflict)
-		f.ok(numbers.DeleteTx(tx, "old"))
-		f.ok(errorOf(numbers.AddTx(tx, "old", -1)))
+			conflicts(func() error { return errorOf(numbers.SwapTx(tx, "old", old.Version+1, 0)) })
+			f.ok(errorOf(numbers.SwapTx(tx, "old", old.Version, 11)))
+			conflicts(func() error { return numbers.DeleteVersionTx(tx, "old", old.Version) })
+			f.ok(numbers.DeleteTx(tx, "old"))
+			f.ok(errorOf(numbers.AddTx(tx, "old", -1)))
 
-		f.fails(errorOf(texts.SwapValueTx(tx, "empty", "", "x")), keelson.ErrConflict)
-		f.ok(texts.PutTx(tx, "empty", "y"))
-		f.fails(errorOf(texts.SwapValueTx(tx, "empty", "", "x")), keelson.ErrConflict)
-		f.ok(texts.PutTx(tx, "empty", ""))
-		f.ok(errorOf(texts.SwapValueTx(tx, "empty", "", "x")))
-		return nil
-	}))
+			conflicts(func() error { return errorOf(texts.SwapValueTx(tx, "empty", "", "x")) })
+			f.ok(texts.PutTx(tx, "empty", "y"))
+			conflicts(func() error { return errorOf(texts.SwapValueTx(tx, "empty", "", "x")) })
+			f.ok(texts.PutTx(tx, "empty", ""))
+			f.ok(errorOf(texts.SwapValueTx(tx, "empty", "", "x")))
+			return nil
+		})
+		if lose {
+			f.fails(err, keelson.ErrConflict)
+		} else {
+			f.ok(err)
+		}
+	}
 	f.gives([]string{"a=7", "empty=x", "old=-1"})(gathered(texts.Scan(f.ctx, f.client, keelson.ScanOptions{Stale: true}), showEntry))
 }
 

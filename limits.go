@@ -37,7 +37,7 @@ func (wf Workflow[In, Out]) SetLimit(ctx context.Context, c *Client, limit Limit
 }
 
 func (c *Client) setLimit(ctx context.Context, l LimitInfo) error {
-	if err := cmp.Or(checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst)); err != nil {
+	if err := cmp.Or(checkOutsideTx(ctx), checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst)); err != nil {
 		return err
 	}
 	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.Limit{

@@ -16,7 +16,7 @@ func (tx *Tx) Outbox() Writer { return outbox{tx} }
 type outbox struct{ tx *Tx }
 
 func (o outbox) add(w write) error {
-	if !o.tx.inStep {
+	if !o.tx.inStep() {
 		w.err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
 	}
 	if err := o.tx.fail(w.err); err != nil {

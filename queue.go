@@ -3,7 +3,6 @@ package keelson
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -12,7 +11,7 @@ import (
 )
 
 // ErrNoJob is the error of a [Queue.PopFrom] or a [Queue.PopTx] that found no job ready.
-var ErrNoJob = errors.New("no job is ready")
+var ErrNoJob = ownError("no_job", "no job is ready")
 
 // Queue is a handle on a work queue whose payloads are each a T. Its jobs are spread over all
 // partitions, and consumers see them as one queue.
@@ -120,6 +119,9 @@ func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (jo
 }
 
 func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int) ([]*api.Job, error) {
+	if err := checkOutsideTx(ctx); err != nil {
+		return nil, err
+	}
 	pop := &api.Pop{Queue: q.name, Limit: uint32(limit), LeaseMs: api.Millis(opts.Lease), Route: opts.Route}
 	jobs, err := c.driver.Pop(ctx, c.namespace, pop, api.MaxDuration)
 	return jobs, publicError(err)
@@ -247,12 +249,18 @@ func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], 
 // Redrive makes a dead letter ready again, with fresh attempts, or all of them if jobID is empty.
 // It returns how many, also along with an error.
 func (q Queue[T]) Redrive(ctx context.Context, c *Client, jobID string) (int, error) {
+	if err := checkOutsideTx(ctx); err != nil {
+		return 0, err
+	}
 	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID})
 	return int(result.Jobs), publicError(err)
 }
 
 // Discard deletes a dead letter for good, or all of them if jobID is empty. It returns how many, also along with an error.
 func (q Queue[T]) Discard(ctx context.Context, c *Client, jobID string) (int, error) {
+	if err := checkOutsideTx(ctx); err != nil {
+		return 0, err
+	}
 	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID, Discard: true})
 	return int(result.Jobs), publicError(err)
 }

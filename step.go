@@ -49,6 +49,7 @@ func policyOf(options []StepOptions) worker.Policy {
 // fn runs again after a conflict or a crash, or if it has read a busy key, and not at all at a replay.
 // So it must do nothing but use tx, and hand everything back through its result. That may hold the
 // [Pending] answers of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
+// A write through the Client from inside fn is refused, and blocks the run until its code is mended.
 //
 // An error from fn leads to another attempt, unless it is [Permanent], or Keelson's own "no": the
 // ErrNotFound of a Get, or the ErrConflict of a Create or a swap. For a step without a result there is [Run.Commit].
@@ -61,7 +62,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 	}()
 	event := run.branch.Commit(name, policyOf(options), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
-			tx = newTx(ctx, run.client, true)
+			tx = &Tx{client: run.client, step: name}
 		}
 		tx.ctx, tx.stepSlot = ctx, slot
 		var result []byte
@@ -92,7 +93,8 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 
 // Call is a step that acts outside of Keelson. fn may run again until its result is recorded, even
 // after it has succeeded, but always with the same key. No other step of any run has that key, so
-// pass it on as the idempotency key of the service that you call.
+// pass it on as the idempotency key of the service that you call. That goes for Keelson too: fn may
+// write through a Client, and [WriteOptions.IdempotencyKey] then makes the write apply once.
 //
 // The result is recorded before the next step starts, or together with the run's end. Call itself
 // may return before that.

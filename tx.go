@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -26,10 +28,17 @@ const hint = api.Consistency_CONSISTENCY_HINT
 // the commit. If another client has changed something that was read, the function runs again from
 // the start, so it must do nothing but use the Tx. A Tx is for one goroutine, and only until the
 // function returns.
+//
+// A write that fails, such as a swap whose key has changed, fails the whole transaction, whatever the
+// function does with the error. To choose between writes, read first. A write through the Client from
+// inside the function is refused, and fails the transaction too.
 type Tx struct {
 	client *Client
 	ctx    context.Context
-	inStep bool
+	// step is the name of the workflow step, or "" for a transaction.
+	step string
+	// strayWrite is set once the function has tried to write through the Client. See guard.go.
+	strayWrite atomic.Bool
 	// stepSlot is where a step's command will be sent.
 	stepSlot uint32
 
@@ -43,6 +52,7 @@ type Tx struct {
 	turn       *driver.Turn
 	answers    *answers // shared with the run's Pendings, and nil until it has one
 	err        error    // the first operation that could not be carried out
+	unmet      error    // the first write whose own condition did not hold
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
 
@@ -57,7 +67,10 @@ type Tx struct {
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
 // again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
 func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
-	tx := newTx(ctx, c, false)
+	if err := checkOutsideTx(ctx); err != nil {
+		return err
+	}
+	tx := &Tx{client: c, ctx: ctx}
 	defer func() { tx.retryRight.Release() }()
 	for {
 		cmd, failure := tx.run(fn)
@@ -81,7 +94,7 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 }
 
 // onceKeys remember which idempotency keys of transactions have been used.
-var onceKeys = NewKeys[string]("keelson.once/")
+var onceKeys = NewKeys[[]byte]("keelson.once/")
 
 // TransactOnce is Transact for a request that must apply once even if another process, or this one
 // after a restart, makes it again. If a transaction with this idempotency key has committed, it does
@@ -93,9 +106,12 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 	// A command's own idempotency key would not do: it answers only the very same command, and keeps a conflict as its answer.
 	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
 	err = c.Transact(ctx, func(tx *Tx) error {
-		applied = onceKeys.WithTTL(keep).CreateTx(tx, idempotencyKey, "") == nil
-		if !applied {
-			return nil // any error but a conflict has already failed tx
+		used, err := tx.readKey(onceKeys.prefix+idempotencyKey, false)
+		if applied = err == nil && used.Version == 0; !applied {
+			return err
+		}
+		if err := onceKeys.WithTTL(keep).PutTx(tx, idempotencyKey, nil); err != nil {
+			return err
 		}
 		return fn(tx)
 	})
@@ -106,9 +122,13 @@ func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn fun
 	return applied && err == nil, err
 }
 
-// newTx makes the Tx for all attempts at one transaction or step.
-func newTx(ctx context.Context, c *Client, inStep bool) *Tx {
-	return &Tx{client: c, ctx: ctx, inStep: inStep}
+func (tx *Tx) inStep() bool { return tx.step != "" }
+
+func (tx *Tx) describe() string {
+	if tx.inStep() {
+		return "the step " + strconv.Quote(tx.step)
+	}
+	return "a transaction"
 }
 
 // run calls fn from a clean slate, and returns the command that would commit what it did, with the
@@ -122,19 +142,28 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	tx.effects = nil
 	tx.sent = nil
 	tx.answers = nil
-	tx.err = nil
+	tx.err, tx.unmet = nil, nil
 	tx.turn, tx.readBusyKey = nil, false
 	returned := false
 	defer func() {
 		tx.running = false
+		if !returned {
+			tx.noteStrayWrite()
+		}
 		if !returned || tx.err != nil {
 			tx.turn.Pass()
 		}
 	}()
-	failure := fn(tx)
+	failure := callTxFunc(fn, tx)
 	returned = true
+	if tx.noteStrayWrite(); tx.strayWrite.Load() {
+		tx.err = strayWriteError(tx.describe())
+	}
 	if tx.err != nil {
 		return nil, tx.err
+	}
+	if failure == nil && tx.unmet != nil {
+		failure = fmt.Errorf("%s cannot commit after one of its writes has failed, so read first to choose between writes: %w", tx.describe(), tx.unmet)
 	}
 	if failure != nil {
 		tx.effects, tx.sent = nil, nil
@@ -157,8 +186,8 @@ func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	}
 }
 
-// Context is that of the transaction or step.
-func (tx *Tx) Context() context.Context { return tx.ctx }
+// Context returns the context of the transaction or step. The Client refuses writes under it.
+func (tx *Tx) Context() context.Context { return context.WithValue(tx.ctx, txKey{}, tx) }
 
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {
@@ -185,7 +214,7 @@ func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error)
 		}
 		switch effect := effects[i].Kind.(type) {
 		case *api.Effect_Put:
-			return &api.KeyValue{Key: key, Value: effect.Put.Value, Version: api.Uncommitted}, nil
+			return &api.KeyValue{Key: key, Value: effect.Put.Value, Version: api.Uncommitted, ExpiresAtMs: expiry(effect.Put.TtlMs, 0)}, nil
 		case *api.Effect_Delete:
 			return &api.KeyValue{Key: key}, nil
 		case *api.Effect_Add:
@@ -194,10 +223,21 @@ func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error)
 				return nil, err
 			}
 			number, _ := strconv.ParseInt(string(before.Value), 10, 64) // the commit refuses an add to anything else
-			return &api.KeyValue{Key: key, Value: strconv.AppendInt(nil, number+effect.Add.Delta, 10), Version: api.Uncommitted}, nil
+			return &api.KeyValue{
+				Key: key, Value: strconv.AppendInt(nil, number+effect.Add.Delta, 10), Version: api.Uncommitted,
+				ExpiresAtMs: expiry(effect.Add.TtlMs, before.ExpiresAtMs),
+			}, nil
 		}
 	}
 	return tx.storedKey(key)
+}
+
+// expiry estimates when a key that is written now will expire. The real time is set by the commit.
+func expiry(ttlMs, withoutTTL int64) int64 {
+	if ttlMs == 0 {
+		return withoutTTL
+	}
+	return time.Now().UnixMilli() + ttlMs
 }
 
 func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
@@ -225,14 +265,14 @@ func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
 	if !wantsTurn || tx.needsVersions {
 		return c.readKey(tx.ctx, key, hint)
 	}
-	if layout := c.driver.Layout(); tx.inStep && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+	if layout := c.driver.Layout(); tx.inStep() && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
 		reply, err := c.ask(tx.ctx, &api.Query{
 			Consistency: hint, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
 		tx.readBusyKey = reply.GetBusy()
 		return reply.GetKey(), err
 	}
-	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended, InStep: tx.inStep}
+	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended, InStep: tx.inStep()}
 	kv, tx.turn, err = c.driver.TakeTurn(tx.ctx, swap)
 	return kv, publicError(err)
 }
@@ -266,6 +306,7 @@ func (tx *Tx) add(w write) error {
 		return err
 	}
 	if err := tx.checkEffect(w.effect); err != nil {
+		tx.unmet = cmp.Or(tx.unmet, err)
 		return err
 	}
 	tx.effects = append(tx.effects, w.effect)
@@ -279,8 +320,8 @@ func (tx *Tx) last() receipt {
 	return receipt{answers: tx.answers, effect: len(tx.effects) - 1}
 }
 
-// checkEffect settles an effect's own condition by reading, and takes it off. The function then hears of
-// a failed swap at once, and may go on without it.
+// checkEffect settles an effect's own condition by reading, and takes it off. Every conflict at the commit
+// then means that a read was stale, and calls for another run.
 func (tx *Tx) checkEffect(effect *api.Effect) (err error) {
 	switch e := effect.Kind.(type) {
 	case *api.Effect_Put:

@@ -43,7 +43,7 @@ func TestARerunSeesTheValueThatWonAndKeepsNothingOfTheLostRun(t *testing.T) {
 		a, err := accounts.LookupTx(tx, "a")
 		seen = append(seen, int(a.Value))
 		if len(seen) == 1 {
-			f.ok(accounts.Put(f.ctx, f.client, "a", 1))
+			f.ok(byRival(func() error { return accounts.Put(f.ctx, f.client, "a", 1) }))
 		}
 		return errors.Join(err, errorOf(ledgers.AppendTx(tx, "ledger", int(a.Value))))
 	}))
@@ -60,7 +60,7 @@ func TestOutcomesWithoutWritesAreConfirmedToo(t *testing.T) {
 			end, err := ledgers.EndTx(tx, "ledger")
 			ends = append(ends, end)
 			if len(ends) == 1 {
-				f.ok(errorOf(ledgers.Append(f.ctx, f.client, "ledger", []int{0})))
+				f.ok(byRival(func() error { return errorOf(ledgers.Append(f.ctx, f.client, "ledger", []int{0})) }))
 			}
 			return errors.Join(err, outcome)
 		})

@@ -68,7 +68,7 @@ func TestVectorsOfFailures(t *testing.T) {
 		}
 		failure := decodeFailure(recorded)
 		for _, text := range slices.Concat(v.Is, v.IsNot) {
-			if is := errors.Is(failure, errors.New(text)); is != slices.Contains(v.Is, text) {
+			if is := errors.Is(failure, &Failure{Code: text}); is != slices.Contains(v.Is, text) {
 				t.Errorf("%s is %q: %t", v.Failure, text, is)
 			}
 		}

@@ -27,6 +27,7 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 		k.name("key", kind.Delete.Key)
 	case *Effect_Add:
 		k.name("key", kind.Add.Key)
+		k.duration("TTL", kind.Add.TtlMs)
 	case *Effect_Append:
 		k.name("stream", kind.Append.Stream)
 		k.require(len(kind.Append.Records) > 0, "the append has no records")
@@ -276,7 +277,16 @@ func (k *checker) place(p *Place) {
 	k.optionalName("branch", p.GetBranch())
 }
 
+// MaxCauses bounds the codes that one failure is known by.
+const MaxCauses = 64
+
 func (k *checker) failure(f *Failure) {
 	k.text("failure's message", f.GetMessage())
-	k.value("failure's details", f.GetDetails())
+	k.atMost("causes of one failure", len(f.GetCauses()), MaxCauses)
+	details := len(f.GetDetails())
+	for _, cause := range f.GetCauses() {
+		k.name("failure's code", cause.GetCode())
+		details += len(cause.GetDetails())
+	}
+	k.atMost("bytes of a failure's details", details, MaxValueBytes)
 }

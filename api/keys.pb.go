@@ -390,13 +390,15 @@ func (x *DeleteResult) GetExisted() bool {
 }
 
 // Add changes a key that holds a decimal number, unless the sum would leave [min, max].
-// An absent key counts as 0, and an existing key keeps its expiry.
+// An absent key counts as 0.
 type Add struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Delta         int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
-	Min           *int64                 `protobuf:"varint,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64                 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Delta int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Min   *int64                 `protobuf:"varint,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max   *int64                 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// Makes the key expire this long after the add. With 0, the key keeps the expiry that it has.
+	TtlMs         int64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *Add) GetMin() int64 {
 func (x *Add) GetMax() int64 {
 	if x != nil && x.Max != nil {
 		return *x.Max
+	}
+	return 0
+}
+
+func (x *Add) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
 	}
 	return 0
 }
@@ -897,12 +906,13 @@ const file_api_keys_proto_rawDesc = "" +
 	"if_version\x18\x02 \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
 	"\v_if_version\"(\n" +
 	"\fDeleteResult\x12\x18\n" +
-	"\aexisted\x18\x01 \x01(\bR\aexisted\"k\n" +
+	"\aexisted\x18\x01 \x01(\bR\aexisted\"\x82\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x15\n" +
 	"\x03min\x18\x03 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01\x12\x15\n" +
+	"\x06ttl_ms\x18\x05 \x01(\x03R\x05ttlMsB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"=\n" +
 	"\tAddResult\x12\x16\n" +

@@ -346,7 +346,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Place is where a step stands in its run. Each place is written once.
@@ -408,8 +408,10 @@ type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Kind    Failure_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=keelson.v1.Failure_Kind" json:"kind,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Whatever else the SDK needs to rebuild the error.
-	Details       []byte `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
+	// For KIND_REFUSED, an encoded Error with the refusal's code.
+	Details []byte `protobuf:"bytes,3,opt,name=details,proto3" json:"details,omitempty"`
+	// The errors with a code that the code's error was or wrapped, the outermost first.
+	Causes        []*Cause `protobuf:"bytes,80,rep,name=causes,proto3" json:"causes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,68 @@ func (x *Failure) GetDetails() []byte {
 	return nil
 }
 
+func (x *Failure) GetCauses() []*Cause {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+// Cause is an error that code can recognise after it has been recorded, in any SDK. Messages are never compared.
+type Cause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The user's own code, or one that begins with "keelson." or "keelson:".
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// JSON, or empty.
+	Details       []byte `protobuf:"bytes,2,opt,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cause) Reset() {
+	*x = Cause{}
+	mi := &file_api_runs_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cause) ProtoMessage() {}
+
+func (x *Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cause.ProtoReflect.Descriptor instead.
+func (*Cause) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Cause) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Cause) GetDetails() []byte {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 // Trace names a span, by the two headers of W3C Trace Context. Nodes only keep it and pass it on.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +540,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_api_runs_proto_msgTypes[2]
+	mi := &file_api_runs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +552,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[2]
+	mi := &file_api_runs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +565,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{2}
+	return file_api_runs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Trace) GetTraceparent() string {
@@ -539,7 +603,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_api_runs_proto_msgTypes[3]
+	mi := &file_api_runs_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +615,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[3]
+	mi := &file_api_runs_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +628,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{3}
+	return file_api_runs_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Start) GetRunId() string {
@@ -634,7 +698,7 @@ type StartResult struct {
 
 func (x *StartResult) Reset() {
 	*x = StartResult{}
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +710,7 @@ func (x *StartResult) String() string {
 func (*StartResult) ProtoMessage() {}
 
 func (x *StartResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +723,7 @@ func (x *StartResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartResult.ProtoReflect.Descriptor instead.
 func (*StartResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{4}
+	return file_api_runs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartResult) GetCreated() bool {
@@ -700,7 +764,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +776,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +789,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{5}
+	return file_api_runs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Signal) GetRunId() string {
@@ -789,7 +853,7 @@ type SignalResult struct {
 
 func (x *SignalResult) Reset() {
 	*x = SignalResult{}
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +865,7 @@ func (x *SignalResult) String() string {
 func (*SignalResult) ProtoMessage() {}
 
 func (x *SignalResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +878,7 @@ func (x *SignalResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResult.ProtoReflect.Descriptor instead.
 func (*SignalResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{6}
+	return file_api_runs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SignalResult) GetAccepted() bool {
@@ -844,7 +908,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +920,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +933,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{7}
+	return file_api_runs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Control) GetRunId() string {
@@ -914,7 +978,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +990,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1003,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{8}
+	return file_api_runs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fork) GetRunId() string {
@@ -977,7 +1041,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1053,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1066,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{9}
+	return file_api_runs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Schedule) GetName() string {
@@ -1044,7 +1108,7 @@ type ListSchedules struct {
 
 func (x *ListSchedules) Reset() {
 	*x = ListSchedules{}
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1120,7 @@ func (x *ListSchedules) String() string {
 func (*ListSchedules) ProtoMessage() {}
 
 func (x *ListSchedules) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1133,7 @@ func (x *ListSchedules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedules.ProtoReflect.Descriptor instead.
 func (*ListSchedules) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10}
+	return file_api_runs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListSchedules) GetAfter() string {
@@ -1098,7 +1162,7 @@ type ListSchedulesResult struct {
 
 func (x *ListSchedulesResult) Reset() {
 	*x = ListSchedulesResult{}
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1174,7 @@ func (x *ListSchedulesResult) String() string {
 func (*ListSchedulesResult) ProtoMessage() {}
 
 func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1187,7 @@ func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11}
+	return file_api_runs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListSchedulesResult) GetSchedules() []*ListSchedulesResult_Entry {
@@ -1172,7 +1236,7 @@ type OpenStep struct {
 
 func (x *OpenStep) Reset() {
 	*x = OpenStep{}
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1248,7 @@ func (x *OpenStep) String() string {
 func (*OpenStep) ProtoMessage() {}
 
 func (x *OpenStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1261,7 @@ func (x *OpenStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStep.ProtoReflect.Descriptor instead.
 func (*OpenStep) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12}
+	return file_api_runs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenStep) GetPlace() *Place {
@@ -1324,7 +1388,7 @@ type RunInfo struct {
 
 func (x *RunInfo) Reset() {
 	*x = RunInfo{}
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1400,7 @@ func (x *RunInfo) String() string {
 func (*RunInfo) ProtoMessage() {}
 
 func (x *RunInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1413,7 @@ func (x *RunInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInfo.ProtoReflect.Descriptor instead.
 func (*RunInfo) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{13}
+	return file_api_runs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunInfo) GetRunId() string {
@@ -1547,7 +1611,7 @@ type DescribeRun struct {
 
 func (x *DescribeRun) Reset() {
 	*x = DescribeRun{}
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1623,7 @@ func (x *DescribeRun) String() string {
 func (*DescribeRun) ProtoMessage() {}
 
 func (x *DescribeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1636,7 @@ func (x *DescribeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRun.ProtoReflect.Descriptor instead.
 func (*DescribeRun) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14}
+	return file_api_runs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeRun) GetRunId() string {
@@ -1610,7 +1674,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1686,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1699,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{15}
+	return file_api_runs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRuns) GetWorkflow() string {
@@ -1714,7 +1778,7 @@ type ListRunsResult struct {
 
 func (x *ListRunsResult) Reset() {
 	*x = ListRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1790,7 @@ func (x *ListRunsResult) String() string {
 func (*ListRunsResult) ProtoMessage() {}
 
 func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1803,7 @@ func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResult.ProtoReflect.Descriptor instead.
 func (*ListRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{16}
+	return file_api_runs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRunsResult) GetRuns() []*RunInfo {
@@ -1775,7 +1839,7 @@ type CountRuns struct {
 
 func (x *CountRuns) Reset() {
 	*x = CountRuns{}
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1851,7 @@ func (x *CountRuns) String() string {
 func (*CountRuns) ProtoMessage() {}
 
 func (x *CountRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1864,7 @@ func (x *CountRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRuns.ProtoReflect.Descriptor instead.
 func (*CountRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{17}
+	return file_api_runs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountRuns) GetAfter() string {
@@ -1829,7 +1893,7 @@ type CountRunsResult struct {
 
 func (x *CountRunsResult) Reset() {
 	*x = CountRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1905,7 @@ func (x *CountRunsResult) String() string {
 func (*CountRunsResult) ProtoMessage() {}
 
 func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1918,7 @@ func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult.ProtoReflect.Descriptor instead.
 func (*CountRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18}
+	return file_api_runs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountRunsResult) GetWorkflows() []*CountRunsResult_Entry {
@@ -1888,7 +1952,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1964,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1977,7 @@ func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ListSchedulesResult_Entry) GetSchedule() *Schedule {
@@ -1951,7 +2015,7 @@ type CountRunsResult_Entry struct {
 
 func (x *CountRunsResult_Entry) Reset() {
 	*x = CountRunsResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2027,7 @@ func (x *CountRunsResult_Entry) String() string {
 func (*CountRunsResult_Entry) ProtoMessage() {}
 
 func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2040,7 @@ func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult_Entry.ProtoReflect.Descriptor instead.
 func (*CountRunsResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *CountRunsResult_Entry) GetWorkflow() string {
@@ -2050,11 +2114,12 @@ const file_api_runs_proto_rawDesc = "" +
 	"keelson.v1\x1a\x12api/fairness.proto\"7\n" +
 	"\x05Place\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\x8b\x02\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xb6\x02\n" +
 	"\aFailure\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
-	"\adetails\x18\x03 \x01(\fR\adetails\"\x9d\x01\n" +
+	"\adetails\x18\x03 \x01(\fR\adetails\x12)\n" +
+	"\x06causes\x18P \x03(\v2\x11.keelson.v1.CauseR\x06causes\"\x9d\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_APPLICATION\x10\x00\x12\x10\n" +
 	"\fKIND_TIMEOUT\x10\x01\x12\x11\n" +
@@ -2065,7 +2130,10 @@ const file_api_runs_proto_rawDesc = "" +
 	"KIND_PANIC\x10\x05\x12\x11\n" +
 	"\rKIND_MISMATCH\x10\x06\x12\x10\n" +
 	"\fKIND_CRASHED\x10\n" +
-	"\"I\n" +
+	"\"5\n" +
+	"\x05Cause\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\adetails\x18\x02 \x01(\fR\adetails\"I\n" +
 	"\x05Trace\x12 \n" +
 	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
@@ -2251,7 +2319,7 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
@@ -2260,50 +2328,52 @@ var file_api_runs_proto_goTypes = []any{
 	(Control_Action)(0),               // 4: keelson.v1.Control.Action
 	(*Place)(nil),                     // 5: keelson.v1.Place
 	(*Failure)(nil),                   // 6: keelson.v1.Failure
-	(*Trace)(nil),                     // 7: keelson.v1.Trace
-	(*Start)(nil),                     // 8: keelson.v1.Start
-	(*StartResult)(nil),               // 9: keelson.v1.StartResult
-	(*Signal)(nil),                    // 10: keelson.v1.Signal
-	(*SignalResult)(nil),              // 11: keelson.v1.SignalResult
-	(*Control)(nil),                   // 12: keelson.v1.Control
-	(*Fork)(nil),                      // 13: keelson.v1.Fork
-	(*Schedule)(nil),                  // 14: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 15: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 16: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 17: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 18: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 19: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 20: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 21: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 22: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 23: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 24: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 25: keelson.v1.CountRunsResult.Entry
-	(*Limit)(nil),                     // 26: keelson.v1.Limit
+	(*Cause)(nil),                     // 7: keelson.v1.Cause
+	(*Trace)(nil),                     // 8: keelson.v1.Trace
+	(*Start)(nil),                     // 9: keelson.v1.Start
+	(*StartResult)(nil),               // 10: keelson.v1.StartResult
+	(*Signal)(nil),                    // 11: keelson.v1.Signal
+	(*SignalResult)(nil),              // 12: keelson.v1.SignalResult
+	(*Control)(nil),                   // 13: keelson.v1.Control
+	(*Fork)(nil),                      // 14: keelson.v1.Fork
+	(*Schedule)(nil),                  // 15: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 16: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 17: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 18: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 19: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 20: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 21: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 22: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 23: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 24: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 25: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 26: keelson.v1.CountRunsResult.Entry
+	(*Limit)(nil),                     // 27: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
-	2,  // 1: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
-	2,  // 2: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
-	8,  // 3: keelson.v1.Signal.start:type_name -> keelson.v1.Start
-	4,  // 4: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	24, // 5: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	5,  // 6: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
-	1,  // 7: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	0,  // 8: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	6,  // 9: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	17, // 10: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	7,  // 11: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	26, // 12: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	0,  // 13: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	18, // 14: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	25, // 15: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	14, // 16: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
+	2,  // 2: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
+	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
+	9,  // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
+	4,  // 5: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
+	25, // 6: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	5,  // 7: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	1,  // 8: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
+	0,  // 9: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
+	6,  // 10: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	18, // 11: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	8,  // 12: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	27, // 13: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	0,  // 14: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	19, // 15: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	26, // 16: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	15, // 17: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -2318,7 +2388,7 @@ func file_api_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

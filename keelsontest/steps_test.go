@@ -18,6 +18,14 @@ import (
 	"keelson.dev/keelson/keelsontest"
 )
 
+// byRival makes a write that stands for another client's, in the middle of a transaction's function. It needs
+// a goroutine of its own, since the SDK refuses a write through the Client that comes from that function.
+func byRival(write func() error) error {
+	done := make(chan error)
+	go func() { done <- write() }()
+	return <-done
+}
+
 func errorOf[T any](_ T, err error) error { return err }
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -28,7 +36,7 @@ var (
 	notes   = keelson.NewStreams[string]("notes/")
 	jobs    = keelson.NewQueue[string]("jobs")
 	answer  = keelson.NewSignal[string]("answer")
-	errFull = errors.New("the truck is full")
+	errFull = keelson.NewError("truck_full", "the truck is full")
 )
 
 // bothWays runs a test as it is, and with a crash at every step. The outcome must not differ.
@@ -163,7 +171,7 @@ func TestConflictRunsTheCodeAgainAndLeavesNothing(t *testing.T) {
 			return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) {
 				rival, err := counts.LookupTx(tx, "{a}rival")
 				if rival.Value < 3 {
-					err = errors.Join(err, errorOf(counts.Add(tx.Context(), env.Client, "{a}rival", 1)))
+					err = errors.Join(err, byRival(func() error { return errorOf(counts.Add(t.Context(), env.Client, "{a}rival", 1)) }))
 				}
 				if rival.Value == 1 {
 					return "", keelson.Permanent(errFull) // rests on a read that no longer holds
@@ -186,7 +194,7 @@ func TestStepThatKeepsLosingIsPutOffAndSaysWhy(t *testing.T) {
 		return keelson.Commit(run, "read", func(tx *keelson.Tx) (string, error) {
 			_, err := counts.LookupTx(tx, "busy")
 			if !calmed.Load() {
-				err = errors.Join(err, errorOf(counts.Add(tx.Context(), env.Client, "busy", 1)))
+				err = errors.Join(err, byRival(func() error { return errorOf(counts.Add(t.Context(), env.Client, "busy", 1)) }))
 			}
 			return "", err
 		}, keelson.StepOptions{MaxAttempts: 1})

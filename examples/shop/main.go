@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -26,7 +25,7 @@ var (
 	Stock  = keelson.NewKeys[int]("stock/")
 	Ledger = keelson.NewStreams[string]("ledger/")
 
-	errSoldOut = errors.New("sold out")
+	errSoldOut = keelson.NewError("sold_out", "sold out")
 )
 
 func order(run *keelson.Run, b Basket) (string, error) {

@@ -59,7 +59,7 @@ func (s *Service) Register(w *keelson.Worker) {
 
 var (
 	legs    = []string{"reserve", "second_leg"}
-	errFull = errors.New("the truck is full")
+	errFull = keelson.NewError("truck_full", "the truck is full")
 	// The gateway's failures are mostly brief, so the first retry is quick.
 	patiently = keelson.StepOptions{FirstDelay: time.Millisecond, MaxDelay: 5 * time.Second}
 )

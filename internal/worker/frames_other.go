@@ -10,5 +10,11 @@ import (
 // returnsTo tells whether one of the nearest frames returns to pc.
 func returnsTo(pc uintptr, frames int) bool {
 	var callers [searchedFrames]uintptr
-	return slices.Contains(callers[:runtime.Callers(0, callers[:frames])], pc)
+	for skip := 0; skip < frames; skip += len(callers) {
+		n := runtime.Callers(skip, callers[:min(frames-skip, len(callers))])
+		if found := slices.Contains(callers[:n], pc); found || n < len(callers) {
+			return found
+		}
+	}
+	return false
 }

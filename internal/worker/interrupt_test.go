@@ -52,7 +52,7 @@ func TestStepThatIsInterruptedPassesOnItsTurnOnABusyKey(t *testing.T) {
 		return keelson.Commit(run, "swap", func(tx *keelson.Tx) (string, error) {
 			_, err := counts.GetTx(tx, key)
 			if attempts.Add(1) == 1 {
-				return "", errors.Join(err, errorOf(counts.Add(tx.Context(), s.client, key, 1)))
+				return "", errors.Join(err, byRival(func() error { return errorOf(counts.Add(t.Context(), s.client, key, 1)) }))
 			}
 			close(hasTurn)
 			<-tx.Context().Done()

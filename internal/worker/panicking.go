@@ -1,6 +1,9 @@
 package worker
 
-import "runtime"
+import (
+	"math"
+	"runtime"
+)
 
 // searchedFrames bounds how far up the stack a panic is looked for.
 const searchedFrames = 64
@@ -16,3 +19,6 @@ var panicFrame = func() (frame [1]uintptr) {
 
 // panicking tells, without recovering, whether a panic is among the nearest callers.
 func panicking() bool { return returnsTo(panicFrame, searchedFrames) }
+
+// OnStack tells whether any frame of the calling goroutine returns to pc.
+func OnStack(pc uintptr) bool { return returnsTo(pc, math.MaxInt) }

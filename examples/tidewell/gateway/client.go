@@ -2,12 +2,13 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"keelson.dev/keelson"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // ErrDeclined is final. After any other error, charge again with the same key.
-var ErrDeclined = errors.New("the charge was declined")
+var ErrDeclined = keelson.NewError("declined", "the charge was declined")
 
 // Client is safe for concurrent use.
 type Client struct{ http fasthttp.HostClient }

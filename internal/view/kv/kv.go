@@ -151,7 +151,11 @@ func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
 	if bound := outside(sum, add.Min, add.Max); bound != "" {
 		return nil, e.refuse(api.Code_CODE_OUT_OF_BOUNDS, "is %d, and after adding %d it must be %s", n, add.Delta, bound)
 	}
-	return &api.AddResult{Number: sum, Version: e.set(tx, strconv.AppendInt(nil, sum, 10), e.row.ExpiresAtMs, e.row.Doubt)}, nil
+	expiresAt, doubt := e.row.ExpiresAtMs, e.row.Doubt
+	if add.TtlMs > 0 {
+		expiresAt, doubt = tx.Delay(add.TtlMs)
+	}
+	return &api.AddResult{Number: sum, Version: e.set(tx, strconv.AppendInt(nil, sum, 10), expiresAt, doubt)}, nil
 }
 
 // Expire removes a key whose time has come.

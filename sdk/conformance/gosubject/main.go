@@ -99,9 +99,20 @@ func say(line object) {
 	_ = json.NewEncoder(os.Stdout).Encode(line) // the suite has gone, and the input will end
 }
 
-var errBoom = errors.New("boom")
+var errBoom = keelson.NewError("boom", "boom")
+
+// declined is an error with details.
+type declined struct {
+	Reason string `json:"reason"`
+}
+
+func (declined) Error() string       { return "boom" } // the text of another error, which must not make it match
+func (declined) FailureCode() string { return "declined" }
 
 func explain(err error) object {
+	if failure, ok := errors.AsType[*keelson.Failure](err); ok {
+		return object{"is": nameOf(err), "details": failure.Details, "message": err.Error()}
+	}
 	if refusal, ok := errors.AsType[*keelson.Error](err); ok {
 		return object{"code": refusal.Code, "unknown": refusal.OutcomeUnknown, "offset": refusal.Offset, "message": err.Error()}
 	}
@@ -110,8 +121,11 @@ func explain(err error) object {
 
 // nameOf shows what code can still tell about a recorded failure.
 func nameOf(err error) string {
+	if d, ok := errors.AsType[declined](err); ok {
+		return "declined/" + d.Reason
+	}
 	for name, known := range map[string]error{
-		"boom": errBoom, "out_of_bounds": keelson.ErrOutOfBounds, "cross_route": keelson.ErrCrossRoute, "canceled": keelson.ErrCanceled,
+		"boom": errBoom, "conflict": keelson.ErrConflict, "out_of_bounds": keelson.ErrOutOfBounds, "cross_route": keelson.ErrCrossRoute, "canceled": keelson.ErrCanceled,
 		"terminated": keelson.ErrTerminated, "panic": keelson.ErrPanic, "mismatch": keelson.ErrMismatch,
 		"crashed": keelson.ErrCrashed, "too_large": keelson.ErrTooLarge, "already_exists": keelson.ErrAlreadyExists,
 	} {

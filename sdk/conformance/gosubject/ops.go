@@ -152,6 +152,11 @@ func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			return nil, texts.DeleteVersion(ctx, c, r.Key, *r.IfVersion, once)
 		}
 		return nil, texts.Delete(ctx, c, r.Key, once)
+	case "putString": // Go has one way to store a string, where TypeScript has JSON as well.
+		return nil, texts.Put(ctx, c, r.Key, r.Value)
+	case "expires":
+		entry, err := texts.Lookup(ctx, c, r.Key)
+		return !entry.ExpiresAt.IsZero(), err
 	case "add":
 		if r.Min == nil && r.Max == nil {
 			return numbers.WithTTL(r.Ms.duration()).Add(ctx, c, r.Key, r.By, once)
@@ -245,6 +250,9 @@ func apply(tx *keelson.Tx, r request) (answer, error) {
 		return later(texts.SwapValueTx(tx, r.Key, *r.IfValue, r.Value))
 	case r.Op == "delete" && r.IfVersion != nil:
 		return now(nil, texts.DeleteVersionTx(tx, r.Key, *r.IfVersion))
+	case r.Op == "expires":
+		entry, err := texts.LookupTx(tx, r.Key)
+		return now(!entry.ExpiresAt.IsZero(), err)
 	case r.Op == "add":
 		return later(add(tx, r))
 	case r.Op == "swap":

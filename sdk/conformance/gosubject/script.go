@@ -125,6 +125,22 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return "", nil
 	case "again":
 		return "", script.ContinueAsNew(step.Steps)
+	case "decline":
+		return "", run.Call(step.Name, func(context.Context, string) error {
+			if step.Value == "" {
+				return keelson.Permanent(errors.New("boom"))
+			}
+			return keelson.Permanent(fmt.Errorf("charge: %w", declined{step.Value}))
+		})
+	case "stray":
+		return "", run.Commit(step.Name, func(tx *keelson.Tx) error {
+			if w.Edition == 0 {
+				_, _ = numbers.Add(context.Background(), w.client, step.Key, 1)
+				return nil
+			}
+			_, err := numbers.AddTx(tx, step.Key, 1)
+			return err
+		})
 	case "meddle":
 		return "", w.meddle(run, step)
 	case "large":
@@ -168,6 +184,9 @@ func (w *worker) amount(run *keelson.Run, step request) (answer string, err erro
 func commit(tx *keelson.Tx, step request) (sums string, err error) {
 	for _, op := range step.Steps {
 		answer, err := apply(tx, op)
+		if op.Catch {
+			continue
+		}
 		if err != nil {
 			return "", keelson.Permanent(err)
 		}
@@ -195,8 +214,12 @@ func (w *worker) meddle(run *keelson.Run, step request) error {
 		if attempts++; attempts == 1 {
 			outside = request{Op: "add", Key: step.Key, By: 1}
 		}
-		_, err := perform(context.Background(), w.client, outside)
-		return err
+		done := make(chan error)
+		go func() { // It stands for another client, so it must not be seen to come from the step.
+			_, err := perform(context.Background(), w.client, outside)
+			done <- err
+		}()
+		return <-done
 	})
 }
 

@@ -88,6 +88,25 @@ export async function within<T>(ms: number, parent: AbortSignal | undefined, wor
   }
 }
 
+/** How long a consumer that was told to stop goes on trying to report what it has done. */
+const STOP_GRACE_MS = 1000;
+
+/**
+ * Is `within` for a report that is worth making even while shutting down, but must not hold the shutdown up while the cluster is
+ * away. The signal of `work` aborts after `ms`, or a short while after `stop` has.
+ */
+export async function withGrace<T>(ms: number, stop: AbortSignal, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const grace = new AbortController();
+  let timer: NodeJS.Timeout | undefined;
+  const forget = onAbort(stop, () => (timer = setTimeout(() => grace.abort(stop.reason), STOP_GRACE_MS)));
+  try {
+    return await within(ms, grace.signal, work);
+  } finally {
+    forget();
+    clearTimeout(timer);
+  }
+}
+
 const MIN_BACKOFF_MS = 2;
 const MAX_BACKOFF_MS = 250;
 

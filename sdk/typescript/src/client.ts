@@ -162,6 +162,7 @@ export class Client {
 
   /** @internal */
   async write(effect: () => EffectInit, { idempotencyKey, signal }: WriteOptions = {}): Promise<unknown> {
+    Tx.checkOutside();
     return answerOf((await this.apply({ idempotencyKey, effects: [{ kind: effect() }] }, signal)).results[0]!);
   }
 

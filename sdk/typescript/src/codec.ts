@@ -11,11 +11,31 @@ export interface Codec<T> {
 
 const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
 
-/** A string in UTF-8, without the quotes of JSON. This is how the Go SDK stores a `string`. */
+/**
+ * A string in UTF-8, without the quotes of JSON. This is how the Go SDK stores a `string`. Like Go, it also reads a string that was
+ * stored as JSON. So it stores as JSON the rare string that would itself be mistaken for that.
+ */
 export const text: Codec<string> = {
-  encode: (value) => Buffer.from(value),
-  decode: (data) => decoder.decode(data),
+  encode: (value) => Buffer.from(unquoted(value) === undefined ? value : JSON.stringify(value)),
+  decode(data) {
+    const written = decoder.decode(data);
+    return unquoted(written) ?? written;
+  },
 };
+
+function unquoted(written: string): string | undefined {
+  try {
+    return written.startsWith('"') && written.endsWith('"') ? (JSON.parse(written) as string) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * The arguments of a declaration that names no codec. One for strings must name it, `text` as a rule: JSON cannot read the plain text
+ * that Go and the command line write, and would take the text 123 for a number.
+ */
+export type UnlessText<T> = 0 extends 1 & T ? [] : [T] extends [string] ? [codec: Codec<T>] : [];
 
 /** Bytes as they are. This is how the Go SDK stores a `[]byte`. */
 export const bytes: Codec<Uint8Array> = {

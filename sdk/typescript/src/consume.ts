@@ -1,4 +1,4 @@
-import { Bell, childOf, MAX_TIMER_MS, OVER, sleep, within } from "./async.js";
+import { Bell, childOf, MAX_TIMER_MS, OVER, sleep, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -82,7 +82,7 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   holding.abort(OVER);
   handling.abort(OVER);
   try {
-    await within(leaseMs, undefined, report);
+    await withGrace(leaseMs, stop, report);
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;

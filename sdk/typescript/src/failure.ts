@@ -1,5 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { json } from "./codec.js";
+import { json, type Stored } from "./codec.js";
 import { storable } from "./driver/limits.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
@@ -19,25 +19,25 @@ import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api
  */
 export type FailureKind = Lowercase<keyof typeof Failure_Kind>;
 
-/** A failure remembers this many of the errors behind it, each by this many characters. */
-const MAX_MARKS = 64;
-const MARK_LENGTH = 256;
-const CODE_MARK = "keelson:";
+/** The codes of Keelson's own errors begin with one of these: the second is for a `KeelsonError`. */
+const OWN_PREFIX = "keelson.";
+const REQUEST_PREFIX = "keelson:";
+const CANCELED = `${OWN_PREFIX}canceled`;
 
-/** The marks by which every SDK knows these kinds, however they have been wrapped. */
-const KIND_MARKS: Partial<Record<Failure_Kind, string>> = {
-  [Failure_Kind.TIMEOUT]: "the wait timed out",
-  [Failure_Kind.CANCELED]: "the run was canceled",
-  [Failure_Kind.TERMINATED]: "the run was terminated",
-  [Failure_Kind.REFUSED]: "the step was refused",
-  [Failure_Kind.PANIC]: "the workflow's code panicked",
-  [Failure_Kind.MISMATCH]: "the code does not match the run's history",
-  [Failure_Kind.CRASHED]: "the run crashes its workers",
-};
+/** The codes of the errors that an `AbortSignal` gives, by their names. In Go they are the errors of a context. */
+const ABORT_CODES: Record<string, string> = { TimeoutError: `${OWN_PREFIX}deadline_exceeded`, AbortError: `${OWN_PREFIX}aborted` };
+
+/** One error with a code, in the chain of an error that has been recorded. */
+interface Cause {
+  code: string;
+  /** JSON, or no bytes. */
+  details?: Uint8Array;
+}
 
 /**
  * An error as it was recorded. Steps and runs throw their errors in this form, also the first time, so that code takes the same
- * path at a replay and in another process. The original's class and fields are gone: ask with `is`, and return data as a result.
+ * path at a replay and in another process. What is left of the original is its message, and the code and details of each
+ * `ApplicationError` among it and its causes. Ask with `is` and `details`: the message is only for people.
  */
 export class Failure extends Error {
   override readonly name = "Failure";
@@ -45,30 +45,76 @@ export class Failure extends Error {
   readonly kind: FailureKind;
   /** The code of the `KeelsonError` behind it, if there was one, such as `"out_of_bounds"`. */
   readonly code: ErrorCode | undefined;
-  readonly #marks: string[];
+  readonly #causes: Cause[];
 
   /** @internal */
   constructor(recorded: Recorded) {
-    const kindMark = KIND_MARKS[recorded.kind];
-    super(recorded.message || kindMark);
-    this.#marks = [...marksIn(recorded), ...(kindMark ? [kindMark] : [])];
-    this.kind = (Failure_Kind[recorded.kind]?.toLowerCase() ?? "application") as FailureKind;
-    this.code = this.#marks.find((mark) => mark.startsWith(CODE_MARK))?.slice(CODE_MARK.length) as ErrorCode | undefined;
+    const kind = (Failure_Kind[recorded.kind]?.toLowerCase() ?? "application") as FailureKind;
+    super(recorded.message || kind);
+    this.kind = kind;
+    this.#causes = [...(kind === "application" ? [] : [{ code: OWN_PREFIX + kind }]), ...refusalIn(recorded), ...recorded.causes];
+    this.code = this.#causes.find(({ code }) => code.startsWith(REQUEST_PREFIX))?.code.slice(REQUEST_PREFIX.length) as
+      ErrorCode | undefined;
   }
 
-  /** Whether the original error, or one of its causes, had this message or this `name`. A Go error is known by its text. */
-  is(messageOrName: string): boolean {
-    return this.#marks.includes(clip(messageOrName));
+  /**
+   * Whether the original error, or one of its causes, had this code, in whichever language it was thrown. Each kind has a code
+   * too, such as `"keelson.canceled"`, and an attempt's time-out has `"keelson.deadline_exceeded"`.
+   */
+  is(code: string): boolean {
+    return this.#causes.some((cause) => cause.code === code);
+  }
+
+  /** The details of the error with this code, or undefined. */
+  details<T = unknown>(code: string): Stored<T> | undefined {
+    const details = this.#causes.find((cause) => cause.code === code)?.details;
+    return details && json.decode(details);
   }
 
   /** @internal */
-  get marks(): string[] {
-    return this.#marks;
+  get causes(): Cause[] {
+    return this.#causes;
+  }
+}
+
+/** What an `ApplicationError` is known by after it has been recorded. */
+export interface ApplicationErrorOptions extends ErrorOptions {
+  /** A name such as "card_declined", for `Failure.is`. Live runs depend on it, so it must never change. */
+  code?: string;
+  /** Data for `Failure.details`, which is recorded as JSON. It needs a code. */
+  details?: unknown;
+}
+
+/** An error that code can still recognise after a step or a run has recorded it. Any other keeps only its message. */
+export class ApplicationError extends Error {
+  override name = "ApplicationError";
+  /** As it was given. */
+  readonly code: string | undefined;
+  /** As it was given. */
+  readonly details: unknown;
+  readonly #recorded: Cause[];
+
+  constructor(message?: string, options: ApplicationErrorOptions = {}) {
+    super(message, options);
+    const { code, details } = options;
+    if (code === undefined ? details !== undefined : !code || code.startsWith(OWN_PREFIX) || code.startsWith(REQUEST_PREFIX)) {
+      throw new TypeError(
+        `an error's code is ${code}, but must be a name that begins with neither "${OWN_PREFIX}" nor "${REQUEST_PREFIX}"`,
+      );
+    }
+    this.code = code;
+    this.details = details;
+    this.#recorded = code ? [{ code, details: json.encode(details) }] : [];
+  }
+
+  /** @internal */
+  get causes(): Cause[] {
+    return this.#recorded;
   }
 }
 
 /** Thrown by a step's code, it is recorded as the step's outcome, where any other error leads to another attempt. */
-export class PermanentError extends Error {
+export class PermanentError extends ApplicationError {
   override name = "PermanentError";
 }
 
@@ -90,7 +136,7 @@ export function isConflict(thrown: unknown): boolean {
 
 /** @internal */
 export function isCancellation(thrown: unknown): boolean {
-  return chainOf(thrown).some((error) => error instanceof Failure && error.is(KIND_MARKS[Failure_Kind.CANCELED]!));
+  return chainOf(thrown).some((error) => error instanceof Failure && error.is(CANCELED));
 }
 
 /** @internal */
@@ -105,8 +151,9 @@ export function refused({ code, message }: { code: Code; message: string }): Rec
 
 /** @internal */
 export function recordOf(thrown: unknown): Recorded {
-  const marks = [...new Set(chainOf(thrown).flatMap(marksOf))];
-  return newFailure(Failure_Kind.APPLICATION, messageOf(thrown), json.encode(marks.slice(-MAX_MARKS)));
+  const causes = chainOf(thrown).flatMap(causesOf);
+  const firstOfEach = causes.filter(({ code }, index) => causes.findIndex((cause) => cause.code === code) === index);
+  return create(FailureSchema, { message: storable(messageOf(thrown)), causes: firstOfEach });
 }
 
 /** An error and all that lie behind it. Causes may go round in a circle. */
@@ -119,23 +166,19 @@ function chainOf(thrown: unknown): unknown[] {
   return [...chain];
 }
 
-function marksOf(error: unknown): string[] {
-  if (error instanceof KeelsonError) return [CODE_MARK + error.code];
-  if (error instanceof Failure) return [clip(error.message), ...error.marks];
-  const named = error instanceof Error && error.name !== "Error";
-  return named ? [clip(messageOf(error)), clip(String(error.name))] : [clip(messageOf(error))];
+function causesOf(error: unknown): Cause[] {
+  if (error instanceof Failure || error instanceof ApplicationError) return error.causes;
+  if (error instanceof KeelsonError) {
+    return [{ code: REQUEST_PREFIX + error.code, details: json.encode({ outcomeUnknown: error.outcomeUnknown, offset: error.offset }) }];
+  }
+  const code = error instanceof Error && ABORT_CODES[error.name];
+  return typeof code === "string" ? [{ code }] : [];
 }
 
-function clip(mark: string): string {
-  return mark.length <= MARK_LENGTH ? mark : [...mark.slice(0, 2 * MARK_LENGTH)].slice(0, MARK_LENGTH).join("");
-}
-
-/** Details that cannot be read are left out: another SDK may have written them. */
-function marksIn({ kind, details }: Recorded): string[] {
+function refusalIn({ kind, details }: Recorded): Cause[] {
   try {
-    if (kind === Failure_Kind.REFUSED) return [CODE_MARK + codeName(fromBinary(ErrorSchema, details).code)];
-    return ((json.decode(details) ?? []) as unknown[]).filter((mark) => typeof mark === "string");
+    return kind === Failure_Kind.REFUSED ? [{ code: REQUEST_PREFIX + codeName(fromBinary(ErrorSchema, details).code) }] : [];
   } catch {
-    return [];
+    return []; // Another SDK has written something else there.
   }
 }

@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { childOf, ignore, sleep, within } from "./async.js";
+import { childOf, ignore, sleep, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
@@ -65,6 +65,7 @@ async function checkHasStreams({ client, group }: Membership<any>, signal: Abort
 class Member<R extends { offset: number }> {
   readonly #of: Membership<R>;
   readonly #name = randomUUID();
+  readonly #stop: AbortSignal;
   readonly #life: AbortController;
   readonly #readers = new Map<string, Reader>();
   readonly #leaseMs: number;
@@ -74,6 +75,7 @@ class Member<R extends { offset: number }> {
     this.#of = membership;
     this.#leaseMs = Number(millis("leaseMs", membership.leaseMs)) || DEFAULT_GROUP_LEASE_MS;
     this.#leaseEnd = performance.now() + this.#leaseMs;
+    this.#stop = stop;
     this.#life = childOf(stop);
   }
 
@@ -86,7 +88,7 @@ class Member<R extends { offset: number }> {
     }
     await Promise.all([...this.#readers.values()].map((reader) => reader.done));
     // If this fails, the lease ends the membership, and the last records are handled again.
-    await this.#sync({ leave: true }).catch(ignore);
+    await withGrace(this.#leaseMs, this.#stop, (grace) => this.#sync({ leave: true }, grace)).catch(ignore);
     return signal.reason;
   }
 

@@ -12,7 +12,7 @@ export { bytes, json, text, type Codec, type Stored } from "./codec.js";
 export type { ConsumeOptions } from "./consume.js";
 export type { StepKind } from "./engine/history.js";
 export { KeelsonError, type ErrorCode } from "./errors.js";
-export { Failure, PermanentError, type FailureKind } from "./failure.js";
+export { ApplicationError, Failure, PermanentError, type ApplicationErrorOptions, type FailureKind } from "./failure.js";
 export type { GroupOptions } from "./group.js";
 export type { Job, Undelivered } from "./job.js";
 export {

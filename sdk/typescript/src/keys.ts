@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { dateOf, decode, encode, json, millis, whole, type Codec, type Stored } from "./codec.js";
+import { dateOf, decode, encode, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { UNCOMMITTED } from "./driver/turn.js";
@@ -16,7 +16,7 @@ export interface Entry<T> {
   value: T;
   /** Rises with each write, and is never reused. For a key that the Tx itself has written it is Infinity, until the commit. */
   version: number;
-  /** When the key goes away by itself, if it does. */
+  /** When the key goes away by itself, if it does. For a TTL that the Tx itself has set, it is an estimate by this machine's clock. */
   expiresAt?: Date;
 }
 
@@ -39,6 +39,8 @@ export interface AddOptions extends WriteOptions {
   min?: number;
   /** The most that the key may be left with. */
   max?: number;
+  /** Makes the key expire so long after this add. Without it, the key keeps the expiry that it has. */
+  ttlMs?: number;
 }
 
 /** Options of `Keys.scan`. */
@@ -66,7 +68,7 @@ export interface Watch<T> extends AsyncIterable<Change<T>> {
 }
 
 /** Declares the keys whose full names are `prefix` followed by the name that each method is given. Values are JSON by default. */
-export function keys<T>(prefix: string): Keys<Stored<T>>;
+export function keys<T>(prefix: string, ...codec: UnlessText<T>): Keys<Stored<T>>;
 /** Declares keys with a codec. */
 export function keys<T>(prefix: string, codec: Codec<T>): Keys<T>;
 export function keys<T>(prefix: string, codec: Codec<T> = json): Keys<T> {
@@ -124,6 +126,7 @@ export class Keys<T> {
       delta: whole("the delta", delta),
       min: whole("min", options.min),
       max: whole("max", options.max),
+      ttlMs: millis("ttlMs", options.ttlMs),
     });
     return write<S, number>(scope, () => ({ case: "add", value: add() }), options);
   }

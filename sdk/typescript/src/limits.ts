@@ -5,6 +5,7 @@ import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { giveUp } from "./errors.js";
 import { Usage_Cause, type Limit as LimitMessage, type LimitScope, type Usage as UsageMessage } from "./gen/api/fairness_pb.js";
 import type { RequestOptions } from "./scope.js";
+import { Tx } from "./tx.js";
 
 /** A change of limits passes through all partitions in the order of their slots, so the last one knows what is in force everywhere. */
 const LAST_SLOT = { slot: SLOTS - 1, slotEnd: SLOTS };
@@ -61,6 +62,7 @@ export class Limits {
   async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, { signal }: RequestOptions = {}): Promise<void> {
     const { driver } = this.#client;
     const limit = { scope: { queue, workflow, key, eachKey }, concurrency, rate, burst };
+    Tx.checkOutside();
     const result = await driver.applyOne({ case: "setLimit", value: limit }, {}, signal);
     const minVersion = result.case === "setLimit" ? result.value.version : 0n;
     for (let version = 0n; version < minVersion;) {

@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, type Codec, type Stored } from "./codec.js";
+import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { consumeJobs, type ConsumeOptions } from "./consume.js";
 import { Backoff } from "./async.js";
 import { partOf } from "./driver/driver.js";
@@ -67,7 +67,7 @@ export interface QueueInfo {
 export type Leased = Pick<Job<unknown>, "lease">;
 
 /** Declares a queue. It exists from its first push. Payloads are JSON by default. */
-export function queue<T>(name: string): Queue<Stored<T>>;
+export function queue<T>(name: string, ...codec: UnlessText<T>): Queue<Stored<T>>;
 /** Declares a queue with a codec. */
 export function queue<T>(name: string, codec: Codec<T>): Queue<T>;
 export function queue<T>(name: string, codec: Codec<T> = json): Queue<T> {
@@ -100,6 +100,7 @@ export class Queue<T> {
    * out on its way here, so ask for far more than a round trip.
    */
   async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
+    Tx.checkOutside();
     const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
     return this.decode(rawJobOf(jobs[0]!));
   }
@@ -188,6 +189,7 @@ export class Queue<T> {
     const { driver } = client;
     let total = 0;
     const revive = async (slot: number, limit: number) => {
+      Tx.checkOutside();
       const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, limit, discard } }, { slot }, signal);
       const jobs = result.case === "redrive" ? result.value.jobs : 0;
       total += jobs;

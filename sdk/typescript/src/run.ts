@@ -133,9 +133,9 @@ export class Run<In = never> {
     const { codec = json } = options;
     const [policy, contention] = [policyOf(options), new Contention()];
     const attempt = async (slot: number, current: Attempt): Promise<Product> => {
-      const { outcome, ...draft } = await new Tx(this.#client!, contention, current, slot).draft(async (tx) => {
+      const { outcome, ...draft } = await new Tx(this.#client!, contention, current, { name, slot }).draft(async (tx) => {
         const value = await code(tx);
-        return value instanceof Pending ? json.encode({ resultOfEffect: value.effect }) : encode(codec, value);
+        return value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encode(codec, value);
       });
       if ("value" in outcome) return Object.assign(draft, { result: outcome.value });
       const failed = failedWith(outcome.thrown);
@@ -152,7 +152,7 @@ export class Run<In = never> {
 
   /**
    * A step that acts outside of Keelson. `code` may run again until its result is recorded, even after it has succeeded, but always
-   * with the same idempotency key.
+   * with the same idempotency key. It may write through a client, and that key then makes the write apply once.
    */
   call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options: CodedStepOptions<T>): Promise<T>;
   /** By default the result goes through JSON, also the first time. */

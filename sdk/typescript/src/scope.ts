@@ -58,8 +58,9 @@ export class Pending<T> {
     return answerOf(result) as T;
   }
 
-  /** @internal */
-  get effect(): number {
+  /** @internal The number would point at the wrong write in any other Tx. */
+  effectIn(commit: object): number {
+    if (commit !== this.#commit) throw invalid("a step can return only the answer to one of its own writes, in the same attempt");
     return this.#effect;
   }
 

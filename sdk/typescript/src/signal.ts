@@ -1,4 +1,4 @@
-import { encode, json, type Codec, type Stored } from "./codec.js";
+import { encode, json, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import type { NewRun } from "./workflow.js";
 
@@ -18,7 +18,7 @@ export interface SignalOptions extends WriteOptions {
 }
 
 /** Declares a signal. Its name is also that of the steps that wait for it. Payloads are JSON by default. */
-export function signal<T = void>(name: string): Signal<Stored<T>>;
+export function signal<T = void>(name: string, ...codec: UnlessText<T>): Signal<Stored<T>>;
 /** Declares a signal with a codec. */
 export function signal<T = void>(name: string, codec: Codec<T>): Signal<T>;
 export function signal<T = void>(name: string, codec: Codec<T> = json): Signal<T> {

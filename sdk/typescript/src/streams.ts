@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, whole, type Codec, type Stored } from "./codec.js";
+import { decode, encode, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
@@ -62,7 +62,7 @@ export interface GroupStream {
 }
 
 /** Declares the streams whose full names are `prefix` followed by the name that each method is given. Records are JSON by default. */
-export function streams<T>(prefix: string): Streams<Stored<T>>;
+export function streams<T>(prefix: string, ...codec: UnlessText<T>): Streams<Stored<T>>;
 /** Declares streams with a codec. */
 export function streams<T>(prefix: string, codec: Codec<T>): Streams<T>;
 export function streams<T>(prefix: string, codec: Codec<T> = json): Streams<T> {

@@ -1,3 +1,4 @@
+import { AsyncLocalStorage } from "node:async_hooks";
 import { create } from "@bufbuild/protobuf";
 import { Backoff, drained, ignore, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
@@ -30,6 +31,15 @@ export class Contention {
   }
 }
 
+/** @internal `slot` is where the step's command will be sent. */
+export interface StepOfTx {
+  name: string;
+  slot: number;
+}
+
+/** The Tx whose function has led to the code that is running. */
+const enclosing = new AsyncLocalStorage<Tx>();
+
 /** @internal What one execution of a Tx's function came to. After a throw, the conditions are the reads that led to it. */
 export interface Draft<T> {
   outcome: { value: T } | { thrown: unknown };
@@ -45,14 +55,17 @@ export interface Draft<T> {
  *
  * It takes no locks. Writes are collected, and reads, which see those writes, become conditions of the commit. If another client
  * has changed something that was read, the function runs again from the start, so it must do nothing but use the Tx.
- * Operations take effect in the order in which they were called, awaited or not. A write that fails and is not awaited fails the Tx.
+ * Operations take effect in the order in which they were called, awaited or not.
+ *
+ * A write that fails, such as a swap whose key has changed, fails the whole Tx, even if the function catches the error or never awaits
+ * it. To choose between writes, read first. A write through the client from inside the function is refused, and fails the Tx too.
  */
 export class Tx {
   readonly #client: Client;
   readonly #contention: Contention;
   readonly #signal?: Abort;
-  /** Where a step's command will be sent. A transaction has none. */
-  readonly #stepSlot?: number;
+  /** A transaction has none. */
+  readonly #step?: StepOfTx;
 
   /** As read, without the Tx's own writes. */
   readonly #keys = new Map<string, KeyValue>();
@@ -64,18 +77,20 @@ export class Tx {
   #turn?: Turn;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
-  /** The writes that could fail on their own. */
-  #risks?: Risk<unknown>[];
+  /** The first write that failed. */
+  #failed?: { thrown: unknown };
+  /** The refusal of a write that the function has made through the client. */
+  #stray?: KeelsonError;
   #last: Promise<unknown> = Promise.resolve();
   /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */
   #stage: "running" | "finishing" | "too late" | "over" = "running";
 
   /** @internal */
-  constructor(client: Client, contention: Contention, signal?: Abort, stepSlot?: number) {
+  constructor(client: Client, contention: Contention, signal?: Abort, step?: StepOfTx) {
     this.#client = client;
     this.#contention = contention;
     this.#signal = signal;
-    this.#stepSlot = stepSlot;
+    this.#step = step;
   }
 
   /**
@@ -83,12 +98,26 @@ export class Tx {
    * So they can have no condition, bound or answer. One that fails all the same is a dead letter of `keelson.undelivered`.
    */
   get outbox(): Outbox {
-    if (this.#stepSlot === undefined) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
+    if (!this.#step) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
     return new Outbox((make, options) => this.#collect(make, options, (effect) => void this.#sent.push(effect)));
+  }
+
+  /**
+   * @internal Refuses a write through the client from inside a Tx's function. The function runs once for each attempt, so such a write
+   * would apply each time, and even if the Tx fails.
+   */
+  static checkOutside(): void {
+    const tx = enclosing.getStore();
+    if (!tx || tx.#stage === "over") return;
+    const where = tx.#step ? `the step "${tx.#step.name}"` : "a transaction";
+    throw (tx.#stray ??= invalid(
+      `a write through the client was made inside ${where}, where it would apply again at each attempt: pass the Tx or its outbox`,
+    ));
   }
 
   /** @internal */
   static async transact<T>(client: Client, code: (tx: Tx) => T | Promise<T>, signal?: AbortSignal): Promise<Committed<T>> {
+    Tx.checkOutside();
     for (const contention = new Contention(); ;) {
       const tx = new Tx(client, contention, signal);
       const { outcome, conditions, effects, turn } = await tx.draft(code);
@@ -110,7 +139,7 @@ export class Tx {
   async draft<T>(code: (tx: Tx) => T | Promise<T>): Promise<Draft<T>> {
     let outcome: Draft<T>["outcome"];
     try {
-      outcome = { value: await code(this) };
+      outcome = { value: await enclosing.run(this, code, this) };
     } catch (thrown) {
       outcome = { thrown };
     }
@@ -119,13 +148,18 @@ export class Tx {
     await drained();
     if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: invalid(USED_LATE) };
     this.#stage = "over";
-    for (const risk of this.#risks ?? []) if ("value" in outcome) outcome = (await risk.unheardFailure()) ?? outcome;
-    if (this.#broken) {
+    if (this.#failed && "value" in outcome) outcome = this.#failed;
+    if (this.#stray ?? this.#broken) {
       this.#turn?.pass();
-      return { outcome: { thrown: this.#broken }, conditions: [], effects: [], sent: [] };
+      return { outcome: { thrown: this.#stray ?? this.#broken }, conditions: [], effects: [], sent: [] };
     }
     const [effects, sent] = "value" in outcome ? [this.#effects, this.#sent] : [[], []];
     return { outcome, conditions: this.#conditions, effects, sent, turn: this.#turn };
+  }
+
+  /** @internal Which of this Tx's effects an answer belongs to. */
+  effectOf(answer: Pending<unknown>): number {
+    return answer.effectIn(this.#commit);
   }
 
   /** @internal Without `withVersion`, a key that exists may have any version but 0. */
@@ -155,7 +189,7 @@ export class Tx {
     } catch (error) {
       result = Promise.reject(error);
     }
-    if (this.#stage === "running") (this.#risks ??= []).push((result = Risk.of(result)) as Risk<T>);
+    if (this.#stage === "running") result.catch((thrown: unknown) => (this.#failed ??= { thrown }));
     return result;
   }
 
@@ -170,7 +204,7 @@ export class Tx {
     return result;
   }
 
-  /** Settles an effect's own condition by reading, and takes it off. So a failed swap throws at once, and the function may go on. */
+  /** Settles an effect's own condition by reading, and takes it off. Every conflict at the commit then means that a read was stale. */
   async #judge({ kind }: Effect): Promise<void> {
     if (kind.case === "put" || kind.case === "delete") {
       const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
@@ -195,12 +229,18 @@ export class Tx {
     while (--effects >= 0) {
       const { kind } = this.#effects[effects]!;
       if (kind.case === "put" && kind.value.key === key)
-        return create(KeyValueSchema, { key, value: kind.value.value, version: UNCOMMITTED });
+        return create(KeyValueSchema, { key, value: kind.value.value, version: UNCOMMITTED, expiresAtMs: expiry(kind.value.ttlMs) });
       if (kind.case === "delete" && kind.value.key === key) return create(KeyValueSchema, { key });
       if (kind.case === "add" && kind.value.key === key) {
-        const before = text.decode((await this.#keyAfter(key, effects)).value);
+        const { value, expiresAtMs } = await this.#keyAfter(key, effects);
+        const before = Buffer.from(value).toString();
         const sum = (/^[-+]?\d+$/.test(before) ? BigInt(before) : 0n) + kind.value.delta; // the commit refuses an add to anything else
-        return create(KeyValueSchema, { key, value: text.encode(String(sum)), version: UNCOMMITTED });
+        return create(KeyValueSchema, {
+          key,
+          value: text.encode(String(sum)),
+          version: UNCOMMITTED,
+          expiresAtMs: expiry(kind.value.ttlMs) || expiresAtMs,
+        });
       }
     }
     const known = this.#keys.get(key);
@@ -220,8 +260,7 @@ export class Tx {
   async #fetch(key: string): Promise<KeyValue> {
     const [{ driver }, { key: contended, needsVersions }] = [this.#client, this.#contention];
     const chosen = contended ? key === contended : this.#keys.size === 0;
-    const takesTurn =
-      chosen && !needsVersions && (this.#stepSlot === undefined || driver.owner(this.#stepSlot) === driver.ownerOfName(key));
+    const takesTurn = chosen && !needsVersions && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key));
     const turn = !takesTurn ? Wish.UNSPECIFIED : contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY;
     const reply = await driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal);
     if (reply.turn) this.#turn = new Turn(driver, key, reply.turn);
@@ -250,40 +289,15 @@ export class Tx {
   }
 }
 
+/** Estimates when a key that is written now will expire, or gives 0. The real time is set by the commit. */
+function expiry(ttlMs: bigint): bigint {
+  return ttlMs && BigInt(Date.now()) + ttlMs;
+}
+
 function hasCondition({ kind }: Effect): boolean {
   if (kind.case === "append") return kind.value.ifEnd !== undefined;
   if (kind.case === "put" && kind.value.ifValue) return true;
   return (kind.case === "put" || kind.case === "delete") && kind.value.ifVersion !== undefined;
-}
-
-/** A promise that knows whether anybody has waited for it. */
-class Risk<T> extends Promise<T> {
-  #heard = false;
-
-  static override get [Symbol.species]() {
-    return Promise;
-  }
-
-  static of<T>(result: Promise<T>): Risk<T> {
-    const risk = new Risk<T>((resolve) => resolve(result));
-    void risk.unheardFailure(); // so that Node does not take it for unhandled
-    return risk;
-  }
-
-  override then<A = T, B = never>(
-    fulfilled?: ((value: T) => A | PromiseLike<A>) | null,
-    rejected?: ((reason: unknown) => B | PromiseLike<B>) | null,
-  ): Promise<A | B> {
-    this.#heard = true;
-    return super.then(fulfilled, rejected);
-  }
-
-  unheardFailure(): Promise<{ thrown: unknown } | undefined> {
-    return super.then(
-      () => undefined,
-      (thrown: unknown) => (this.#heard ? undefined : { thrown }),
-    );
-  }
 }
 
 type Write = (make: () => EffectInit, options?: WriteOptions) => Promise<void>;

@@ -1,9 +1,11 @@
 // Does what the conformance suite tells it, with this SDK. See sdk/conformance/README.md.
 
+import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
 import { writeSync } from "node:fs";
 import { createInterface } from "node:readline";
 import {
+  ApplicationError,
   connect,
   Failure,
   json,
@@ -49,7 +51,7 @@ const script = workflow("script", { queue: orders, output: text });
 const startOptions = ({ ifRunning, ifEnded, once }: Request) => ({ ifRunning, ifEnded, idempotencyKey: once });
 
 const logger = { warn() {}, error() {} };
-const boom = () => new Error("it went boom", { cause: new Error("boom") });
+const boom = () => new Error("it went boom", { cause: new ApplicationError("boom", { code: "boom" }) });
 
 /** Does the ops that need a client, and leaves the rest to `apply`. */
 async function perform(client: Client, r: Request, signal: AbortSignal): Promise<unknown> {
@@ -167,10 +169,14 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
       const version = await texts.put(scope, r.key, r.value, { ...options, ttlMs: r.ms, ifVersion: r.ifVersion, ifValue: r.ifValue });
       return (r.ifVersion ?? r.ifValue) === undefined ? undefined : version;
     }
+    case "putString":
+      return void (await keys<unknown>("").put(scope, r.key, r.value));
+    case "expires":
+      return !!(await texts.lookup(reader, r.key))?.expiresAt;
     case "delete":
       return texts.delete(scope, r.key, { ...options, ifVersion: r.ifVersion });
     case "add":
-      return numbers.add(scope, r.key, r.by, { ...options, min: r.min, max: r.max });
+      return numbers.add(scope, r.key, r.by, { ...options, min: r.min, max: r.max, ttlMs: r.ms });
     case "swap": {
       const sum = ((await numbers.get(reader, r.key)) ?? 0) + 1;
       await numbers.put(scope, r.key, sum);
@@ -303,19 +309,32 @@ class Worker {
       }
       case "amount": {
         // It waits for a number. From edition 1 on, it takes any text.
-        const amount = this.request.edition > 0 ? textSignal("amount") : signal<string>("amount");
+        const amount = this.request.edition > 0 ? textSignal("amount") : signal<string>("amount", json);
         return String((await (step.ms ? run.wait(amount, { timeoutMs: step.ms }) : run.wait(amount))) ?? "late");
       }
       case "compensate":
         return run.compensate((run) => this.#play(run, step.steps));
       case "again":
         return (run as Run<Request[] | undefined>).continueAsNew(step.steps);
+      case "decline":
+        return run.call(name, () => {
+          const cause = step.value && new ApplicationError("boom", { code: "declined", details: { reason: step.value } });
+          throw new PermanentError(cause ? "charge: boom" : "boom", { cause });
+        });
+      case "stray":
+        return run.commit(
+          name,
+          async (tx) => void (await numbers.add(this.request.edition ? tx : this.#client, step.key, 1).catch(String)),
+        );
       case "meddle": {
         // Its first attempt spoils its own read, and its second has the run canceled.
         let attempts = 0;
+        const anotherClient = AsyncResource.bind(() =>
+          attempts++ === 0 ? numbers.add(this.#client, step.key, 1) : this.#client.runs.cancel(run.id),
+        );
         return run.commit(name, async (tx) => {
           await numbers.put(tx, step.key, ((await numbers.get(tx, step.key)) ?? 0) + 1);
-          await (attempts++ === 0 ? numbers.add(this.#client, step.key, 1) : this.#client.runs.cancel(run.id));
+          await anotherClient();
         });
       }
       case "large":
@@ -340,8 +359,8 @@ class Worker {
       this.#pass(`aborted ${step.name}`, idempotencyKey);
       throw signal.reason;
     }
-    if (step.permanent) throw new PermanentError("it went boom", { cause: new Error("boom") });
-    if (attempt <= step.fails) throw new Error("boom");
+    if (step.permanent) throw new PermanentError("it went boom", { cause: boom() });
+    if (attempt <= step.fails) throw boom().cause;
     return "ok";
   }
 }
@@ -350,6 +369,10 @@ class Worker {
 async function commit(tx: Tx, step: Request): Promise<string> {
   let sums = "";
   for (const op of step.steps ?? []) {
+    if (op.catch) {
+      await apply(tx, op).catch(String);
+      continue;
+    }
     const answer = await apply(tx, op).catch((cause: Error) => Promise.reject(new PermanentError(cause.message, { cause })));
     if (op.op === "swap") sums += answer;
   }
@@ -376,7 +399,8 @@ function showRecord({ offset, value }: StreamRecord<string>): string {
 
 /** Shows what code can still tell about a recorded failure. */
 function nameOf(error: unknown): string {
-  if (!(error instanceof Failure)) return (error as { cause?: Error } | undefined)?.cause?.message ?? "";
+  if (!(error instanceof Failure)) return (error as { cause?: ApplicationError } | undefined)?.cause?.code ?? "";
+  if (error.is("declined")) return `declined/${error.details<{ reason: string }>("declined")!.reason}`;
   return error.is("boom") ? "boom" : (error.code ?? (error.kind === "application" ? "" : error.kind));
 }
 
@@ -384,7 +408,7 @@ function explain(error: Error): object {
   const { message } = error;
   return error instanceof KeelsonError
     ? { code: error.code, unknown: error.outcomeUnknown, offset: error.offset, message }
-    : { is: nameOf(error), message };
+    : { is: nameOf(error), details: error instanceof Failure ? error.details("declined") : undefined, message };
 }
 
 /** It does not return before the line is written, since the process may kill itself next. */

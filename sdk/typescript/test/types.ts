@@ -4,6 +4,8 @@ import { connect, keys, queue, signal, text, workflow, type Codec, type Pending 
 
 const counts = keys<number>("counts/");
 const names = keys("names/", text);
+// @ts-expect-error Strings need a codec, since other programs write them without the quotes of JSON.
+void keys<string>("names/");
 const approved = signal<{ by: string }>("approved");
 
 const dates: Codec<Date> = { encode: (date) => text.encode(date.toISOString()), decode: (data) => new Date(text.decode(data)) };
@@ -42,5 +44,5 @@ export async function use(): Promise<string> {
   // @ts-expect-error An outbox cannot be read.
   await client.transact((tx) => counts.get(tx.outbox, "a"));
   for await (const change of await names.watch(client)) if (!change.deleted) return change.value;
-  return (await queue<string>("q").pop(client)).payload + (await countdown.execute(client, "r", 3)).word;
+  return (await queue("q", text).pop(client)).payload + (await countdown.execute(client, "r", 3)).word;
 }

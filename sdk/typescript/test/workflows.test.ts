@@ -128,7 +128,7 @@ describe("a workflow", { concurrency: true }, () => {
     const slow = workflow("slow", (run) =>
       run.call("hang", ({ signal }) => new Promise(() => signals.push(signal)), { timeoutMs: 20, maxAttempts: 2, firstDelayMs: 1 }),
     );
-    await assert.rejects(slow.execute(await serve(t, [slow]), "r", undefined), (error: Failure) => error.is("TimeoutError"));
+    await assert.rejects(slow.execute(await serve(t, [slow]), "r", undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
     assert.deepEqual(
       signals.map(({ aborted }) => aborted),
       [true, true],
@@ -136,9 +136,7 @@ describe("a workflow", { concurrency: true }, () => {
   });
 
   test("sees the same at a replay as the first time", async (t) => {
-    class Declined extends PermanentError {
-      override name = "Declined";
-    }
+    const declined = new PermanentError("no", { code: "declined" });
     const jobs = queue<{ n: number }>("jobs");
     const views: unknown[] = [];
     const same = workflow("same", async (run) => {
@@ -148,7 +146,7 @@ describe("a workflow", { concurrency: true }, () => {
         [random(), random()],
         await run.call("date", () => new Date(0)),
         await run.call("nothing", () => undefined),
-        await run.call("decline", () => Promise.reject(new Declined("no"))).catch((error: Failure) => error.is("Declined")),
+        await run.call("decline", () => Promise.reject(declined)).catch((error: Failure) => error.is("declined")),
         await run.commit("push", (tx) => jobs.push(tx, { n: 7 }, { route: "t" })),
         jobs.decode((await run.commit("pop", (tx) => jobs.popFrom(tx, { route: "t" })))!).payload,
         (await run.wait(go, { until: new Date(0) })) === undefined,

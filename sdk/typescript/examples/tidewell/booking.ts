@@ -14,7 +14,7 @@ export const capacity = keys<number>("free/");
 export const events = streams("shipper/", bytes);
 
 const LEGS = ["reserve", "second_leg"];
-const FULL = "the truck is full";
+const FULL = "truck_full";
 
 export interface Service {
   charge(key: string, reference: string): Promise<void>;
@@ -31,7 +31,7 @@ export function book({ charge, notices, guardedAdd }: Service) {
       if (guardedAdd) return void (await capacity.add(tx, `{${truck}}`, pallets, { min: 0 }));
       // If another booking changes the key before this step commits, this function runs again.
       const free = (await capacity.get(tx, `{${truck}}`)) ?? 0;
-      if (free + pallets < 0) throw new PermanentError(FULL);
+      if (free + pallets < 0) throw new PermanentError("the truck is full", { code: FULL });
       await capacity.put(tx, `{${truck}}`, free + pallets);
     });
 

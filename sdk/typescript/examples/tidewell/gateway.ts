@@ -5,8 +5,8 @@ import { PermanentError } from "keelson";
 const MAX_CONNECTIONS = 4000;
 const TIMEOUT_MS = 30_000;
 
-/** After any other error, charge again with the same key. */
-export const DECLINED = "the charge was declined";
+/** The code of a final refusal. After any other error, charge again with the same key. */
+export const DECLINED = "declined";
 
 /** Gives a function that pays for something at the gateway at host:port, at most once for each key. */
 export function gateway(addr: string): (key: string, reference: string) => Promise<void> {
@@ -19,7 +19,8 @@ export function gateway(addr: string): (key: string, reference: string) => Promi
         (response) => {
           response.resume();
           if (response.statusCode === 200) resolve();
-          else reject(response.statusCode === 402 ? new PermanentError(DECLINED) : new Error(`charge: ${response.statusCode}`));
+          else if (response.statusCode === 402) reject(new PermanentError("the charge was declined", { code: DECLINED }));
+          else reject(new Error(`charge: ${response.statusCode}`));
         },
       );
       charge.on("error", reject).on("timeout", () => charge.destroy());

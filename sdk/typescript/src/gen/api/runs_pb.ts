@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIvMBCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwinQEKBEtpbmQSFAoQS0lORF9BUFBMSUNBVElPThAAEhAKDEtJTkRfVElNRU9VVBABEhEKDUtJTkRfQ0FOQ0VMRUQQAhITCg9LSU5EX1RFUk1JTkFURUQQAxIQCgxLSU5EX1JFRlVTRUQQBBIOCgpLSU5EX1BBTklDEAUSEQoNS0lORF9NSVNNQVRDSBAGEhAKDEtJTkRfQ1JBU0hFRBAKIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiyAEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIItIBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkibgoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIvIBCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAki8AQKB1J1bkluZm8SDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEiUKBnN0YXR1cxgDIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYBCABKAMSEwoLZW5kZWRfYXRfbXMYBSABKAMSDgoGcmVzdWx0GAYgASgMEiQKB2ZhaWx1cmUYByABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKAoKb3Blbl9zdGVwcxgIIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASEgoKd2FrZV9hdF9tcxgJIAEoAxINCgVzdGVwcxgKIAEoDRIYChBjYW5jZWxfcmVxdWVzdGVkGAsgASgIEg4KBndvcmtlchgMIAEoCRIOCgZzZXJ2ZWQYDSABKAgSFQoNcGFyZW50X3J1bl9pZBgOIAEoCRISCgpnZW5lcmF0aW9uGA8gASgNEiAKBXRyYWNlGBQgASgLMhEua2VlbHNvbi52MS5UcmFjZRIUCgxmYWlybmVzc19rZXkYECABKAkSIgoHaGVsZF9ieRgRIAEoCzIRLmtlZWxzb24udjEuTGltaXQSFgoOdW5yZWFkX3NpZ25hbHMYEiADKAkSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhMKC2xvc3RfbGVhc2VzGDwgASgNEgsKA3VpZBgyIAEoCRIUCgxwcmV2aW91c191aWQYMyABKAkSGwoTdW5kZWxpdmVyZWRfc2lnbmFscxg0IAEoDRIXCg9yZXBlYXRlZF9zdGFydHMYNSABKA0iKgoLRGVzY3JpYmVSdW4SDgoGcnVuX2lkGAEgASgJEgsKA3VpZBgCIAEoCSLKAQoITGlzdFJ1bnMSEAoId29ya2Zsb3cYASABKAkSJQoGc3RhdHVzGAIgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSGAoQY3JlYXRlZF9hZnRlcl9tcxgDIAEoAxIZChFjcmVhdGVkX2JlZm9yZV9tcxgEIAEoAxIMCgRwYWdlGAUgASgMEg0KBWxpbWl0GAYgASgNEg8KB2ZhaWxpbmcYByABKAgSDQoFc3R1Y2sYCCABKAgSEwoLaWRfY29udGFpbnMYFCABKAkiWgoOTGlzdFJ1bnNSZXN1bHQSIQoEcnVucxgBIAMoCzITLmtlZWxzb24udjEuUnVuSW5mbxIRCgluZXh0X3BhZ2UYAiABKAwSEgoKcmVhY2hlZF9tcxgDIAEoAyIpCglDb3VudFJ1bnMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0ihgIKD0NvdW50UnVuc1Jlc3VsdBI0Cgl3b3JrZmxvd3MYASADKAsyIS5rZWVsc29uLnYxLkNvdW50UnVuc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGp8BCgVFbnRyeRIQCgh3b3JrZmxvdxgBIAEoCRINCgVyZWFkeRgCIAEoBBIPCgdydW5uaW5nGAMgASgEEg8KB3dhaXRpbmcYBCABKAQSDgoGcGF1c2VkGAUgASgEEg8KB2ZhaWxpbmcYBiABKAQSDgoGc2VydmVkGAcgASgIEg0KBXN0dWNrGAggASgEEhMKC292ZXJjb3VudGVkGAkgASgIKukBCglSdW5TdGF0dXMSGgoWUlVOX1NUQVRVU19VTlNQRUNJRklFRBAAEhQKEFJVTl9TVEFUVVNfUkVBRFkQARIWChJSVU5fU1RBVFVTX1JVTk5JTkcQAhIWChJSVU5fU1RBVFVTX1dBSVRJTkcQAxIVChFSVU5fU1RBVFVTX1BBVVNFRBAEEhgKFFJVTl9TVEFUVVNfQ09NUExFVEVEEAUSFQoRUlVOX1NUQVRVU19GQUlMRUQQBhIXChNSVU5fU1RBVFVTX0NBTkNFTEVEEAcSGQoVUlVOX1NUQVRVU19URVJNSU5BVEVEEAgqugEKCFN0ZXBLaW5kEhkKFVNURVBfS0lORF9VTlNQRUNJRklFRBAAEhQKEFNURVBfS0lORF9DT01NSVQQARISCg5TVEVQX0tJTkRfQ0FMTBACEhIKDlNURVBfS0lORF9XQUlUEAMSEwoPU1RFUF9LSU5EX1ZBTFVFEAQSEwoPU1RFUF9LSU5EX0NISUxEEAYSEgoOU1RFUF9LSU5EX0pPSU4QBxIXChNTVEVQX0tJTkRfU0VUX0FTSURFEAoqjQEKCElkUG9saWN5EhkKFUlEX1BPTElDWV9VTlNQRUNJRklFRBAAEhoKFklEX1BPTElDWV9VU0VfRVhJU1RJTkcQARISCg5JRF9QT0xJQ1lfRkFJTBACEhUKEUlEX1BPTElDWV9SRVBMQUNFEAMSHwobSURfUE9MSUNZX1JFUExBQ0VfSUZfRkFJTEVEEARCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiyAEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIItIBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkibgoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIvIBCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAki8AQKB1J1bkluZm8SDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEiUKBnN0YXR1cxgDIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYBCABKAMSEwoLZW5kZWRfYXRfbXMYBSABKAMSDgoGcmVzdWx0GAYgASgMEiQKB2ZhaWx1cmUYByABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKAoKb3Blbl9zdGVwcxgIIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASEgoKd2FrZV9hdF9tcxgJIAEoAxINCgVzdGVwcxgKIAEoDRIYChBjYW5jZWxfcmVxdWVzdGVkGAsgASgIEg4KBndvcmtlchgMIAEoCRIOCgZzZXJ2ZWQYDSABKAgSFQoNcGFyZW50X3J1bl9pZBgOIAEoCRISCgpnZW5lcmF0aW9uGA8gASgNEiAKBXRyYWNlGBQgASgLMhEua2VlbHNvbi52MS5UcmFjZRIUCgxmYWlybmVzc19rZXkYECABKAkSIgoHaGVsZF9ieRgRIAEoCzIRLmtlZWxzb24udjEuTGltaXQSFgoOdW5yZWFkX3NpZ25hbHMYEiADKAkSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhMKC2xvc3RfbGVhc2VzGDwgASgNEgsKA3VpZBgyIAEoCRIUCgxwcmV2aW91c191aWQYMyABKAkSGwoTdW5kZWxpdmVyZWRfc2lnbmFscxg0IAEoDRIXCg9yZXBlYXRlZF9zdGFydHMYNSABKA0iKgoLRGVzY3JpYmVSdW4SDgoGcnVuX2lkGAEgASgJEgsKA3VpZBgCIAEoCSLKAQoITGlzdFJ1bnMSEAoId29ya2Zsb3cYASABKAkSJQoGc3RhdHVzGAIgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSGAoQY3JlYXRlZF9hZnRlcl9tcxgDIAEoAxIZChFjcmVhdGVkX2JlZm9yZV9tcxgEIAEoAxIMCgRwYWdlGAUgASgMEg0KBWxpbWl0GAYgASgNEg8KB2ZhaWxpbmcYByABKAgSDQoFc3R1Y2sYCCABKAgSEwoLaWRfY29udGFpbnMYFCABKAkiWgoOTGlzdFJ1bnNSZXN1bHQSIQoEcnVucxgBIAMoCzITLmtlZWxzb24udjEuUnVuSW5mbxIRCgluZXh0X3BhZ2UYAiABKAwSEgoKcmVhY2hlZF9tcxgDIAEoAyIpCglDb3VudFJ1bnMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0ihgIKD0NvdW50UnVuc1Jlc3VsdBI0Cgl3b3JrZmxvd3MYASADKAsyIS5rZWVsc29uLnYxLkNvdW50UnVuc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGp8BCgVFbnRyeRIQCgh3b3JrZmxvdxgBIAEoCRINCgVyZWFkeRgCIAEoBBIPCgdydW5uaW5nGAMgASgEEg8KB3dhaXRpbmcYBCABKAQSDgoGcGF1c2VkGAUgASgEEg8KB2ZhaWxpbmcYBiABKAQSDgoGc2VydmVkGAcgASgIEg0KBXN0dWNrGAggASgEEhMKC292ZXJjb3VudGVkGAkgASgIKukBCglSdW5TdGF0dXMSGgoWUlVOX1NUQVRVU19VTlNQRUNJRklFRBAAEhQKEFJVTl9TVEFUVVNfUkVBRFkQARIWChJSVU5fU1RBVFVTX1JVTk5JTkcQAhIWChJSVU5fU1RBVFVTX1dBSVRJTkcQAxIVChFSVU5fU1RBVFVTX1BBVVNFRBAEEhgKFFJVTl9TVEFUVVNfQ09NUExFVEVEEAUSFQoRUlVOX1NUQVRVU19GQUlMRUQQBhIXChNSVU5fU1RBVFVTX0NBTkNFTEVEEAcSGQoVUlVOX1NUQVRVU19URVJNSU5BVEVEEAgqugEKCFN0ZXBLaW5kEhkKFVNURVBfS0lORF9VTlNQRUNJRklFRBAAEhQKEFNURVBfS0lORF9DT01NSVQQARISCg5TVEVQX0tJTkRfQ0FMTBACEhIKDlNURVBfS0lORF9XQUlUEAMSEwoPU1RFUF9LSU5EX1ZBTFVFEAQSEwoPU1RFUF9LSU5EX0NISUxEEAYSEgoOU1RFUF9LSU5EX0pPSU4QBxIXChNTVEVQX0tJTkRfU0VUX0FTSURFEAoqjQEKCElkUG9saWN5EhkKFUlEX1BPTElDWV9VTlNQRUNJRklFRBAAEhoKFklEX1BPTElDWV9VU0VfRVhJU1RJTkcQARISCg5JRF9QT0xJQ1lfRkFJTBACEhUKEUlEX1BPTElDWV9SRVBMQUNFEAMSHwobSURfUE9MSUNZX1JFUExBQ0VfSUZfRkFJTEVEEARCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -57,11 +57,18 @@ export type Failure = Message<"keelson.v1.Failure"> & {
   message: string;
 
   /**
-   * Whatever else the SDK needs to rebuild the error.
+   * For KIND_REFUSED, an encoded Error with the refusal's code.
    *
    * @generated from field: bytes details = 3;
    */
   details: Uint8Array;
+
+  /**
+   * The errors with a code that the code's error was or wrapped, the outermost first.
+   *
+   * @generated from field: repeated keelson.v1.Cause causes = 80;
+   */
+  causes: Cause[];
 };
 
 /**
@@ -131,6 +138,34 @@ export const Failure_KindSchema: GenEnum<Failure_Kind> = /*@__PURE__*/
   enumDesc(file_api_runs, 1, 0);
 
 /**
+ * Cause is an error that code can recognise after it has been recorded, in any SDK. Messages are never compared.
+ *
+ * @generated from message keelson.v1.Cause
+ */
+export type Cause = Message<"keelson.v1.Cause"> & {
+  /**
+   * The user's own code, or one that begins with "keelson." or "keelson:".
+   *
+   * @generated from field: string code = 1;
+   */
+  code: string;
+
+  /**
+   * JSON, or empty.
+   *
+   * @generated from field: bytes details = 2;
+   */
+  details: Uint8Array;
+};
+
+/**
+ * Describes the message keelson.v1.Cause.
+ * Use `create(CauseSchema)` to create a new message.
+ */
+export const CauseSchema: GenMessage<Cause> = /*@__PURE__*/
+  messageDesc(file_api_runs, 2);
+
+/**
  * Trace names a span, by the two headers of W3C Trace Context. Nodes only keep it and pass it on.
  *
  * @generated from message keelson.v1.Trace
@@ -152,7 +187,7 @@ export type Trace = Message<"keelson.v1.Trace"> & {
  * Use `create(TraceSchema)` to create a new message.
  */
 export const TraceSchema: GenMessage<Trace> = /*@__PURE__*/
-  messageDesc(file_api_runs, 2);
+  messageDesc(file_api_runs, 3);
 
 /**
  * Start begins a run.
@@ -213,7 +248,7 @@ export type Start = Message<"keelson.v1.Start"> & {
  * Use `create(StartSchema)` to create a new message.
  */
 export const StartSchema: GenMessage<Start> = /*@__PURE__*/
-  messageDesc(file_api_runs, 3);
+  messageDesc(file_api_runs, 4);
 
 /**
  * @generated from message keelson.v1.StartResult
@@ -237,7 +272,7 @@ export type StartResult = Message<"keelson.v1.StartResult"> & {
  * Use `create(StartResultSchema)` to create a new message.
  */
 export const StartResultSchema: GenMessage<StartResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 4);
+  messageDesc(file_api_runs, 5);
 
 /**
  * Signal is kept until the run waits for its name. Once it is accepted, exactly one run reads it, or it
@@ -298,7 +333,7 @@ export type Signal = Message<"keelson.v1.Signal"> & {
  * Use `create(SignalSchema)` to create a new message.
  */
 export const SignalSchema: GenMessage<Signal> = /*@__PURE__*/
-  messageDesc(file_api_runs, 5);
+  messageDesc(file_api_runs, 6);
 
 /**
  * @generated from message keelson.v1.SignalResult
@@ -324,7 +359,7 @@ export type SignalResult = Message<"keelson.v1.SignalResult"> & {
  * Use `create(SignalResultSchema)` to create a new message.
  */
 export const SignalResultSchema: GenMessage<SignalResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 6);
+  messageDesc(file_api_runs, 7);
 
 /**
  * @generated from message keelson.v1.Control
@@ -358,7 +393,7 @@ export type Control = Message<"keelson.v1.Control"> & {
  * Use `create(ControlSchema)` to create a new message.
  */
 export const ControlSchema: GenMessage<Control> = /*@__PURE__*/
-  messageDesc(file_api_runs, 7);
+  messageDesc(file_api_runs, 8);
 
 /**
  * @generated from enum keelson.v1.Control.Action
@@ -398,7 +433,7 @@ export enum Control_Action {
  * Describes the enum keelson.v1.Control.Action.
  */
 export const Control_ActionSchema: GenEnum<Control_Action> = /*@__PURE__*/
-  enumDesc(file_api_runs, 7, 0);
+  enumDesc(file_api_runs, 8, 0);
 
 /**
  * Fork starts a new run with a stopped run's input and its history before one step of the main line.
@@ -430,7 +465,7 @@ export type Fork = Message<"keelson.v1.Fork"> & {
  * Use `create(ForkSchema)` to create a new message.
  */
 export const ForkSchema: GenMessage<Fork> = /*@__PURE__*/
-  messageDesc(file_api_runs, 8);
+  messageDesc(file_api_runs, 9);
 
 /**
  * Schedule starts a run at each time that a cron expression names, in UTC. It replaces any
@@ -465,7 +500,7 @@ export type Schedule = Message<"keelson.v1.Schedule"> & {
  * Use `create(ScheduleSchema)` to create a new message.
  */
 export const ScheduleSchema: GenMessage<Schedule> = /*@__PURE__*/
-  messageDesc(file_api_runs, 9);
+  messageDesc(file_api_runs, 10);
 
 /**
  * @generated from message keelson.v1.ListSchedules
@@ -489,7 +524,7 @@ export type ListSchedules = Message<"keelson.v1.ListSchedules"> & {
  * Use `create(ListSchedulesSchema)` to create a new message.
  */
 export const ListSchedulesSchema: GenMessage<ListSchedules> = /*@__PURE__*/
-  messageDesc(file_api_runs, 10);
+  messageDesc(file_api_runs, 11);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult
@@ -518,7 +553,7 @@ export type ListSchedulesResult = Message<"keelson.v1.ListSchedulesResult"> & {
  * Use `create(ListSchedulesResultSchema)` to create a new message.
  */
 export const ListSchedulesResultSchema: GenMessage<ListSchedulesResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 11);
+  messageDesc(file_api_runs, 12);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult.Entry
@@ -540,7 +575,7 @@ export type ListSchedulesResult_Entry = Message<"keelson.v1.ListSchedulesResult.
  * Use `create(ListSchedulesResult_EntrySchema)` to create a new message.
  */
 export const ListSchedulesResult_EntrySchema: GenMessage<ListSchedulesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 11, 0);
+  messageDesc(file_api_runs, 12, 0);
 
 /**
  * OpenStep is a step that has begun and has no outcome yet.
@@ -619,7 +654,7 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
  * Use `create(OpenStepSchema)` to create a new message.
  */
 export const OpenStepSchema: GenMessage<OpenStep> = /*@__PURE__*/
-  messageDesc(file_api_runs, 12);
+  messageDesc(file_api_runs, 13);
 
 /**
  * @generated from message keelson.v1.RunInfo
@@ -787,7 +822,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
  * Use `create(RunInfoSchema)` to create a new message.
  */
 export const RunInfoSchema: GenMessage<RunInfo> = /*@__PURE__*/
-  messageDesc(file_api_runs, 13);
+  messageDesc(file_api_runs, 14);
 
 /**
  * DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -814,7 +849,7 @@ export type DescribeRun = Message<"keelson.v1.DescribeRun"> & {
  * Use `create(DescribeRunSchema)` to create a new message.
  */
 export const DescribeRunSchema: GenMessage<DescribeRun> = /*@__PURE__*/
-  messageDesc(file_api_runs, 14);
+  messageDesc(file_api_runs, 15);
 
 /**
  * ListRuns lists one slot range's runs, newest first. An answer may be short, or empty, and still have a next page.
@@ -879,7 +914,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
  * Use `create(ListRunsSchema)` to create a new message.
  */
 export const ListRunsSchema: GenMessage<ListRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 15);
+  messageDesc(file_api_runs, 16);
 
 /**
  * @generated from message keelson.v1.ListRunsResult
@@ -910,7 +945,7 @@ export type ListRunsResult = Message<"keelson.v1.ListRunsResult"> & {
  * Use `create(ListRunsResultSchema)` to create a new message.
  */
 export const ListRunsResultSchema: GenMessage<ListRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 16);
+  messageDesc(file_api_runs, 17);
 
 /**
  * CountRuns lists by name the workflows that have runs in one partition which have not ended.
@@ -936,7 +971,7 @@ export type CountRuns = Message<"keelson.v1.CountRuns"> & {
  * Use `create(CountRunsSchema)` to create a new message.
  */
 export const CountRunsSchema: GenMessage<CountRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 17);
+  messageDesc(file_api_runs, 18);
 
 /**
  * @generated from message keelson.v1.CountRunsResult
@@ -965,7 +1000,7 @@ export type CountRunsResult = Message<"keelson.v1.CountRunsResult"> & {
  * Use `create(CountRunsResultSchema)` to create a new message.
  */
 export const CountRunsResultSchema: GenMessage<CountRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18);
+  messageDesc(file_api_runs, 19);
 
 /**
  * @generated from message keelson.v1.CountRunsResult.Entry
@@ -1030,7 +1065,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
  * Use `create(CountRunsResult_EntrySchema)` to create a new message.
  */
 export const CountRunsResult_EntrySchema: GenMessage<CountRunsResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18, 0);
+  messageDesc(file_api_runs, 19, 0);
 
 /**
  * @generated from enum keelson.v1.RunStatus

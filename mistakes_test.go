@@ -1,0 +1,221 @@
+package keelson_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// These tests make the mistakes that people make, and demand an error for each.
+
+// serve runs a worker for one workflow, until the test ends.
+func serve[In, Out any](f fixture, name string, fn func(*keelson.Run, In) (Out, error)) keelson.Workflow[In, Out] {
+	flow, worker := keelson.NewWorkflow[In, Out](name), keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+	flow.Handle(worker, fn)
+	f.background(worker.Run)
+	return flow
+}
+
+// trouble waits until a run is blocked or has ended, and returns its error.
+func (f fixture) trouble(id string) error {
+	f.Helper()
+	for {
+		run, err := f.client.DescribeRun(f.ctx, id)
+		f.ok(err)
+		if run.Err != nil || !run.EndedAt.IsZero() {
+			return run.Err
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func TestAFailedConditionFailsItsTransactionEvenIfTheErrorIsDropped(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	f.ok(accounts.Put(f.ctx, f.client, "taken", 1))
+	losses := map[string]func(*keelson.Tx) error{
+		"create": func(tx *keelson.Tx) error { return accounts.CreateTx(tx, "taken", 2) },
+		"swap":   func(tx *keelson.Tx) error { return errorOf(accounts.SwapTx(tx, "taken", 1<<40, 2)) },
+		"value":  func(tx *keelson.Tx) error { return errorOf(accounts.SwapValueTx(tx, "taken", 7, 2)) },
+		"delete": func(tx *keelson.Tx) error { return accounts.DeleteVersionTx(tx, "taken", 1<<40) },
+		"append": func(tx *keelson.Tx) error { return errorOf(ledgers.AppendAtTx(tx, "ledger", 3, 2)) },
+	}
+	careless := func(name string) func(*keelson.Tx) error {
+		return func(tx *keelson.Tx) error {
+			before := accounts.PutTx(tx, "before", 1)
+			_ = losses[name](tx)
+			_ = accounts.PutTx(tx, "after", 1)
+			return before
+		}
+	}
+	flow := serve(f, "careless", func(run *keelson.Run, name string) (bool, error) { return true, run.Commit("step", careless(name)) })
+	for name := range losses {
+		f.fails(f.client.Transact(f.ctx, careless(name)), keelson.ErrConflict, keelson.ErrNotApplied)
+		f.fails(errorOf(flow.Execute(f.ctx, f.client, name, name)), keelson.ErrConflict)
+	}
+	f.gives([]string{"taken"})(gathered(accounts.Scan(f.ctx, f.client), func(e keelson.Entry[int64]) string { return e.Key }))
+}
+
+func TestAWriteThroughTheClientIsRefusedInsideATransaction(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	jobs := keelson.NewQueue[int]("jobs")
+	f.ok(errorOf(jobs.Push(f.ctx, f.client, 1)))
+	add := func(ctx context.Context) error { return errorOf(accounts.Add(ctx, f.client, "stray", 1)) }
+	var deep func(frames int) error
+	deep = func(frames int) error {
+		if frames == 0 {
+			return add(f.ctx)
+		}
+		return deep(frames - 1)
+	}
+	strays := map[string]func(*keelson.Tx) error{
+		"its context":      func(tx *keelson.Tx) error { return add(tx.Context()) },
+		"an outer context": func(*keelson.Tx) error { return add(f.ctx) },
+		"no context":       func(*keelson.Tx) error { return add(context.Background()) },
+		"deep in a helper": func(*keelson.Tx) error { return deep(500) },
+		"a goroutine": func(tx *keelson.Tx) error {
+			ctx, done := tx.Context(), make(chan error)
+			go func() { done <- add(ctx) }()
+			return <-done
+		},
+		"a pop": func(*keelson.Tx) error { return errorOf(jobs.Pop(f.ctx, f.client)) },
+		"a transaction": func(*keelson.Tx) error {
+			return f.client.Transact(f.ctx, func(inner *keelson.Tx) error { return errorOf(accounts.AddTx(inner, "stray", 1)) })
+		},
+	}
+	careless := func(name string) func(*keelson.Tx) error {
+		return func(tx *keelson.Tx) error {
+			if err := strays[name](tx); !errors.Is(err, keelson.ErrInvalid) {
+				t.Errorf("with %s the write gave %v", name, err)
+			}
+			return accounts.PutTx(tx, "beside", 1)
+		}
+	}
+	flow := serve(f, "careless", func(run *keelson.Run, name string) (bool, error) { return true, run.Commit("reserve", careless(name)) })
+	for name := range strays {
+		f.fails(f.client.Transact(f.ctx, careless(name)), keelson.ErrInvalid)
+		f.ok(errorOf(flow.Start(f.ctx, f.client, name, name)))
+		if why := f.trouble(name); !errors.Is(why, keelson.ErrPanic) || !strings.Contains(why.Error(), `the step "reserve"`) {
+			t.Errorf("with %s the run is blocked by: %v", name, why)
+		}
+	}
+	f.gives([]string(nil))(gathered(accounts.Scan(f.ctx, f.client), func(e keelson.Entry[int64]) string { return e.Key }))
+	f.gives(keelson.QueueInfo{Ready: 1})(jobs.Describe(f.ctx, f.client))
+}
+
+func TestACallMayWriteAndAStepMayReadThroughTheClient(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	flow := serve(f, "flow", func(run *keelson.Run, _ struct{}) (int64, error) {
+		if err := run.Call("count", func(ctx context.Context, key string) error {
+			return errorOf(accounts.Add(ctx, f.client, "calls", 1, keelson.WriteOptions{IdempotencyKey: key}))
+		}); err != nil {
+			return 0, err
+		}
+		return keelson.Commit(run, "read", func(tx *keelson.Tx) (int64, error) { return accounts.Get(tx.Context(), f.client, "calls") })
+	})
+	f.gives(int64(1))(flow.Execute(f.ctx, f.client, "r", struct{}{}))
+}
+
+func TestASecondStructOfOptionsIsRefused(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	jobs, delay, priority := keelson.NewQueue[int]("jobs"), keelson.PushOptions{Delay: time.Hour}, keelson.PushOptions{Priority: 3}
+	f.fails(errorOf(jobs.Push(f.ctx, f.client, 1, delay, priority)), keelson.ErrInvalid)
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		_, _ = jobs.PushTx(tx, 1, delay, priority)
+		return nil
+	}), keelson.ErrInvalid)
+	f.fails(errorOf(gathered(accounts.Scan(f.ctx, f.client, keelson.ScanOptions{Prefix: "a"}, keelson.ScanOptions{}),
+		func(keelson.Entry[int64]) int { return 0 })), keelson.ErrInvalid)
+	f.fails(keelson.NewWorker(f.client, keelson.WorkerOptions{}, keelson.WorkerOptions{}).Run(f.ctx), keelson.ErrInvalid)
+	f.gives(keelson.QueueInfo{})(jobs.Describe(f.ctx, f.client))
+}
+
+func TestAPendingIsFilledInAtAnyDepthOfItsOwnStepOnly(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	type sums struct {
+		First keelson.Pending[int64]
+		Rest  map[string][]*keelson.Pending[int64]
+		Unset keelson.Pending[int64]
+	}
+	flow := serve(f, "flow", func(run *keelson.Run, passOn bool) (string, error) {
+		got, err := keelson.Commit(run, "add", func(tx *keelson.Tx) (sums, error) {
+			first, err1 := accounts.AddTx(tx, run.ID(), 1)
+			second, err2 := accounts.AddTx(tx, run.ID(), 10)
+			return sums{First: first, Rest: map[string][]*keelson.Pending[int64]{"a": {nil, &second}}}, errors.Join(err1, err2)
+		})
+		if err == nil && passOn { // Its number would now point at another step's write.
+			got, err = keelson.Commit(run, "again", func(tx *keelson.Tx) (sums, error) { return got, errorOf(accounts.AddTx(tx, run.ID(), 100)) })
+		}
+		if err != nil {
+			return "", err
+		}
+		first, err1 := got.First.Get()
+		second, err2 := got.Rest["a"][1].Get()
+		return fmt.Sprint(first, second, errors.Is(errorOf(got.Unset.Get()), keelson.ErrInvalid)), errors.Join(err1, err2)
+	})
+	f.gives("1 11 true")(flow.Execute(f.ctx, f.client, "r1", false))
+	f.ok(errorOf(flow.Start(f.ctx, f.client, "r2", true)))
+	if why := f.trouble("r2"); !strings.Contains(fmt.Sprint(why), "a Pending can be stored only") {
+		t.Errorf("the run's error is: %v", why)
+	}
+}
+
+func TestAnAddHonoursItsTTLAndALookupAfterItKnowsTheExpiry(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.gives(int64(1))(accounts.WithTTL(time.Hour).Add(f.ctx, f.client, "a", 1))
+	stored, err := accounts.Lookup(f.ctx, f.client, "a")
+	if f.ok(err); stored.ExpiresAt.IsZero() {
+		t.Error("the add has set no expiry")
+	}
+	f.ok(accounts.WithTTL(time.Hour).Put(f.ctx, f.client, "b", 1))
+	stored, err = accounts.Lookup(f.ctx, f.client, "b")
+	f.ok(err)
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		expiry := func(key string) time.Time {
+			entry, err := accounts.LookupTx(tx, key)
+			f.ok(err)
+			return entry.ExpiresAt
+		}
+		f.ok(errorOf(accounts.AddTx(tx, "b", 1)))
+		f.gives(stored.ExpiresAt)(expiry("b"), nil)
+		f.ok(errorOf(accounts.WithTTL(48*time.Hour).AddTx(tx, "b", 1)))
+		f.ok(accounts.WithTTL(48*time.Hour).PutTx(tx, "c", 1))
+		tomorrow := time.Now().Add(24 * time.Hour)
+		f.gives([]bool{true, true})([]bool{expiry("b").After(tomorrow), expiry("c").After(tomorrow)}, nil)
+		return nil
+	}))
+}
+
+// The leases are far longer than the fixture's context, so a consumer that waits for one fails the test.
+func TestConsumersStopWhileTheClusterIsDown(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	jobs := keelson.NewQueue[int]("jobs")
+	f.ok(errors.Join(errorOf(jobs.Push(f.ctx, f.client, 1)), errorOf(ledgers.Append(f.ctx, f.client, "ledger", []int{1}))))
+	ctx, stop := context.WithCancel(f.ctx)
+	handling, returned := make(chan bool), make(chan error)
+	handle := func() error {
+		handling <- true
+		<-ctx.Done()
+		return nil
+	}
+	go func() {
+		returned <- ledgers.Consume(ctx, f.client, "group", keelson.GroupOptions{Streams: []string{"ledger"}, Lease: time.Hour},
+			func(context.Context, keelson.Record[int]) error { return handle() })
+	}()
+	go func() {
+		returned <- jobs.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: time.Hour, Logger: slog.New(slog.DiscardHandler)},
+			func(context.Context, keelson.Job[int]) error { return handle() })
+	}()
+	received(f, handling)
+	received(f, handling)
+	f.cluster.Stop(0)
+	stop()
+	f.ok(received(f, returned))
+	f.ok(received(f, returned))
+}
