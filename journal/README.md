@@ -64,6 +64,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [Timers](timers.md) | The log's stamps decide whether a signal or a timer wins, with no worker involved. |
 | [The worker](worker.md) | A run leaves memory by ending its goroutine, and no new step starts until its whole history has matched. |
 | [Runs that kill their workers](crashing-runs.md) | A lost lease blames nobody, and only a death in a short probation counts. Code that ignores its time-out is replaced by its watcher. |
+| [Signals at a run's end, and ids that are used again](signals-and-ids.md) | What cannot be delivered is a dead letter of one queue. A signal starts at most one run, and a uid tells the runs of one id apart. |
 | [Short waits](short-waits.md) | A run stays in memory through a wait of up to 250 ms. Staying longer saved nothing. |
 | [Traces](traces.md) | A run stores its trace, and a replay makes no span again. |
 

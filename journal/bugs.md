@@ -760,3 +760,20 @@ A relative: a lone voter that found out that it had strayed was rebuilt like a d
 - **A leader did unbounded work in one turn of its loop:** answering woken reads, answering the readers of a busy key, judging parked claims, and reading the outbox, all of which it read again
   whenever a full channel had room. `TestCostlyReadsAreSpreadOverTurnsOfTheLoop`, `TestReadersInLineForALargeKeyGetOnlySoManyBytesAtOnce`, `TestManyWideClaimsAreLookedAtOverTurnsOfTheLoop`,
   `TestALongOutboxOfLargeMessagesIsReadInShares`.
+
+## Signals and jobs were accepted, and then vanished
+
+**Cause.** The end of a run deleted its unread signals and its signals' keys. A signal from an outbox to an ended run, an early signal whose run never came, and a job or a start whose id was taken were
+dropped, since there was nobody to refuse to. A payload that did not decode was handed to the code as an error, which failed the run.
+
+**Fix.** See [signals-and-ids.md](signals-and-ids.md).
+
+**Tests.** `undelivered_test.go` in the workflow view, the simulator's carts, and the stories `signals`, `signal-with-start` and `bad-signals`.
+
+## A start gave the result of another input
+
+**Cause.** A start compared only the id. A parent kept one row for each child's id, so a second start with that id was ignored while the first child ran, and its wait got the first one's result.
+
+**Fix.** A start compares the workflow and the input, and has policies for the rest. A child's row, and the waits for it, name the uid that its start gave it.
+
+**Tests.** `TestIDPolicies`, `TestEachStartOfAChildGetsItsOwnAnswer`, and the story `run-ids`.

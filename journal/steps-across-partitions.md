@@ -121,7 +121,7 @@ The sender's step is already recorded when a sent effect arrives, so there is no
 - A signal is kept even if its run has not started, and even beyond the limit on unread signals.
 - An effect that fails, such as an add to a key that holds no number, becomes a dead letter in the queue
   `keelson.undelivered`. At first it was a ready job, which could be seen only by leasing it, and did not say what had failed.
-- A message that meets a bug is logged and dropped, since otherwise its channel would be stuck for good. A bug in a remote
+- A message that meets a bug is logged and given up, since otherwise its channel would be stuck for good. A write or a start in it becomes a dead letter. A bug in a remote
   step's effects becomes a refusal, so its run goes on.
 
 A message for a slot of the same partition skips the outbox. A slot's messages all go one way, so they stay in order.
@@ -133,7 +133,7 @@ retention ago would be gone, or be another run with the same id. So the child te
 in a row until it ends itself. The row has a ticket that the message must match, so an end that is meant for a parent
 which has since continued as new reaches nobody.
 
-A child whose id is taken fails the parent's wait. Following the other run would hand a stale result, without a word,
+A child whose id is taken fails the parent's wait, unless it has [a policy](signals-and-ids.md). Following the other run would hand a stale result, without a word,
 to a parent that uses one id in every generation. A wait for a run that the waiter did not start, as in a fork, does
 follow it, but cannot cancel it.
 

@@ -29,9 +29,9 @@ func (m *Machine) receive(data []byte) []byte {
 	return api.Encode(&api.Reply{Error: err})
 }
 
-// deliver drops a message that meets a bug, or its channel would be stuck for good.
+// deliver gives up on a message that meets a bug, or its channel would be stuck for good. What a user has sent is kept as a dead letter.
 func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
-	_ = m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
+	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
 		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
 			limit.Deliver(tx, message.Body, offer)
 		} else {
@@ -39,6 +39,13 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 		}
 		return nil
 	})
+	if err != nil && message.View == viewpb.RelayMessage_VIEW_WORKFLOW {
+		tx.Enter(message.Namespace)
+		_ = guarded(tx, func() *api.Error {
+			workflow.Abandon(tx, message.Body, err)
+			return nil
+		})
+	}
 }
 
 func offer(tx *state.Tx, grant *limit.Grant) bool {

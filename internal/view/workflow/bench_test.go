@@ -19,7 +19,7 @@ import (
 func BenchmarkBooking(b *testing.B) {
 	const batch, waitingBatches = 16, 50_000 / 16
 	bench := &bookings{cluster: newClusterOn(b, func() *store.Store { return diskStore(b) })}
-	bench.w = bench.worker(home, 1000*minute)
+	bench.w = bench.worker(home, longLease)
 	round := func(i int) {
 		bench.advance(5)
 		bench.reserve(i*batch, batch)
@@ -50,7 +50,7 @@ func BenchmarkTimerWave(b *testing.B) {
 	const batch, timers = 20, 100_000
 	for b.Loop() {
 		bench := &bookings{cluster: newClusterOn(b, func() *store.Store { return diskStore(b) })}
-		bench.w = bench.worker(home, 1000*minute)
+		bench.w = bench.worker(home, longLease)
 		for first := 0; first < timers; first += batch {
 			bench.reserve(first, batch)
 		}

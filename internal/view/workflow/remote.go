@@ -207,9 +207,34 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}}, tx.Origin)
 	default:
 		if _, err := execute(tx, nil, []*api.Effect{effect}); err != nil {
-			what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED}
-			what.Kind, what.Target = effect.Describe()
-			queue.PushUndelivered(tx, effect.Route(), what, api.Encode(effect), err.Message)
+			undeliveredEffect(tx, effect, err)
 		}
 	}
+}
+
+// Abandon makes a dead letter of the write or the start in a message that could not be handled.
+func Abandon(tx *state.Tx, body []byte, why *api.Error) {
+	var message pb.Message
+	if message.UnmarshalVTUnsafe(body) != nil {
+		return
+	}
+	if start := message.GetNotice().GetStart(); start != nil {
+		undeliveredEffect(tx, &api.Effect{Kind: &api.Effect_Start{Start: start}}, why)
+	} else if effect := message.GetSent(); effect != nil {
+		undeliveredEffect(tx, effect, why)
+	}
+}
+
+func undeliveredEffect(tx *state.Tx, effect *api.Effect, why *api.Error) {
+	what, payload := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED}, []byte(nil)
+	what.Kind, what.Target = effect.Describe()
+	switch kind := effect.Kind.(type) {
+	case *api.Effect_Signal:
+		what.Signal, what.SignalKey, payload = kind.Signal.Name, kind.Signal.Key, kind.Signal.Payload
+	case *api.Effect_Start:
+		what.Workflow, payload = kind.Start.Workflow, kind.Start.Input
+	default:
+		payload = api.Encode(effect)
+	}
+	queue.PushUndelivered(tx, effect.Route(), what, payload, why.Message)
 }

@@ -114,6 +114,12 @@ func TestAReplacedRunKeepsItsResultAndGetsNothingMeantForTheNext(t *testing.T) {
 	c.wantNoRows()
 }
 
+func TestReplacingALiveRunNeedsTheRightToTerminate(t *testing.T) {
+	needs := func(start *api.Start) api.Right { return effects(start)[0].Needs() }
+	want(t, "for a live run", needs(&api.Start{IfRunning: replace}), effects(&api.Control{Action: terminate})[0].Needs())
+	want(t, "for an ended one", needs(&api.Start{IfEnded: replace}), api.Right_RIGHT_WRITE)
+}
+
 func TestOneCommandGivesEachOfItsRunsItsOwnUID(t *testing.T) {
 	c := newCluster(t)
 	start := &api.Start{RunId: in(home, "b"), Workflow: flow, IfRunning: replace}

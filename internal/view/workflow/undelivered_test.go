@@ -135,6 +135,20 @@ func TestWhatIsSentToAnEndedOrTakenIDBecomesADeadLetter(t *testing.T) {
 	})
 }
 
+// refusingMessages stands for an operator who has had a message refused, because it killed its replicas.
+type refusingMessages struct{}
+
+func (refusingMessages) Enter(item view.Item) bool { return item.Kind == api.EntryItem_KIND_MESSAGE }
+
+func TestAMessageThatCannotBeHandledBecomesADeadLetter(t *testing.T) {
+	c, _, h := story(t)
+	c.partitions[site].machine.Supervisor = refusingMessages{}
+	h.step("0", sending(commit("send"), keyed(in(site, "b"), "k")))
+	h.step("1", child(in(site, "child")))
+	c.settle()
+	c.wantUndelivered("failed:signal=k failed:start=")
+}
+
 func TestAJobWhoseRunIDIsTakenBecomesADeadLetter(t *testing.T) {
 	c, w, h := story(t)
 	c.do(&api.Push{Queue: jobs, RunId: h.id(), Payload: h.Input})
