@@ -114,6 +114,23 @@ func TestHealthIsNotServingWithoutAMajority(t *testing.T) {
 	await("STATUS_SERVING")
 }
 
+func TestAnUndeliveredSignalShowsInTheMetrics(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	c := connect(t, cluster.Addrs...)
+	for _, effect := range []*api.Effect{
+		{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "r", Name: "s", Start: &api.Start{Workflow: "w"}}}},
+		{Kind: &api.Effect_Control{Control: &api.Control{RunId: "r", Action: api.Control_ACTION_TERMINATE}}},
+	} {
+		if _, err := c.Do(c.ctx, &api.Command{Namespace: "n", Effects: []*api.Effect{effect}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, series := range []string{`undelivered_total{partition="1",reason="unread"}`, `queue_jobs{namespace="n",queue="keelson.undelivered",status="dead"}`} {
+		cluster.Await(series, func() bool { return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), "\nkeelson_"+series+" 1\n") })
+	}
+}
+
 func TestManyNamesMakeFewSeriesAndHideNobody(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, nodetest.Options{})

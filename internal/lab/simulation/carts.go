@@ -28,6 +28,8 @@ type carts struct {
 // signalCopy is one sending of a keyed signal.
 type signalCopy struct {
 	*api.Signal
+	// token is its payload.
+	token string
 	// reply is nil if its sender gave up.
 	reply *api.Reply
 }
@@ -69,10 +71,11 @@ func (t *task) useCart() {
 
 func (t *task) sendCopy(id, key string, withStart bool) {
 	c := t.c
-	sent := &signalCopy{Signal: &api.Signal{RunId: id, Name: "add", Key: key, Payload: []byte(c.token(key + "/"))}}
+	token := c.token(key + "/")
+	sent := &signalCopy{Signal: &api.Signal{RunId: id, Name: "add", Key: key, Payload: []byte(token)}, token: token}
 	expected := []api.Code{api.Code_CODE_NOT_FOUND, api.Code_CODE_RUN_ENDED}
 	if withStart {
-		sent.Start, expected = c.cartStart(id, string(sent.Payload)), nil
+		sent.Start, expected = c.cartStart(id, token), nil
 	}
 	c.carts.copies = append(c.carts.copies, sent)
 	sent.reply = t.try(command(&api.Effect{Kind: &api.Effect_Signal{Signal: sent.Signal}}), t.someCopies(), expected...)
@@ -165,7 +168,7 @@ func (t *task) auditCarts(undelivered map[string][]*api.Job) {
 	}
 	accounted := map[string]bool{} // by key
 	for _, sent := range c.carts.copies {
-		payload := string(sent.Payload)
+		payload := sent.token
 		fates := reads[payload] + len(letters[payload])
 		least, most := sent.expectedFates()
 		c.require(least <= fates && fates <= most, signalsOnce, "%v was answered %v, read %d times, and has the dead letters %v",

@@ -205,7 +205,7 @@ func (r *run) retire() {
 	tx.Create(r.pastKey(uid), &r.Run)
 	tx.Reschedule(state.Chores, r.pastKey(uid), 0, r.ExpiresAtMs)
 
-	r.Run.Reset()
+	r.Reset() // only the row
 	r.Input, r.History, r.PreviousUid = new(pb.Tape), new(pb.Tape), uid
 	r.SignalKeys, r.Signals, r.SignalsWithStart = keys, plain, withStart
 	r.was = indexState{stored: r.was.stored, agenda: state.Deadlines}
