@@ -454,8 +454,10 @@ type Activation struct {
 	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	// The run has been blocked, so each call must be opened before its code starts: see Retry.postponed.
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
+	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activation) Reset() {
@@ -605,6 +607,13 @@ func (x *Activation) GetOpenCallsFirst() bool {
 		return x.OpenCallsFirst
 	}
 	return false
+}
+
+func (x *Activation) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
 }
 
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -1875,7 +1884,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe3\x04\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x05\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1897,7 +1906,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"dueSinceMs\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
-	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\"\xba\x01\n" +
+	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
+	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
 	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"G\n" +

@@ -777,3 +777,16 @@ dropped, since there was nobody to refuse to. A payload that did not decode was 
 **Fix.** A start compares the workflow and the input, and has policies for the rest. A child's row, and the waits for it, name the uid that its start gave it.
 
 **Tests.** `TestIDPolicies`, `TestEachStartOfAChildGetsItsOwnAnswer`, and the story `run-ids`.
+
+## Deploys: a double charge, and runs that needed an operator
+
+**Found by** following the guide on versions as a new user. A step was added in front of a call that was under way and not recorded. The call moved to the next place and got a new key, and the new
+step got the old one. And an old worker beside a new one paused every run that it could not replay, or went past a marker that it did not know, onto a path that only old code had.
+
+**Fix.** [Versions that workers declare, keys made from names, and blocked runs](deploys.md). `TestACallUnderWayKeepsItsKeyThroughADeploy`, `TestOldAndNewWorkersSideBySideNeedNoOperator`, and the deploys in `make chaos`.
+
+Relatives:
+
+- An input that did not decode, a result that could not be stored, a step on two routes, and a misused `Run` each failed the run for good. They now block it. `TestAMistakeThatADeployCanMendIsNotRecorded`.
+- A call that was only put off was forgotten at the next claim, so the history did not show that it may have been made. An open call is now always shown.
+- After a rollback, the old code set aside a signal that the new code had read and begun a call for. It now leaves such a run to the newer version.

@@ -22,6 +22,8 @@ a parallel step that became a plain one, and a step added before a recorded join
 
 ## Idempotency keys, and why version markers have no number
 
+This design charged customers twice, and [has been replaced](deploys.md).
+
 The key is the first 16 bytes, in hex, of the SHA-256 of: namespace, run id and branch, each ended by a zero byte; the
 step's number in four bytes, big-endian; the incarnation.
 

@@ -22,7 +22,8 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 			if failure = decode(event.Result); failure == nil {
 				return event
 			}
-			if b.passedBefore() {
+			// A newer worker that was lost here may have decoded it, and begun a call.
+			if r := b.run; b.passedBefore() || r.NewestVersion > r.worker.versionOf(r.Workflow) {
 				b.Mismatch(fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s",
 					wait.Signal, PlaceName(event.Place), failure.Message))
 			}

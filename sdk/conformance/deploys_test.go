@@ -2,11 +2,15 @@ package conformance
 
 import (
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 )
@@ -138,6 +142,20 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 				broken.stop()
 				checkCalls(heir, "charge", loseInCall(lost, script, 1, "charge"), heir.begin(`work {"edition": 2}`))
 			})
+			deploy("a signal that only the new code can read", func(lost, heir client) {
+				lost.begin(`signal {"run": "r", "name": "amount", "value": "eight", "early": true}`).value()
+				canary := loseInCall(lost, list(`{"op": "amount"}`, charge), 1, "charge")
+				old := heir.begin("work")
+				eventually(heir.t, "the old worker to try the run", func() bool {
+					run := heir.begin(`describe {"run": "r"}`).value().(object)
+					if fmt.Sprint(run["undelivered"]) != "0" {
+						heir.t.Fatal("the signal was set aside, though a call has been made for it")
+					}
+					return run["is"] == "mismatch"
+				})
+				checkCalls(heir, "charge", canary, old, heir.begin(`work {"edition": 1}`))
+				old.stop()
+			})
 			deploy("no version", func(lost, heir client) {
 				script := list(`{"op": "call", "name": "insure", "edition": 1}`, inParallel(`{"op": "now", "edition": 1}, `+charge))
 				checkCalls(heir, "charge insure", loseInCall(lost, script, 0, "charge"), heir.begin(`work {"edition": 1}`))
@@ -169,4 +187,23 @@ func TestOldAndNewWorkersSideBySideNeedNoOperator(t *testing.T) {
 			worker.stop()
 		}
 	})
+}
+
+func TestARunThatWaitsForAVersionSaysSoOverHTTP(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Partitions: 1})
+	own := client{startSubject(t, "go"), t, with(newPlace(c), "namespace", api.DefaultNamespace)}
+	loseInCall(own, changes["a call in front"].script, 1, "insure")
+	old := own.begin("work")
+	awaitBlocked(own, "r", "mismatch")
+	blocked := parse(t, `{"runs": [{"runId": "r", "needsVersion": 1, "openSteps": [{"name": "insure"}], "failure": {"kind": "KIND_MISMATCH"}}]}`)
+	response, err := http.Post("http://"+c.Nodes[0].Addr+apiconnect.WorkflowsListProcedure, "application/json", strings.NewReader(`{"failing": true}`))
+	check(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	check(t, err)
+	if !(captures{}).match(blocked, parse(t, string(body))) {
+		t.Errorf("the failing runs are %s", body)
+	}
+	old.stop()
 }

@@ -269,7 +269,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.OpenSteps = r.openSteps()
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
-		a.Version, a.NeedsVersion = r.Version, r.NeedsVersion
+		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
 		a.OpenCallsFirst = r.Blocks > 0
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace

@@ -21,8 +21,10 @@ import (
 
 // adoptVersion sets the version for a holder that has this one.
 func (r *run) adoptVersion(version uint32) {
-	if !r.Unsettled || version < r.Version {
-		r.Version = version
+	if r.Unsettled {
+		r.Version, r.NewestVersion = min(r.Version, version), max(r.NewestVersion, version)
+	} else {
+		r.Version, r.NewestVersion = version, version
 	}
 }
 

@@ -190,7 +190,8 @@ export class Run<In = never> {
         } catch (error) {
           why = error;
         }
-        if (branch.passed)
+        // A newer worker that was lost here may have decoded it, and begun a call.
+        if (branch.passed || branch.run.activation.newestVersion > branch.run.codeVersion)
           return branch.run.mismatch(`what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`);
       }
       await branch.take(StepKind.SET_ASIDE, name, (step) => step.record({ failure: recordOf(why) }));
