@@ -12,7 +12,7 @@ A seed replays a run only on the same code. So a bug that a seed has found gets 
 ## One run
 
 The seed draws 2 or 3 partitions of 1, 3 or 5 replicas on up to 6 nodes, how soon state is flushed and the log cut, how busy each kind of
-client is, and which faults this run has at all. Then come 25 strikes, whose effects overlap:
+client is, and which faults this run has at all. Then come 30 strikes, whose effects overlap:
 
 - **Any node, or all:** kills, power cuts, pauses and hand-overs. Some are aimed: just after an acknowledgment, at a log sync, or amid the
   files of a flush or a snapshot. Stalled, slow, full and failing disks. Cut links, one way or both; lost, repeated and late messages; dropped answers.
@@ -60,8 +60,15 @@ keeps a crash to one seed.
 **Tiny limits are an overlay.** A simulated load never fills an entry, a relay channel or a queue of requests. Rather than make options of
 17 constants, `SIM_TIGHT=1` edits them in a copy, as the planted bugs are. It has found one bug: small entries kept a large one out of the log.
 
-**Flushes are not as small as they could be.** To be repeatable, Pebble does not compact here, so every flush makes reads slower. With a flush
-every 8 KiB, 6 of 60 seeds took over 15 s, and the one that was profiled spent them opening tables. With 32 KiB and a lighter load, a seed takes about 2 s of CPU.
+**Every sixteenth flush compacts the whole store, and waits for that.** To be repeatable, Pebble does nothing in the background here. At first it did not compact
+at all, so every flush made reads slower. `db02658` paid for that with coverage: it dropped the flushes of 8 KiB, lightened the load beside those of 32 KiB, cut the
+strikes from 30 to 25 and shortened their gaps, halved the rate at which users turn to workflows, and played 64 seeds in place of 128. All of that is back.
+
+| seeds 1 to 12, CPU time in user mode | in all | the slowest |
+|---|---|---|
+| the reduced runs | 30 s | 6 s |
+| the full runs, without compactions | 245 s | 86 s |
+| the full runs, with compactions | 77 s | 20 s |
 
 ## The checks can fail
 
@@ -101,7 +108,7 @@ wrong half were last caught at seeds 252, 406 and 274. That took four minutes, a
 
 - The gateway, hosting, transport, driver, worker and SDK, which are goroutines. The simulated ones keep the same rules by hand, so it tests the
   protocol and not that code. The directory is a list of layouts, and its controller a rougher one. `make chaos` covers them.
-- Data races, and Pebble's compactions. Work beside the loop happens in one instant.
+- Data races, and compactions that Pebble chooses or runs beside a flush. Work beside the loop happens in one instant.
 - Torn writes: a power cut keeps none of what was unsynced, and a kill all of it. The log's and the store's own tests tear them.
 - Scale and long times. A run has a few thousand commands in under a minute, so no session expires, and no retention ends. It did not find the
   crash that needs a long backlog ([bugs.md](bugs.md)).

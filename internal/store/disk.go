@@ -43,8 +43,9 @@ type disk struct {
 	wasteful  atomic.Bool // much of the blob files is dead
 	late      lateSyncs
 
-	repeatable bool
-	flushEnded chan struct{} // holds a token once one of Pebble's flushes has ended
+	repeatable  bool
+	uncompacted int           // the flushes of a repeatable store since it was opened or compacted
+	flushEnded  chan struct{} // holds a token once one of Pebble's flushes has ended
 }
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
@@ -159,9 +160,12 @@ func (d *disk) write(f *Flush) error {
 	}
 	select {
 	case <-flushed:
-	case <-d.guard.failed: // Pebble would try for ever
+	case <-d.guard.working.Done(): // Pebble would try for ever
 	}
 	if err := d.guard.err(); err != nil {
+		return err
+	}
+	if err := d.compactIfDue(); err != nil {
 		return err
 	}
 	if err := d.warm(f.parts); err != nil {
@@ -224,7 +228,7 @@ func (d *disk) awaitOwnFlush() {
 	for d.repeatable && d.db.Metrics().MemTable.Count > 1 {
 		select {
 		case <-d.flushEnded:
-		case <-d.guard.failed:
+		case <-d.guard.working.Done():
 			return
 		}
 	}
@@ -235,6 +239,20 @@ func (d *disk) noteFlushEnd(pebble.FlushInfo) {
 	case d.flushEnded <- struct{}{}:
 	default:
 	}
+}
+
+// compactIfDue compacts a repeatable store as a part of some flushes, since Pebble may not do so in the
+// background. Otherwise every flush would make reads slower, and a simulation could afford only a few.
+func (d *disk) compactIfDue() error {
+	if !d.repeatable {
+		return nil
+	}
+	if d.uncompacted++; d.uncompacted < compactionDepth {
+		return nil
+	}
+	d.uncompacted = 0
+	err := d.db.Compact(d.guard.working, []byte{0}, append(bytes.Clone(stampKey), 0), false)
+	return cmp.Or(d.guard.err(), err)
 }
 
 // awaitCleaning makes a repeatable store wait for Pebble to delete the files that it is done with.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -17,10 +18,14 @@ import (
 type guard struct {
 	log     *slog.Logger
 	failure atomic.Pointer[error]
-	failed  chan struct{} // closed once failure is set
+	working context.Context // ends once failure is set
+	stop    context.CancelFunc
 }
 
-func newGuard(log *slog.Logger) *guard { return &guard{log: log, failed: make(chan struct{})} }
+func newGuard(log *slog.Logger) *guard {
+	working, stop := context.WithCancel(context.Background())
+	return &guard{log: log, working: working, stop: stop}
+}
 
 func (g *guard) err() error {
 	if err := g.failure.Load(); err != nil {
@@ -31,7 +36,7 @@ func (g *guard) err() error {
 
 func (g *guard) fail(err error) {
 	if g.failure.CompareAndSwap(nil, &err) {
-		close(g.failed)
+		g.stop()
 		g.log.Error("store failed", "error", err)
 	}
 }

@@ -26,7 +26,8 @@ type Options struct {
 	RowCache *RowCache
 	// Strict is for tests. It makes Insert panic if its key exists, and Recycle wipe the values whose life it ends.
 	Strict bool
-	// Repeatable lets Pebble do nothing in the background, not even compact, so that a simulation can be replayed.
+	// Repeatable lets Pebble do nothing in the background, so that a simulation can be replayed. It then
+	// compacts only within a flush, and not before it has made many.
 	Repeatable bool
 	Logger     *slog.Logger
 }
@@ -199,6 +200,10 @@ func (s *Store) closeIterators() {
 			_ = it.Close() // only repeats the error of a read
 		}
 	})
+	if s.disk.repeatable { // They may be the last to use files that a compaction has replaced.
+		s.closing.Wait()
+		s.disk.awaitCleaning()
+	}
 }
 
 // Dirty returns about how much memory is held by writes that are not yet frozen.

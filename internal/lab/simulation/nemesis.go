@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	strikes = 25
+	strikes = 30
 	// longestFault is how long a fault can last before it is undone.
 	longestFault = 6 * time.Second
 )
@@ -60,7 +60,7 @@ func (n *nemesis) strikeMany() {
 	wishes := []func(*nemesis){pick(n.cluster, changes), pick(n.cluster, changes), (*nemesis).move, (*nemesis).split}
 	n.runController()
 	for range strikes {
-		n.Run(n.upTo(3 * time.Second))
+		n.Run(n.upTo(4 * time.Second))
 		if n.Chance(n.changeable) {
 			pick(n.cluster, wishes)(n)
 			n.Run(n.upTo(2 * time.Second))

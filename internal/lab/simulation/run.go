@@ -37,7 +37,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 
 func drawShape(w *virtual.World) shape {
 	of := func(choices ...int) int { return choices[w.Rand.IntN(len(choices))] }
-	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(32<<10, 128<<10, 128<<10, 32<<20)}
+	s := shape{partitions: of(2, 2, 3), replicas: of(1, 3, 3, 3, 3, 3, 5, 5), flushBytes: of(8<<10, 32<<10, 128<<10, 32<<20)}
 	s.nodes = s.replicas + w.Rand.IntN(maxServers-s.replicas)
 	s.keepLogBytes = int64(of(1, 16<<10, 64<<10, 640<<20))
 	s.sizes = []int{s.replicas}
@@ -52,12 +52,8 @@ func drawShape(w *virtual.World) shape {
 
 // startLoad gives each kind of user a pace of its own, so that some runs are mostly about one thing.
 func (c *cluster) startLoad() {
-	slowness := []time.Duration{1, 2, 8}
-	if c.flushBytes < 64<<10 { // A repeatable store never compacts, so each flush makes it slower.
-		slowness = []time.Duration{3, 8}
-	}
-	pace := func(usual time.Duration) time.Duration { return usual * pick(c, slowness) }
-	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(300*time.Millisecond)
+	pace := func(usual time.Duration) time.Duration { return usual * pick(c, []time.Duration{1, 2, 8}) }
+	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(150*time.Millisecond)
 	backupGap := pace(2 * time.Second)
 	c.newCarts()
 	for _, id := range idsFrom(firstUserID, userNodes) {

@@ -24,7 +24,7 @@ var (
 	seed     = flag.Uint64("seed", 0, "the seed that TestSeed plays")
 	verbose  = flag.Bool("requests", false, "have TestSeed print every request and its reply")
 	first    = flag.Uint64("first", 1, "the first seed of TestSeeds")
-	seeds    = flag.Int("seeds", min(12*runtime.GOMAXPROCS(0), 64), "how many seeds TestSeeds plays")
+	seeds    = flag.Int("seeds", min(12*runtime.GOMAXPROCS(0), 128), "how many seeds TestSeeds plays")
 	failFast = flag.Bool("first-failure", false, "have TestSeeds stop at the first seed that fails")
 )
 
