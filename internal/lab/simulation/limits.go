@@ -43,7 +43,8 @@ func (t *task) setLimits() {
 	}
 }
 
-// crowded tells whether limits have held back so much that more could not be worked off in time.
+// crowded tells whether limits have held back so much that more could not be worked off in time. Starts that
+// are still on their way count too: hundreds can gather during an outage, and then arrive together.
 func (c *cluster) crowded() bool {
 	const most = 80
 	var held int
@@ -53,7 +54,7 @@ func (c *cluster) crowded() bool {
 		}
 	}
 	for _, r := range c.runs.all {
-		if r.started && r.epoch == 0 && !r.terminated {
+		if (r.requested || r.started) && r.epoch == 0 && !r.terminated {
 			held++
 		}
 	}
