@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -77,14 +78,16 @@ func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb
 func (f folder) found(h home, state *replicapb.State) error {
 	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
 	state.Format, state.Applied = format.Oldest, start.proto()
-	err := useStore(f.fs, stateDir, func(s *store.Store) error {
+	// Pebble makes dozens of syncs for a new store, and nothing counts on this one before it is moved.
+	var syncs durable.Batch
+	err := useStore(syncs.FS(f.fs), stateDir, func(s *store.Store) error {
 		flush, err := flushState(s, state)
 		if err == nil {
 			s.Finish(flush)
 		}
 		return err
 	})
-	if err != nil {
+	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return err
 	}
 	return f.makeHome(h, stateDir, start, raftlog.Options{})
