@@ -360,7 +360,7 @@ func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
 		}
 		return true
 	}}
-	c := connect(t, p, nodetest.Start(t, nodetest.Options{}).Addrs...)
+	c := connect(t, p, startServing(t).Addrs...)
 	const stale = api.Consistency_CONSISTENCY_STALE
 	c.get("a", stale)
 	must(c.Do(c.ctx, increment("b")))(t)

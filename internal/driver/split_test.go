@@ -30,7 +30,7 @@ func TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf(t *testing.T) {
 		}
 		return true
 	}}
-	cluster := nodetest.Start(t, nodetest.Options{})
+	cluster := startServing(t)
 	c := connect(t, p, cluster.Addrs...)
 	get := new(api.Get)
 	for i := 0; get.Key == "" || api.NameSlot(api.DefaultNamespace, get.Key) < api.Slots/2; i++ {
@@ -108,4 +108,12 @@ func TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked(t *testi
 	if jobs := must(c.Pop(c.ctx, "", &api.Pop{Queue: "q"}, 0))(t); len(jobs) != 1 {
 		t.Fatalf("the pop gave %v", jobs)
 	}
+}
+
+// startServing is for tests that count attempts. Until a partition has applied its first entry it owns no
+// slots, and answers each attempt at a stale read with MOVED.
+func startServing(t *testing.T) *nodetest.Cluster {
+	cluster := nodetest.Start(t, nodetest.Options{})
+	connect(t, nil, cluster.Addrs...).do(increment("first"))
+	return cluster
 }
