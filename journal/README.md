@@ -117,6 +117,7 @@ In about the order of the work.
 |---|---|
 | [Bugs](bugs.md) | Each bug: how it was found, its cause, its fix and its test. |
 | [The simulator](simulator.md) | The real node code in virtual time, where one seed decides everything; and the planted bugs that it must catch. |
+| [Tests that fail now and then](flaky-tests.md) | `make stress` crowds the suite. Most of what it finds is a wait for many syncs in a row, so those that need no order are made side by side. |
 | [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
 | [The check from outside](verify.md) | A third checker, written from the documents alone. |
 | [Field tests](field-tests.md) | Separate machines with real power cuts, 150 GB through one partition, and floods of bad clients. |

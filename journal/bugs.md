@@ -790,3 +790,18 @@ Relatives:
 - An input that did not decode, a result that could not be stored, a step on two routes, and a misused `Run` each failed the run for good. They now block it. `TestAMistakeThatADeployCanMendIsNotRecorded`.
 - A call that was only put off was forgotten at the next claim, so the history did not show that it may have been made. An open call is now always shown.
 - After a rollback, the old code set aside a signal that the new code had read and begun a call for. It now leaves such a run to the newer version.
+
+## What the flaky tests were hiding
+
+**Found by** `make test` on a crowded machine. [flaky-tests.md](flaky-tests.md) tells how.
+
+- **A repeated restore raced the last call of the interrupted one**, which renamed or deleted files under it. Calls for one partition's copy now take turns, and a chunk for a copy
+  that is whole is no error. A node that was closed also gave up its folder while such calls still ran. `TestNothingOvertakesTheWorkOfAnInterruptedRestore`, `TestAChunkForACopyThatIsWholeIsNoError`.
+- **One seed gave snapshots of two sizes.** Pebble begins to flush a large batch by itself. The flush that the store asked for then either joined that one or followed it, which put one more record
+  in the manifest. A repeatable store now waits for the first. `TestARepeatableStoreWritesFilesOfTheSameSizesEveryTime`.
+- **A split kept half of its keys waiting for 74 syncs in a row.** `TestASplitWaitsForFewSyncsHoweverManyTablesThereAre`.
+- **A slow split ended workers' leases in the old half**, so that all their calls were made again. A worker renews in one half after the other, and so sent the old half nothing while it waited for the new.
+  Each half now gets renewals of its own as well, in both SDKs. `TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent`.
+- **On a slow disk, `cluster recover` broke off, and healthy nodes were said not to have confirmed a revocation.** A new replica took 32 syncs in a row, and a node saved one layout twice, syncing
+  every folder above its own in turn. `cluster init` and `cluster recover` now also allow a minute for each node by default. `TestAFoundingWaitsForFewSyncs`, `TestReplicasAreFoundedSideBySide`,
+  `TestALayoutThatIsOnTheDiskIsConfirmedWithoutAWrite`.

@@ -85,7 +85,7 @@ a follower of the parent that has not reached the fork. That follower now answer
 
 At 81,000 steps a second on one machine, the slowest booking around each of three splits took 310, 291 and 382 ms, and one second in each had a p99 of 150 to 200 ms
 ([benchmarks](../docs/benchmarks.md#a-split-at-peak)). We have not measured how that divides between the flush, the opening of the new store and its election, nor split a partition
-of more than a few hundred megabytes. A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
+of more than a few hundred megabytes. On a slow disk the pause is [a count of syncs](flaky-tests.md#the-disk-is-what-suites-share). A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
 
 ## Limits
 
