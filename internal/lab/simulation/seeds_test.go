@@ -73,6 +73,7 @@ func eachSeed(n int, play func(seed uint64) bool) {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel() // with the test below, since both end by waiting for their slowest seed on a few cores
 	var mu sync.Mutex
 	began, total := time.Now(), map[string]int{}
 	eachSeed(*seeds, func(seed uint64) bool {
@@ -104,6 +105,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestOneSeedReplaysARun(t *testing.T) {
+	t.Parallel()
 	eachSeed(max(*seeds/8, 1), func(seed uint64) bool {
 		once, onceErr := playApart(t, seed)
 		again, againErr := playApart(t, seed)
