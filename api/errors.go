@@ -48,3 +48,8 @@ func CleanText(text string) string {
 	text = strings.ToValidUTF8(text, "?")
 	return strings.ToValidUTF8(text[:min(len(text), MaxTextBytes)], "")
 }
+
+// AsFailure is the outcome of a step whose effects were refused with this error.
+func (e *Error) AsFailure() *Failure {
+	return &Failure{Kind: Failure_KIND_REFUSED, Message: CleanText(e.Message), Details: Encode(&Error{Code: e.Code})}
+}

@@ -29,7 +29,7 @@ const (
 	EntryItem_KIND_COMMAND EntryItem_Kind = 1
 	// A pop or a claim that had waited for work.
 	EntryItem_KIND_POLL EntryItem_Kind = 2
-	// The conditions and effects that another partition's message or a due row carries.
+	// The conditions and effects of a workflow's step, which are an item within the one that carries them.
 	EntryItem_KIND_EFFECTS EntryItem_Kind = 3
 	// The rest of the work for a message from another partition.
 	EntryItem_KIND_MESSAGE EntryItem_Kind = 4

@@ -53,5 +53,7 @@ count than its own treats its state as damaged, and is rebuilt. A replica with a
 
 - **Readiness.** A node that restarts is not ready until all its replicas have caught up. With a quarantine, that took all three nodes out of a load balancer, and so the
   other partitions too. Readiness now leaves out a partition that a quarantine holds up.
+- **A refused step came again.** Its error was for its worker to record, but the outage had cost that worker its lease, so the next one ran the step anew and killed the nodes
+  once more. The test passed alone, and failed on a busy machine. The entry that refuses a step's effects now records the step as failed, and the test always changes workers.
 - **Numbering items by kind.** Replicas that run out of memory little by little can die at different items. Refusing one can renumber
   those after it, so there is one count for the whole entry, and the command takes the earliest.

@@ -35,7 +35,7 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
 			limit.Deliver(tx, message.Body, offer)
 		} else {
-			workflow.Deliver(tx, message.Body, m.executeGuarded)
+			workflow.Deliver(tx, message.Body, m.executor)
 		}
 		return nil
 	})
@@ -55,7 +55,7 @@ func offer(tx *state.Tx, grant *limit.Grant) bool {
 	return queue.Offer(tx, grant)
 }
 
-// executeGuarded turns a bug in a remote step's effects into a refusal, which its home will hear of.
+// executeGuarded makes a step's effects an item of their own, so that a bug in them fails only the step, and its run goes on.
 func (m *Machine) executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
 	err = m.applyItem(Item{Kind: api.EntryItem_KIND_EFFECTS, effects: effects}, func() (err *api.Error) {
 		results, err = execute(tx, conditions, effects)
@@ -109,7 +109,7 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
 		workflow.ClosedMailboxes, workflow.PastRuns:
-		return workflow.Due(tx, row, at, m.executeGuarded)
+		return workflow.Due(tx, row, at, m.executor)
 	}
 	return 1
 }

@@ -11,10 +11,10 @@ import (
 )
 
 // perform does a command that has no answer yet. The caller undoes a failure.
-func perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
+func (m *Machine) perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Error) {
 	reply := state.Borrow[api.Reply](tx)
 	if cmd.Step != nil {
-		outcome, err := workflow.Step(tx, cmd, execute)
+		outcome, err := workflow.Step(tx, cmd, m.executor)
 		reply.Kind = &api.Reply_Step{Step: outcome}
 		return reply, err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // Item is one piece of an entry's work: a command, a message from another partition, a due row, or the effects
-// that one of the last two carries. Every replica numbers an entry's items alike.
+// of a workflow's step within one of those. Every replica numbers an entry's items alike.
 type Item struct {
 	Kind   api.EntryItem_Kind
 	Number uint32
@@ -98,7 +98,7 @@ func (i Item) String() string {
 	case api.EntryItem_KIND_POLL:
 		return fmt.Sprintf("poll %d, of namespace %q with %s", i.position, i.namespace, describeEffects(i.effects))
 	case api.EntryItem_KIND_EFFECTS:
-		return fmt.Sprintf("another partition's request in namespace %q with %s", i.namespace, describeEffects(i.effects))
+		return fmt.Sprintf("a workflow's step, of namespace %q with %s", i.namespace, describeEffects(i.effects))
 	case api.EntryItem_KIND_MESSAGE:
 		return fmt.Sprintf("message %d from partition %d, in namespace %q", i.message.Number, i.message.From, i.namespace)
 	case api.EntryItem_KIND_DUE_ROW:

@@ -47,6 +47,8 @@ type Machine struct {
 	items    uint32
 	item     Item
 	refusing bool
+	// executor is executeGuarded, bound once, since binding a method allocates.
+	executor workflow.Executor
 }
 
 // Applied is what an entry gave. It is valid until the next Apply.
@@ -81,7 +83,9 @@ func (a *Applied) checkWork() {
 
 // New continues from the state in s.
 func New(s *store.Store) *Machine {
-	return &Machine{tx: state.Open(s)}
+	m := &Machine{tx: state.Open(s)}
+	m.executor = m.executeGuarded
+	return m
 }
 
 // Config is the newest that the log has carried. It must not be changed.
@@ -190,7 +194,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		repeated = false
 		var reply *api.Reply
 		err := m.unlessRefused(func() (err *api.Error) {
-			reply, err = perform(tx, cmd)
+			reply, err = m.perform(tx, cmd)
 			return err
 		})
 		if err != nil {

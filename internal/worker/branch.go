@@ -80,7 +80,7 @@ func misuse(what string, busy *step) *api.Failure {
 	} else if busy.kind == api.StepKind_STEP_KIND_JOIN {
 		problem = fmt.Sprintf("was given the Run from outside the parallel step %q: use the Run that was passed to the branch", busy.name)
 	}
-	return refused(api.Errorf(api.Code_CODE_INVALID, "%s %s", what, problem))
+	return api.Errorf(api.Code_CODE_INVALID, "%s %s", what, problem).AsFailure()
 }
 
 // doStep does one step: it returns the recorded event if there is one, and otherwise what live gives.

@@ -88,7 +88,7 @@ func (l *lease) release(r *run) {
 func (l *lease) finish(r *run, finish *api.Finish) error {
 	err := l.tell(r.exit)
 	if refusal := driver.Refusal(err); err != nil && isFinal(refusal) && !isGone(refusal) {
-		finish.Outcome = &api.Finish_Failure{Failure: refused(refusal)}
+		finish.Outcome = &api.Finish_Failure{Failure: refusal.AsFailure()}
 		err = l.tell(r.exit)
 	}
 	if err != nil {

@@ -23,13 +23,6 @@ func NewFailure(kind api.Failure_Kind, message string) *api.Failure {
 	return &api.Failure{Kind: kind, Message: api.CleanText(message)}
 }
 
-// refused is the failure of a step or run that Keelson would not accept. Its details are the refusal.
-func refused(refusal *api.Error) *api.Failure {
-	failure := NewFailure(api.Failure_KIND_REFUSED, refusal.Message)
-	failure.Details = api.Encode(&api.Error{Code: refusal.Code})
-	return failure
-}
-
 // endsWorker tells whether the reason for which a lease has ended would end every other too.
 func endsWorker(err error) bool {
 	switch driver.Refusal(err).GetCode() {

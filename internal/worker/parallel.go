@@ -17,7 +17,7 @@ func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *ap
 		join, recorded := b.track.next().(*api.Event)
 		if !recorded {
 			if refusal := s.openBranches(n, begun); refusal != nil {
-				return s.record(s.failed(refused(refusal)))
+				return s.record(s.failed(refusal.AsFailure()))
 			}
 			defer b.run.countBranches(-n)
 		}

@@ -126,7 +126,7 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 		if refusal.Code == api.Code_CODE_CROSS_ROUTE {
 			s.Bug(refusal.Message)
 		}
-		outcome = s.send(s.failed(refused(refusal)))
+		outcome = s.send(s.failed(refusal.AsFailure()))
 		if outcome.Refusal != nil {
 			s.abandon(outcome.Refusal)
 		}
@@ -154,7 +154,7 @@ func (s *step) abandon(refusal *api.Error) {
 	if isGone(refusal) {
 		s.run.leave(s.run.handBack())
 	}
-	failure := refused(api.Errorf(refusal.Code, "step %s, %s, cannot be recorded: %s", PlaceName(&s.place), s.identity, refusal.Message))
+	failure := api.Errorf(refusal.Code, "step %s, %s, cannot be recorded: %s", PlaceName(&s.place), s.identity, refusal.Message).AsFailure()
 	s.run.finish(&api.Finish{Outcome: &api.Finish_Failure{Failure: failure}})
 	s.run.leave(nil)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"keelson.dev/keelson"
@@ -129,28 +130,39 @@ func TestACommandThatKillsItsReplicasIsRefusedAndNothingElseIsLost(tt *testing.T
 	t.judge(load, history.Durable, history.Linearizable)
 }
 
-func TestAStepThatKillsAnotherPartitionFailsInItsRun(tt *testing.T) {
+// The step's worker is replaced during the outage, so only the log can keep the next one from sending the same effects.
+func TestAStepThatKillsItsPartitionFailsInItsRun(tt *testing.T) {
 	t := newTrialOf(tt, cluster.Options{Partitions: 2})
 	t.restartAs(t.build(plantedBug), t.Nodes...)
-	client, poison := t.connect(t.Nodes[0]), t.keyIn(1, "poison")
-	flow := keelson.NewWorkflow[string, string]("poisoner")
-	worker := keelson.NewWorker(client, keelson.WorkerOptions{})
-	flow.Handle(worker, func(run *keelson.Run, key string) (string, error) {
-		_, err := keelson.Commit(run, "put", func(tx *keelson.Tx) (bool, error) { return true, texts.PutTx(tx, key, "x") })
-		return fmt.Sprint(err), nil
-	})
-	ctx, stop := context.WithCancel(t.ctx)
-	stopped := make(chan error)
-	go func() { stopped <- worker.Run(ctx) }()
-	defer func() { stop(); <-stopped }()
-	id := t.keyIn(2, "run")
-	flow.Start(t.ctx, client, id, poison)
+	client, flow := t.connect(t.Nodes[0]), keelson.NewWorkflow[string, string]("poisoner")
+	startWorker := func() (stop func()) {
+		worker := keelson.NewWorker(client, keelson.WorkerOptions{})
+		flow.Handle(worker, func(run *keelson.Run, key string) (string, error) {
+			_, err := keelson.Commit(run, "put", func(tx *keelson.Tx) (bool, error) { return true, texts.PutTx(tx, key, "x") })
+			return fmt.Sprint(err), nil
+		})
+		ctx, cancel := context.WithCancel(t.ctx)
+		var running sync.WaitGroup
+		running.Go(func() { _ = worker.Run(ctx) }) // If it fails, the run does not end.
+		stop = func() { cancel(); running.Wait() }
+		t.Cleanup(stop)
+		return stop
+	}
+	stop := startWorker()
+	for _, home := range []uint32{1, 2} {
+		id := t.keyIn(home, "run")
+		var starting sync.WaitGroup
+		starting.Go(func() { _, _ = flow.Start(t.ctx, client, id, t.keyIn(1, "poison")) }) // Its answer may be lost with the nodes.
 
-	index := t.awaitQuarantine()
-	t.requireSays(t.command("refuse", 1, index), "refuses another partition's request")
-	told, err := flow.Await(t.ctx, client, id)
-	if err != nil || !strings.Contains(told, "an operator has had this refused") {
-		t.Errorf("the step gave %q, and the run %v", told, err)
+		index := t.awaitQuarantine()
+		stop()
+		t.requireSays(t.command("refuse", 1, index), "refuses a workflow's step")
+		stop = startWorker()
+		starting.Wait()
+		if told, err := flow.Await(t.ctx, client, id); err != nil || !strings.Contains(told, "an operator has had this refused") {
+			t.Fatalf("with the run in partition %d, the step gave %q, and the run %v", home, told, err)
+		}
+		t.check(t.AwaitCaughtUp(t.ctx))
 	}
 }
 

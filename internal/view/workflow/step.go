@@ -231,6 +231,12 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *ap
 	event.TimeMs = tx.Now
 	if len(request.Conditions)+len(request.Effects) > 0 {
 		results, err := execute(tx, request.Conditions, request.Effects)
+		if err.GetCode() == api.Code_CODE_INTERNAL {
+			// The effects have met a bug, which may be one that kills replicas. A worker would record the failure, but if it
+			// has lost the run meanwhile, the next one would send the same effects again. So it is recorded here.
+			event.Result, event.Failure, request.Step.Sent = nil, err.AsFailure(), nil
+			return event, 0, nil
+		}
 		if err != nil {
 			return nil, 0, err
 		}

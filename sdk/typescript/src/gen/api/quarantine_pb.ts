@@ -72,7 +72,7 @@ export enum EntryItem_Kind {
   POLL = 2,
 
   /**
-   * The conditions and effects that another partition's message or a due row carries.
+   * The conditions and effects of a workflow's step, which are an item within the one that carries them.
    *
    * @generated from enum value: KIND_EFFECTS = 3;
    */
