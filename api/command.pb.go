@@ -2303,6 +2303,8 @@ type Answer struct {
 	SessionPrefix []byte `protobuf:"bytes,8,opt,name=session_prefix,json=sessionPrefix,proto3" json:"session_prefix,omitempty"`
 	// With the first layout: what the connection's token allows. Not set without a token.
 	Grant *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
+	// With OVERLOADED in place of a reply for which there was no room on its way: the size of that reply.
+	Withheld uint32 `protobuf:"varint,10,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Only between nodes: in the answer to a CutOrder, the leader's term.
 	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2400,6 +2402,13 @@ func (x *Answer) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Answer) GetWithheld() uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return 0
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2584,7 +2593,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x16\n" +
 	"\x06client\x18\r \x01(\x04R\x06client\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xa4\x02\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xc0\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2594,7 +2603,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06resent\x18\x05 \x01(\bR\x06resent\x12\x16\n" +
 	"\x06behind\x18\x06 \x01(\bR\x06behind\x12%\n" +
 	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix\x12'\n" +
-	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant\x12\x12\n" +
+	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant\x12\x1a\n" +
+	"\bwithheld\x18\n" +
+	" \x01(\rR\bwithheld\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +

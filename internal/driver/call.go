@@ -55,8 +55,8 @@ type answer struct {
 	index     uint64
 	partition uint32 // whose log index counts in
 	resent    bool
-	// dropped is the size of a reply for which there was no room.
-	dropped int
+	// withheld is the size of a reply for which there was no room, here or on its way.
+	withheld int
 }
 
 // admit drops a reply for which there is no room. A small one is copied, or it would pin the large ones that it came with.
@@ -66,7 +66,7 @@ func (c *call) admit(a answer) answer {
 	case len(a.reply) <= smallReplyBytes:
 		a.reply = bytes.Clone(a.reply)
 	case !c.room.Admit(len(a.reply)):
-		return answer{dropped: len(a.reply)}
+		return answer{withheld: len(a.reply)}
 	}
 	return a
 }
@@ -155,9 +155,12 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	}
 	select {
 	case a := <-c.ended:
-		if a.dropped > 0 {
+		if c.room != nil && a.withheld > smallReplyBytes {
+			// Asking again before there is room would only have the leader make another reply to be dropped.
 			c.maybeApplied = c.wire.Command != nil
-			return nil, c.room.Await(ctx, a.dropped)
+			if err := c.room.Await(ctx, a.withheld); err != nil || !a.heard {
+				return nil, err
+			}
 		}
 		return d.replyOf(lane, c, a), nil
 	case <-ctx.Done():

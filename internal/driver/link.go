@@ -149,7 +149,9 @@ func (d *Driver) receive(l *link) {
 			if a.Layout != nil {
 				d.adoptLayout(a.Layout)
 			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {
-				lane.endAttempt(a.Tag, answer{heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, resent: a.Resent})
+				lane.endAttempt(a.Tag, answer{
+					heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, resent: a.Resent, withheld: int(a.Withheld),
+				})
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (s *served) Answer(answers []*api.Answer) {
 		size := 0
 		for _, answer := range answers {
 			if len(answer.Reply) > smallReplyBytes && !s.Memory.Fits(size+len(answer.Reply)) {
-				answer.Reply, answer.Resent = crowded, true
+				withhold(answer)
 			}
 			size += len(answer.Reply)
 		}
@@ -125,7 +125,9 @@ func (s *served) delayRefusals(answers []*api.Answer, delay time.Duration) (prom
 	var late []*api.Answer
 	for _, a := range answers {
 		if isOverloaded(a) {
-			late = append(late, &api.Answer{Tag: a.Tag, Reply: bytes.Clone(a.Reply), Index: a.Index, Partition: a.Partition, Resent: a.Resent})
+			late = append(late, &api.Answer{
+				Tag: a.Tag, Reply: bytes.Clone(a.Reply), Index: a.Index, Partition: a.Partition, Resent: a.Resent, Withheld: a.Withheld,
+			})
 		} else {
 			prompt = append(prompt, a)
 		}

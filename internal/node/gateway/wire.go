@@ -67,13 +67,18 @@ const (
 
 var crowded = api.Errorf(api.Code_CODE_OVERLOADED, "too many answers are waiting to be read: try again").Encoded()
 
+// withhold turns an answer into a refusal. A command has been applied all the same, so the refusal counts as resent.
+func withhold(answer *api.Answer) {
+	answer.Reply, answer.Withheld, answer.Resent = crowded, uint32(len(answer.Reply)), true
+}
+
 // Answer closes a connection that has no room left at all.
 func (a Answers) Answer(answers []*api.Answer) {
 	queued := a.Conn.Queued()
 	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(answers))
 	for _, answer := range answers {
 		if queued > crowdedBytes && len(answer.Reply) > smallReplyBytes {
-			answer.Reply, answer.Resent = crowded, true
+			withhold(answer)
 		}
 		queued += len(answer.Reply)
 		messages = append(messages, answer)
