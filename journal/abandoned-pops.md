@@ -25,6 +25,13 @@ which every other copy will get. If one has, the log gives its jobs back without
 gateway can make it by appending two bytes to a command that it never decodes. The race of the third option is settled in the log too: a client extends what
 a repeated pop brings, and a job that was extended is not given back.
 
+## A livelock that this made
+
+Once a job that was given back lost no attempt, it could be given back for ever. A fault test with 100 ms added to each sync found a queue that did not drain.
+The job went to the pop that had waited longest, whose caller was the next to give up, and then to the next such pop. Before, it would have become a dead letter.
+Two things mend it. The leader hands a job that was given back to the newest pop, and so does the TypeScript SDK among its own callers when a queue spans partitions (Go's take turns in no fixed order). And the Go driver, which knows its caller's deadline, ends a pop's wait twice the
+measured latency before that, and makes no further pop in the time that is left. `TestAJobReachesOneOfManyImpatientCallersThoughAnswersAreSlow`.
+
 ## What is left
 
 A job that is given back goes to the end of its line, and a rate limit has counted it. If the node has written the answer to a client that is dead or frozen, nobody can know

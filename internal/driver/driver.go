@@ -70,11 +70,13 @@ type Driver struct {
 	// effectsHeard counts the answers that told of a step's effects. Those may lie in another partition than
 	// the one that answered, whose index is then unknown. So the next stale read in each is made linearizable.
 	effectsHeard atomic.Uint64
-	trouble      streak
-	calls        sync.Pool
-	finders      jobFinders
-	turnLines    turnLines
-	retryRights  retryRights
+	// popLatency is how long it has lately taken to log a pop and hear of it.
+	popLatency  atomic.Int64
+	trouble     streak
+	calls       sync.Pool
+	finders     jobFinders
+	turnLines   turnLines
+	retryRights retryRights
 
 	life     context.Context // ends at Close
 	end      context.CancelCauseFunc

@@ -14,8 +14,8 @@ import (
 const (
 	// parkedPopWait bounds how long an abandoned pop, which can take no job, goes on taking up room at the leader.
 	parkedPopWait = 5 * time.Second
-	// answerTime is left between the end of a parked pop and its caller's deadline.
-	answerTime = 100 * time.Millisecond
+	// At least minAnswerTime is left between the end of a parked pop and its caller's deadline. See answerTime.
+	minAnswerTime = 100 * time.Millisecond
 	// partPatience is how long a pop over many partitions spends on one that does not answer.
 	partPatience = 2 * time.Second
 	// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
@@ -39,6 +39,17 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 		wait = time.Until(until)
 		if wait < time.Millisecond {
 			return d.popIfSplit(ctx, namespace, all, pop)
+		}
+		// A job that another pop took now would come too late, and be kept from callers who have time for it.
+		if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= d.answerTime() {
+			select {
+			case <-time.After(wait):
+				return nil, nil
+			case <-ctx.Done():
+				return nil, giveUp(withCause(ctx, ctx.Err()), nil, false)
+			case <-d.life.Done():
+				return nil, giveUp(d.Err(), nil, false)
+			}
 		}
 	}
 	// Nothing is sent until a job is ready, and a mistake should show before that.
@@ -111,9 +122,25 @@ func (d *Driver) extend(ctx context.Context, namespace string, jobs []*api.Job, 
 // popParked waits at the one leader that can have jobs, so that a push and its pop share an entry.
 func (d *Driver) popParked(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	if deadline, ok := ctx.Deadline(); ok {
-		wait = min(wait, max(time.Until(deadline)-answerTime, answerTime))
+		wait = min(wait, max(time.Until(deadline)-d.answerTime(), minAnswerTime))
 	}
-	return d.popLive(ctx, namespace, slot, pop, min(wait, parkedPopWait))
+	wait, asked := min(wait, parkedPopWait), time.Now()
+	jobs, err := d.popLive(ctx, namespace, slot, pop, wait)
+	if len(jobs) == 0 && err == nil {
+		d.notePopLatency(time.Since(asked) - wait)
+	}
+	return jobs, err
+}
+
+// answerTime is how long before its caller's deadline a pop should stop waiting, so that a job which
+// it takes at the last moment still arrives in time.
+func (d *Driver) answerTime() time.Duration {
+	return min(max(2*time.Duration(d.popLatency.Load()), minAnswerTime), partPatience)
+}
+
+// notePopLatency follows a rise at once, and a fall by and by.
+func (d *Driver) notePopLatency(took time.Duration) {
+	d.popLatency.Store(max(int64(took), d.popLatency.Load()*3/4))
 }
 
 // popNow asks every partition, and pops from a random one of those that have jobs.
@@ -178,7 +205,10 @@ func (d *Driver) abandon(lane *lane, pop *api.Command, s *session) {
 	c := d.newCall(cmd.Slot, 0)
 	c.wire.Command = c.encode(cmd)
 	d.cleanUp(func(ctx context.Context) {
-		_, _ = d.settle(ctx, lane, c) // If this fails, the leases run out.
+		began := time.Now()
+		if _, err := d.settle(ctx, lane, c); err == nil { // If it fails, the leases run out.
+			d.notePopLatency(time.Since(began))
+		}
 		d.recycle(c)
 		lane.markDone(cmd, s)
 	})

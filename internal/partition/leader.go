@@ -188,6 +188,9 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	for i, r := range b.commands {
 		l.turns.settled(r.command)
+		if r.command.Abandoned {
+			l.favorNewest(r.command, applied.Woken)
+		}
 		if !l.holdBack(r, applied.Commands[i], applied.Awaited[i]) {
 			l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, applied.Commands[i]), Index: index})
 		}

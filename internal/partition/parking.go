@@ -94,6 +94,18 @@ func (l *parkingLot) each(topic state.Topic, visit func(*Request)) {
 	}
 }
 
+// moveLastToFront moves the last request of a topic that pick chooses, if there is one.
+func (l *parkingLot) moveLastToFront(topic state.Topic, pick func(*Request) bool) {
+	if line := l.lines[topic]; line != nil {
+		for e := line.Back(); e != nil; e = e.Prev() {
+			if pick(e.Value.(*Request)) {
+				line.MoveToFront(e)
+				return
+			}
+		}
+	}
+}
+
 // takeFirst takes the first request of a topic, which must have one.
 func (l *parkingLot) takeFirst(topic state.Topic) *Request {
 	r := l.lines[topic].Front().Value.(*Request)

@@ -67,6 +67,15 @@ func (l *leader) withdrawUnparked(gone func(*Request) bool) {
 	}
 }
 
+// favorNewest lets the newest pop go first, if an abandoned one has given back jobs. The oldest is likely to be the
+// next that is abandoned. Among many callers with short time-outs, a job could otherwise be passed from one to the next for ever.
+func (l *leader) favorNewest(abandoned *api.Command, woken []state.Topic) {
+	if topic, _ := view.PollTopic(abandoned); slices.Contains(woken, topic) {
+		source := sourceHash(abandoned.Effects[0])
+		l.polls.moveLastToFront(topic, func(r *Request) bool { return r.sourceHash == source })
+	}
+}
+
 func (l *leader) markPromising(topic state.Topic) {
 	if l.polls.has(topic) {
 		l.promising = append(l.promising, topic)

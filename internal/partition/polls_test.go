@@ -183,3 +183,16 @@ func TestAPollThatIsWithdrawnBeforeItIsParkedTakesNoWork(t *testing.T) {
 		want(t, "jobs of the pop that was withdrawn", d.jobs(gone), unanswered)
 	}
 }
+
+func TestAJobThatIsGivenBackGoesToTheNewestPop(t *testing.T) {
+	d := newDesk(t)
+	first := pop(api.MaxWait)
+	d.send(first)
+	older, newest := d.send(pop(api.MaxWait)), d.send(pop(api.MaxWait))
+	d.send(push())
+	d.commit()
+	d.send(abandoned(first))
+	d.commit()
+	want(t, "jobs of the older pop", d.jobs(older), unanswered)
+	want(t, "jobs of the newest", d.jobs(newest), 1)
+}

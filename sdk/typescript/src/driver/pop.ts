@@ -65,7 +65,7 @@ export class Popper {
         }),
       );
     } finally {
-      finder.popped(part, !!popped?.jobs.length);
+      finder.popped(part, !!popped?.jobs.length, !!signal?.aborted);
     }
     return popped;
   }
@@ -142,6 +142,11 @@ class JobFinder {
   #layout?: Layout;
   /** In the order of their turns. */
   #parts: Part[] = [];
+  /**
+   * Is set from when a caller gives up in the middle of a pop until another gets a job. The oldest caller is likely to be the next
+   * to give up, so a job could otherwise be given back by one after the other for ever.
+   */
+  #favorNewest = false;
 
   constructor(
     private readonly driver: Driver,
@@ -158,7 +163,8 @@ class JobFinder {
     });
   }
 
-  popped(part: Part, any: boolean): void {
+  popped(part: Part, any: boolean, gaveUp: boolean): void {
+    this.#favorNewest = !any && (this.#favorNewest || gaveUp);
     part.popping--;
     if (!any) part.unclaimed = 0;
     this.#serve();
@@ -170,7 +176,7 @@ class JobFinder {
       this.#layout = this.driver.connection.layout;
       this.#parts = cut(this.driver, spanOf(this.driver.namespace)).map((span) => ({ span, counting: false, unclaimed: 0, popping: 0 }));
     }
-    for (const caller of this.#callers) {
+    for (const caller of this.#favorNewest ? [...this.#callers].reverse() : this.#callers) {
       const at = this.#parts.findIndex((part) => part.unclaimed > 0);
       if (at < 0) break;
       const part = this.#parts.splice(at, 1)[0]!;
