@@ -17,8 +17,8 @@ type Child[Out any] struct {
 // [Child.Wait] fails with [ErrAlreadyExists], and the start goes to [Undelivered].
 func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, options ...StartOptions) (Child[Out], error) {
 	start := wf.start(id, input, options)
-	if start.err != nil {
-		run.branch.Bug(fmt.Sprintf("the step %q: %v", name, start.err))
+	if err := run.worker.sealer.sealWrite(start); err != nil {
+		run.branch.Bug(fmt.Sprintf("the step %q: %v", name, err))
 	}
 	event := run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect)
 	if err := decodeFailure(event.Failure); err != nil {

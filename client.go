@@ -73,12 +73,15 @@ type Options struct {
 	// Tracing, if set, passes the span of a call's context on to the runs that the call starts or
 	// signals, and has this Client's workers make spans for their steps. docs/monitoring.md has more.
 	Tracing trace.TracerProvider
+	// Codec, if set, encodes all payloads that this Client and its workers store, as to encrypt them.
+	Codec PayloadCodec
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use, and one is enough for a process.
 type Client struct {
 	driver    *driver.Driver
 	namespace string
+	sealer    sealer
 	tracer    trace.Tracer    // nil without Options.Tracing
 	harness   *worker.Harness // nil outside keelsontest
 }
@@ -103,7 +106,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 		return nil, publicError(err)
 	}
 	namespace := cmp.Or(opts.Namespace, os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace)
-	c := &Client{driver: d, namespace: namespace, harness: harness}
+	c := &Client{driver: d, namespace: namespace, sealer: sealer{opts.Codec}, harness: harness}
 	if opts.Tracing != nil {
 		c.tracer = opts.Tracing.Tracer("keelson.dev/keelson")
 	}

@@ -7,14 +7,18 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 )
 
-// Codec is a type that brings its own stored form in place of JSON, for speed or size. It is
-// used wherever the SDK stores a value, so DecodeKeelson must go on reading what older code wrote.
-// Its methods are looked for on the pointer to the type.
-type Codec interface {
+// CustomEncoding is implemented by a type that brings its own stored form in place of JSON, for speed or
+// size. DecodeKeelson must go on reading what older code wrote. To encrypt, use a [PayloadCodec].
+//
+// Its methods are looked for on the pointer to the type, and are used if a value is of that type or is
+// a pointer to one. JSON would not call them for a field or an element, so such a value is refused,
+// unless the type has a MarshalJSON method too.
+type CustomEncoding interface {
 	EncodeKeelson() ([]byte, error)
 	// DecodeKeelson must copy whatever it keeps of data.
 	DecodeKeelson(data []byte) error
@@ -23,7 +27,7 @@ type Codec interface {
 // nothing is the JSON of struct{}, the result of most steps.
 const nothing = "{}"
 
-// encode stores []byte and string as they are, a Codec as it likes, and everything else as JSON.
+// encode stores []byte and string as they are, a CustomEncoding as it likes, and everything else as JSON.
 // The commonest JSON, a counter or nothing, it writes without reflection.
 func encode[T any](value T) ([]byte, error) {
 	switch raw := any(&value).(type) {
@@ -35,15 +39,17 @@ func encode[T any](value T) ([]byte, error) {
 		return []byte(nothing), nil
 	case *int64:
 		return strconv.AppendInt(nil, *raw, 10), nil
-	case Codec:
-		data, err := raw.EncodeKeelson()
-		if err != nil {
-			return nil, invalidf("a %T cannot be stored: %v", value, err)
+	case CustomEncoding:
+		return encodeCustom(raw)
+	}
+	if custom, ok := any(value).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
+		if reflect.ValueOf(custom).IsNil() {
+			return nil, invalidf("a nil %T cannot be stored, since the type has an encoding of its own", value)
 		}
-		if data == nil {
-			data = []byte{}
-		}
-		return data, nil
+		return encodeCustom(custom)
+	}
+	if inner := customWithin(reflect.TypeOf(value)); inner != nil {
+		return nil, invalidf("a %T would be stored as JSON, without the EncodeKeelson of the %v in it: store that by itself, or give it MarshalJSON", value, inner)
 	}
 	data, err := json.Marshal(value)
 	if err != nil {
@@ -53,6 +59,54 @@ func encode[T any](value T) ([]byte, error) {
 		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
 	return data, nil
+}
+
+func encodeCustom(value CustomEncoding) ([]byte, error) {
+	data, err := value.EncodeKeelson()
+	if err != nil {
+		return nil, invalidf("a %T cannot be stored: %v", value, err)
+	}
+	if data == nil {
+		data = []byte{}
+	}
+	return data, nil
+}
+
+// customTypes remembers the answers of customWithin. A program has only so many types.
+var customTypes sync.Map
+
+// customWithin returns a type with a CustomEncoding that JSON would meet in a value of type t, or nil.
+func customWithin(t reflect.Type) reflect.Type {
+	known, ok := customTypes.Load(t)
+	if !ok {
+		known = findCustom(t, map[reflect.Type]bool{})
+		customTypes.Store(t, known)
+	}
+	found, _ := known.(reflect.Type)
+	return found
+}
+
+func findCustom(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
+	if t == nil || seen[t] || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
+		return nil
+	}
+	seen[t] = true
+	switch kind := t.Kind(); {
+	case reflect.PointerTo(t).Implements(reflect.TypeFor[CustomEncoding]()):
+		return t
+	case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
+		return findCustom(t.Elem(), seen)
+	case kind == reflect.Struct:
+		for field := range t.Fields() {
+			if !field.IsExported() && !field.Anonymous || field.Tag.Get("json") == "-" {
+				continue
+			}
+			if found := findCustom(field.Type, seen); found != nil {
+				return found
+			}
+		}
+	}
+	return nil
 }
 
 // encodeText stores a string as it is, unless decodeText would take that for a string in JSON.
@@ -92,13 +146,23 @@ func hidesAllFields(t reflect.Type) bool {
 	return !slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported)
 }
 
-func decode[T any](data []byte) (value T, err error) {
+// decode opens stored bytes, and reads a T from them.
+func decode[T any](s sealer, stored []byte) (value T, err error) {
+	data, err := s.open(stored)
+	if err != nil {
+		return value, err
+	}
+	return decodePlain[T](data)
+}
+
+// decodePlain undoes encode.
+func decodePlain[T any](data []byte) (value T, err error) {
 	switch raw := any(&value).(type) {
 	case *[]byte:
 		*raw = bytes.Clone(data)
 	case *string:
 		*raw = decodeText(data)
-	case Codec:
+	case CustomEncoding:
 		err = raw.DecodeKeelson(data)
 	case *struct{}:
 		if len(data) > 0 && string(data) != nothing { // in TypeScript, nothing is no bytes
@@ -110,7 +174,12 @@ func decode[T any](data []byte) (value T, err error) {
 			err = json.Unmarshal(data, raw)
 		}
 	default:
-		err = json.Unmarshal(data, &value)
+		if _, ok := any(*new(T)).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
+			value = reflect.New(reflect.TypeFor[T]().Elem()).Interface().(T)
+			err = any(value).(CustomEncoding).DecodeKeelson(data)
+		} else {
+			err = json.Unmarshal(data, &value)
+		}
 	}
 	if err != nil {
 		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)

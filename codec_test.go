@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"reflect"
+	"strings"
 	"testing"
 )
 
@@ -20,13 +21,13 @@ func agreesWithJSON[T comparable](t *testing.T, values ...T) {
 			t.Errorf("%v was stored as %q, not %q: %v", value, got, want, err)
 		}
 	}
-	if _, err := decode[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
+	if _, err := decodePlain[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
 		t.Errorf("no bytes were read as a %T with the error %v, and only struct{} may be stored so", values[0], err)
 	}
 	for _, data := range []string{" ", "{}", `{"a":1}`, "null", "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
 		var want T
 		wantErr := json.Unmarshal([]byte(data), &want)
-		if got, err := decode[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
+		if got, err := decodePlain[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
 			t.Errorf("%q was read as the %T %[2]v (%v), and JSON gives %v (%v)", data, got, err, want, wantErr)
 		}
 	}
@@ -40,6 +41,43 @@ func TestAStructWhoseFieldsWouldAllBeLostIsRefused(t *testing.T) {
 	for value, lost := range map[any]bool{hidden{"Emma"}: true, &hidden{"Emma"}: true, sparse{}: false, struct{ sparse }{}: false, &struct{}{}: false} {
 		if _, err := encode(value); errors.Is(err, ErrInvalid) != lost {
 			t.Errorf("a %T was stored with the error %v", value, err)
+		}
+	}
+}
+
+// shouted is stored in capitals, so that it shows whether its own encoding was used.
+type shouted struct{ Text string }
+
+func (s *shouted) EncodeKeelson() ([]byte, error) { return []byte(strings.ToUpper(s.Text)), nil }
+
+func (s *shouted) DecodeKeelson(data []byte) error {
+	s.Text = strings.ToLower(string(data))
+	return nil
+}
+
+func TestACustomEncodingIsNeverSkipped(t *testing.T) {
+	data, err := encode(&shouted{"hi"})
+	if back, backErr := decodePlain[*shouted](data); string(data) != "HI" || err != nil || backErr != nil || back.Text != "hi" {
+		t.Errorf("a pointer was stored as %q (%v), and read as %v (%v)", data, err, back, backErr)
+	}
+	if _, err := encode[*shouted](nil); !errors.Is(err, ErrInvalid) {
+		t.Errorf("nil was stored with the error %v", err)
+	}
+	type tree struct {
+		Children []tree
+		Leaves   map[string]*shouted
+	}
+	for _, value := range []any{[]shouted{{"hi"}}, struct{ Field shouted }{}, tree{}, shouted{}} {
+		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a %T was stored as %q, with the error %v", value, data, err)
+		}
+	}
+}
+
+func TestEveryStringComesBackAsItWas(t *testing.T) {
+	for _, text := range []string{"", "plain", "123", `"`, `""`, `"quoted"`, `"a" and "b"`, `"\"twice\""`, "\"\xff\""} {
+		if data, err := encode(text); err != nil || decodeText(data) != text {
+			t.Errorf("%q was stored as %q, and read as %q: %v", text, data, decodeText(data), err)
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 		return
 	}
 	var job Job[T]
-	failure := job.fill(raw)
+	failure := job.fill(k.client.sealer, raw)
 	if failure == nil {
 		failure = k.handleLeased(ctx, job, asked)
 	}

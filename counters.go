@@ -7,11 +7,12 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// Counters is a handle on keys that hold whole numbers. It does all that [Keys] do, and can also add.
+// Counters is a handle on keys that hold whole numbers. It does all that [Keys] do, and can also add. The cluster
+// must be able to read them for that, so they do not go through a [PayloadCodec].
 type Counters struct{ Keys[int64] }
 
 // NewCounters declares counters, which are named as in [NewKeys].
-func NewCounters(prefix string) Counters { return Counters{Keys[int64]{prefix: prefix}} }
+func NewCounters(prefix string) Counters { return Counters{Keys[int64]{prefix: prefix, plain: true}} }
 
 // WithTTL returns a handle whose writes, adds among them, make the counter expire ttl after the write.
 // An add through a handle without a TTL leaves the expiry as it is.
@@ -43,5 +44,5 @@ func (n Counters) AddWithinTx(tx *Tx, key string, delta, least, most int64) (Pen
 
 func (n Counters) add(key string, delta int64, least, most *int64) write {
 	add := &api.Add{Key: n.prefix + key, Delta: delta, Min: least, Max: most, TtlMs: api.Millis(n.ttl)}
-	return write{effect: &api.Effect{Kind: &api.Effect_Add{Add: add}}}
+	return write{effect: &api.Effect{Kind: &api.Effect_Add{Add: add}}, plain: true}
 }

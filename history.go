@@ -15,7 +15,7 @@ import (
 // the HTTP API's, so it can be saved, and checked against new code with [Worker.Replay].
 type History struct {
 	Run RunInfo
-	// Input is as it was stored: see [Codec].
+	// Input is in its stored form, with the Client's [PayloadCodec] undone. As JSON the history stays encoded.
 	Input []byte
 	// Steps are in the order in which they were recorded.
 	Steps []StepRecord
@@ -61,15 +61,15 @@ func (c *Client) RunHistory(ctx context.Context, id string, options ...RunOption
 	if err != nil {
 		return nil, err
 	}
-	return historyOf(reply.GetHistory()), nil
+	return c.sealer.historyOf(reply.GetHistory()), nil
 }
 
-func historyOf(record *api.HistoryResult) *History {
-	h := &History{Run: runInfoOf(record.Run), Input: record.Input, record: record}
+func (s sealer) historyOf(record *api.HistoryResult) *History {
+	h := &History{Run: s.runInfoOf(record.Run), Input: s.show(record.Input), record: record}
 	for _, e := range record.Events {
 		step := StepRecord{
 			Place: worker.PlaceName(e.Place), Name: e.Name, Kind: stepKindOf(e.Kind), Time: timeOf(e.TimeMs),
-			Result: e.Result, Err: decodeFailure(e.Failure), Compensating: e.Compensating,
+			Result: s.show(e.Result), Err: s.showFailure(e.Failure), Compensating: e.Compensating,
 		}
 		for _, r := range e.Effects {
 			effect := EffectRecord{Kind: r.Kind, Name: r.Name, Sent: r.Sent, Position: r.Position, Number: r.Number}
@@ -95,6 +95,6 @@ func (h *History) UnmarshalJSON(data []byte) error {
 	if record.Run == nil {
 		return errors.New(`the JSON is not a run's history: it has no "run"`)
 	}
-	*h = *historyOf(record)
+	*h = *sealer{}.historyOf(record)
 	return nil
 }

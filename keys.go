@@ -16,6 +16,7 @@ import (
 type Keys[T any] struct {
 	prefix string
 	ttl    time.Duration
+	plain  bool // is set for Counters
 }
 
 // NewKeys declares keys whose full names are prefix followed by the name that each method is given.
@@ -39,9 +40,9 @@ type Entry[T any] struct {
 	ExpiresAt time.Time
 }
 
-func (k Keys[T]) entry(kv *api.KeyValue) (entry Entry[T], err error) {
+func (k Keys[T]) entry(s sealer, kv *api.KeyValue) (entry Entry[T], err error) {
 	entry = Entry[T]{Key: strings.TrimPrefix(kv.Key, k.prefix), Version: kv.Version, ExpiresAt: timeOf(kv.ExpiresAtMs)}
-	if entry.Value, err = decode[T](kv.Value); err != nil {
+	if entry.Value, err = decode[T](s, kv.Value); err != nil {
 		err = fmt.Errorf("key %q: %w", kv.Key, err)
 	}
 	return entry, err
@@ -73,7 +74,7 @@ func (k Keys[T]) Lookup(ctx context.Context, c *Client, key string, options ...G
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
 	}
-	return k.entry(kv)
+	return k.entry(c.sealer, kv)
 }
 
 // LookupTx is [Keys.Lookup] in a transaction. A key that the transaction itself has written has the
@@ -86,7 +87,7 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
 	}
-	return k.entry(kv)
+	return k.entry(tx.client.sealer, kv)
 }
 
 // Put sets a key.
@@ -120,9 +121,29 @@ func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[ui
 }
 
 // SwapValue is Swap for a key whose value has the same encoding as old.
+//
+// With a [PayloadCodec] the cluster cannot compare values. The swap is then a transaction, which
+// costs a read, and can have no idempotency key.
 func (k Keys[T]) SwapValue(ctx context.Context, c *Client, key string, old, value T, options ...WriteOptions) (uint64, error) {
-	result, err := c.write(ctx, k.swapValue(key, old, value), options...)
-	return result.GetPut().GetVersion(), err
+	if c.sealer.codec == nil || k.plain {
+		result, err := c.write(ctx, k.swapValue(key, old, value), options...)
+		return result.GetPut().GetVersion(), err
+	}
+	opts, err := optionsOf(options)
+	if opts.IdempotencyKey != "" {
+		err = invalidf("with a payload codec, a swap by value can have no idempotency key: swap by version, or use TransactOnce")
+	}
+	if err != nil {
+		return 0, err
+	}
+	var version Pending[uint64]
+	if err := c.Transact(ctx, func(tx *Tx) (err error) {
+		version, err = k.SwapValueTx(tx, key, old, value)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return version.Get()
 }
 
 // SwapValueTx is [Keys.SwapValue] in a transaction.
@@ -145,7 +166,7 @@ func (k Keys[T]) swapValue(key string, old, value T) write {
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
 	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
 	put.Value, w.err = encode(value)
-	w.effect = &api.Effect{Kind: &api.Effect_Put{Put: put}}
+	w.effect, w.plain = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain
 	return w
 }
 
@@ -196,7 +217,7 @@ func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) it
 		for kv, err := range c.driver.Keys(ctx, c.namespace, consistencyOf(opts.Stale), scan) {
 			var entry Entry[T]
 			if err == nil {
-				entry, err = k.entry(kv)
+				entry, err = k.entry(c.sealer, kv)
 			}
 			if !yield(entry, publicError(err)) || err != nil {
 				return
@@ -224,8 +245,9 @@ type Change[T any] struct {
 
 // Watch is a position in the history of some keys. It holds no resources, and is for one goroutine.
 type Watch[T any] struct {
-	keys  Keys[T]
-	watch *driver.Watch
+	keys   Keys[T]
+	sealer sealer
+	watch  *driver.Watch
 }
 
 // Watch returns a Watch that will see every change made after this call has returned. To keep a
@@ -243,7 +265,7 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 	if err != nil {
 		return nil, publicError(err)
 	}
-	return &Watch[T]{k, watch}, nil
+	return &Watch[T]{k, c.sealer, watch}, nil
 }
 
 // Changes yields each change once, in order for each key, until ctx ends or another error is
@@ -256,7 +278,7 @@ func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 				change.Key = strings.TrimPrefix(raw.Key.Key, w.keys.prefix)
 				change.Version = raw.Key.Version
 			} else if err == nil {
-				change.Entry, err = w.keys.entry(raw.Key)
+				change.Entry, err = w.keys.entry(w.sealer, raw.Key)
 			}
 			if !yield(change, publicError(err)) || err != nil {
 				return

@@ -79,16 +79,16 @@ type StepEvent struct {
 	Err error
 }
 
-func observer(observe func(StepEvent)) func(worker.Observation) {
+func observer(s sealer, observe func(StepEvent)) func(worker.Observation) {
 	if observe == nil {
 		return nil
 	}
 	return func(o worker.Observation) {
 		event := StepEvent{
-			Phase: StepPhase(o.Phase), Workflow: o.Run.Workflow, RunID: o.Run.Hold.RunId, Input: o.Run.Input,
+			Phase: StepPhase(o.Phase), Workflow: o.Run.Workflow, RunID: o.Run.Hold.RunId, Input: s.show(o.Run.Input),
 			Name: o.Name, Kind: stepKindOf(o.Kind), Ready: o.Ready, LeaseChecked: o.Checked,
 			Attempts: o.Attempts, Conflicts: o.Conflicts,
-			Recorded: timeOf(o.Run.CreatedAtMs), Err: decodeFailure(o.Event.GetFailure()),
+			Recorded: timeOf(o.Run.CreatedAtMs), Err: s.showFailure(o.Event.GetFailure()),
 		}
 		if o.Place != nil {
 			event.Place = worker.PlaceName(o.Place)

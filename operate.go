@@ -89,10 +89,10 @@ type OpenStep struct {
 	Remote bool
 }
 
-func runInfoOf(r *api.RunInfo) RunInfo {
+func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 	info := RunInfo{
 		ID: r.RunId, Workflow: r.Workflow, Status: RunStatus(strings.ToLower(strings.TrimPrefix(r.Status.String(), runStatusPrefix))),
-		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: decodeFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
+		CreatedAt: timeOf(r.CreatedAtMs), EndedAt: timeOf(r.EndedAtMs), Err: s.showFailure(r.Failure), WakeAt: timeOf(r.WakeAtMs),
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
@@ -102,11 +102,11 @@ func runInfoOf(r *api.RunInfo) RunInfo {
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))
 	}
-	for _, s := range r.OpenSteps {
+	for _, step := range r.OpenSteps {
 		info.OpenSteps = append(info.OpenSteps, OpenStep{
-			Place: worker.PlaceName(s.Place), Name: s.Name, Kind: stepKindOf(s.Kind),
-			Signal: s.Signal, ChildID: s.ChildRunId, WakeAt: timeOf(s.WakeAtMs),
-			Attempts: int(s.Attempts), LastError: s.LastError, Remote: s.Remote,
+			Place: worker.PlaceName(step.Place), Name: step.Name, Kind: stepKindOf(step.Kind),
+			Signal: step.Signal, ChildID: step.ChildRunId, WakeAt: timeOf(step.WakeAtMs),
+			Attempts: int(step.Attempts), LastError: s.showText(step.LastError), Remote: step.Remote,
 		})
 	}
 	return info
@@ -130,7 +130,7 @@ func (c *Client) DescribeRun(ctx context.Context, id string, options ...RunOptio
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return runInfoOf(reply.GetRun()), nil
+	return c.sealer.runInfoOf(reply.GetRun()), nil
 }
 
 // RunFilter chooses runs. The zero value is all of them.
@@ -156,7 +156,7 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
 		CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
 	}
-	return converted(c.driver.Runs(ctx, c.namespace, list), runInfoOf)
+	return converted(c.driver.Runs(ctx, c.namespace, list), c.sealer.runInfoOf)
 }
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its

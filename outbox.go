@@ -19,7 +19,7 @@ func (o outbox) add(w write) error {
 	if !o.tx.inStep() {
 		w.err = invalidf("only a workflow step has an outbox: a transaction keeps to one route")
 	}
-	if err := o.tx.fail(w.err); err != nil {
+	if err := o.tx.fail(o.tx.client.sealer.sealWrite(w)); err != nil {
 		return err
 	}
 	o.tx.sent = append(o.tx.sent, w.effect)

@@ -23,6 +23,7 @@ type receipt struct {
 // answers are the results of one attempt at a transaction. They stay empty unless that attempt commits.
 type answers struct {
 	results []*api.Result
+	sealer  sealer
 	// recording is set while a step encodes the result of this attempt.
 	recording bool
 }
@@ -46,12 +47,12 @@ func (p Pending[T]) Get() (value T, err error) {
 	if r.answers == nil || r.effect < 0 || r.effect >= len(r.answers.results) {
 		return value, invalidf("the write has no answer: it failed, has not committed, went to an outbox, or was not returned from its step")
 	}
-	return answerOf[T](r.answers.results[r.effect])
+	return answerOf[T](r.answers.sealer, r.answers.results[r.effect])
 }
 
 // answerOf picks the answer out of a write's result. The type says what is asked for, because a
 // Pending may have come out of a run's history.
-func answerOf[T any](result *api.Result) (value T, err error) {
+func answerOf[T any](s sealer, result *api.Result) (value T, err error) {
 	switch to := any(&value).(type) {
 	case *int64:
 		*to = result.GetAdd().GetNumber()
@@ -63,9 +64,9 @@ func answerOf[T any](result *api.Result) (value T, err error) {
 		*to = result.GetSignal().GetAccepted()
 	case *Started:
 		*to = startedOf(result.GetStart())
-	case interface{ fill(*api.Job) error }:
+	case interface{ fill(sealer, *api.Job) error }:
 		if jobs := result.GetPop().GetJobs(); len(jobs) > 0 {
-			err = to.fill(jobs[0])
+			err = to.fill(s, jobs[0])
 		} else {
 			err = ErrNoJob
 		}
@@ -108,32 +109,32 @@ func holdsPending(event *api.Event, result []byte) bool {
 
 // bindPending gives the step's answers to every Pending in a result that has just been decoded. It
 // visits what encoding/json fills in, and such a value has no cycles.
-func bindPending(v reflect.Value, results []*api.Result) {
+func bindPending(v reflect.Value, step answers) {
 	switch v.Kind() {
 	case reflect.Pointer, reflect.Interface:
-		bindPending(v.Elem(), results)
+		bindPending(v.Elem(), step)
 	case reflect.Slice, reflect.Array, reflect.Map:
 		for _, element := range v.Seq2() {
-			bindPending(element, results)
+			bindPending(element, step)
 		}
 	case reflect.Struct:
 		if v.CanInterface() {
-			if p, ok := v.Interface().(interface{ bind([]*api.Result) }); ok {
-				p.bind(results)
+			if p, ok := v.Interface().(interface{ bind(answers) }); ok {
+				p.bind(step)
 			}
 		}
 		for field, value := range v.Fields() {
 			if field.IsExported() || field.Anonymous {
-				bindPending(value, results)
+				bindPending(value, step)
 			}
 		}
 	default:
 	}
 }
 
-func (p Pending[T]) bind(results []*api.Result) {
+func (p Pending[T]) bind(step answers) {
 	if p.receipt.answers != nil {
-		p.receipt.answers.results = results
+		*p.receipt.answers = step
 	}
 }
 

@@ -37,10 +37,10 @@ type Job[T any] struct {
 	Undelivered *UndeliveredInfo
 }
 
-func (j *Job[T]) fill(raw *api.Job) (err error) {
+func (j *Job[T]) fill(s sealer, raw *api.Job) (err error) {
 	*j = Job[T]{Lease: Lease(raw.Lease), ID: raw.Id, FencingToken: raw.FencingToken, Attempt: int(raw.Attempt),
-		PushedAt: timeOf(raw.PushedAtMs), LastError: raw.LastError, Undelivered: undeliveredInfoOf(raw.Undelivered)}
-	if j.Payload, err = decode[T](raw.Payload); err != nil {
+		PushedAt: timeOf(raw.PushedAtMs), LastError: s.showText(raw.LastError), Undelivered: undeliveredInfoOf(raw.Undelivered)}
+	if j.Payload, err = decode[T](s, raw.Payload); err != nil {
 		return fmt.Errorf("queue %q, job %s: %w", raw.Queue, raw.Id, err)
 	}
 	return nil
@@ -113,7 +113,7 @@ func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (jo
 	}
 	jobs, err := q.pop(ctx, c, opts, 1)
 	if err == nil {
-		err = job.fill(jobs[0])
+		err = job.fill(c.sealer, jobs[0])
 	}
 	return job, err
 }
@@ -137,7 +137,7 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 	if err != nil {
 		return job, err
 	}
-	return answerOf[Job[T]](result)
+	return answerOf[Job[T]](c.sealer, result)
 }
 
 // PopTx is [Queue.PopFrom] in a transaction. The route may be left out, and is then that of the
@@ -237,7 +237,7 @@ func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], 
 		for raw, err := range c.driver.DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
 			var job Job[T]
 			if err == nil {
-				err = job.fill(raw)
+				err = job.fill(c.sealer, raw)
 			}
 			if !yield(job, publicError(err)) {
 				return

@@ -46,6 +46,8 @@ func consistencyOf(stale bool) api.Consistency {
 type write struct {
 	effect *api.Effect
 	err    error
+	// plain keeps the effect from the codec, since the cluster must be able to read it.
+	plain bool
 }
 
 // write applies one effect as a command of its own.
@@ -57,7 +59,14 @@ func (c *Client) write(ctx context.Context, w write, options ...WriteOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.do(ctx, &api.Command{IdempotencyKey: opts.IdempotencyKey, Effects: []*api.Effect{w.effect}})
+	cmd := &api.Command{IdempotencyKey: opts.IdempotencyKey, Effects: []*api.Effect{w.effect}}
+	if c.sealer.codec != nil && cmd.IdempotencyKey != "" && !w.plain {
+		cmd.RequestDigest = c.sealer.digest(append([]byte(cmd.IdempotencyKey+"\x00"), api.Encode(w.effect)...))
+	}
+	if err := c.sealer.sealWrite(w); err != nil {
+		return nil, err
+	}
+	reply, err := c.do(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}

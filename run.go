@@ -24,7 +24,7 @@ import (
 // [Run.Compensate] instead.
 type Run struct {
 	branch *worker.Branch
-	client *Client
+	worker *Worker
 	undo   []func(*Run) error
 }
 
@@ -47,7 +47,7 @@ func (r *Run) Now() time.Time {
 func (r *Run) Rand() *rand.Rand {
 	var seed [32]byte
 	crand.Read(seed[:])
-	copy(seed[:], r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "rand", seed[:])).Result)
+	copy(seed[:], r.open(r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "rand", r.seal(seed[:]))).Result))
 	return rand.New(rand.NewChaCha8(seed))
 }
 
@@ -64,6 +64,41 @@ func (r *Run) Rand() *rand.Rand {
 //
 // The call can be removed again once no live run is on the old path, and no older worker will come back.
 func (r *Run) VersionAtLeast(version uint32) bool { return r.branch.VersionAtLeast(version) }
+
+// The next four apply the codec for a workflow. If that fails, they block the run. An error would be the
+// outcome of a step, and would decide the run's path by whether a key happened to be at hand.
+
+func (r *Run) seal(plain []byte) []byte {
+	sealed, err := r.worker.sealer.seal(plain)
+	if err != nil {
+		panic(err)
+	}
+	return sealed
+}
+
+func (r *Run) sealFailure(cause error) *api.Failure {
+	failure := encodeFailure(cause)
+	if err := r.worker.sealer.sealFailure(failure); err != nil {
+		panic(err)
+	}
+	return failure
+}
+
+func (r *Run) open(stored []byte) []byte {
+	plain, err := r.worker.sealer.open(stored)
+	if err != nil {
+		r.branch.Mismatch(err.Error())
+	}
+	return plain
+}
+
+func (r *Run) openFailure(stored *api.Failure) error {
+	failure, err := r.worker.sealer.openFailure(stored)
+	if err != nil {
+		r.branch.Mismatch(err.Error())
+	}
+	return failure
+}
 
 // must is for steps that can fail only through misuse.
 func (r *Run) must(event *api.Event) *api.Event {
@@ -110,7 +145,7 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 	arms := make([]Run, len(branches))
 	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
-		arms[i] = Run{branch: arm, client: run.client}
+		arms[i] = Run{branch: arm, worker: run.worker}
 		errs[i] = branches[i](&arms[i])
 	})
 	if join.Failure != nil { // No branch has run.

@@ -82,12 +82,12 @@ func (sig Signal[T]) WaitUntil(run *Run, deadline time.Time) (T, error) {
 
 func (sig Signal[T]) wait(run *Run, wait *api.Wait) (payload T, err error) {
 	event := run.branch.WaitForSignal(wait, func(data []byte) *api.Failure {
-		decoded, err := decode[T](data)
+		decoded, err := decodePlain[T](run.open(data))
 		if err != nil {
-			return encodeFailure(err)
+			return run.sealFailure(err)
 		}
 		payload = decoded
 		return nil
 	})
-	return payload, decodeFailure(event.Failure)
+	return payload, run.openFailure(event.Failure)
 }

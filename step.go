@@ -62,7 +62,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 	}()
 	event := run.branch.Commit(name, policyOf(options), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
-			tx = &Tx{client: run.client, step: name}
+			tx = &Tx{client: run.worker.client, step: name}
 		}
 		tx.ctx, tx.stepSlot = ctx, slot
 		var result []byte
@@ -73,7 +73,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 			result, err = encodeResult(value, err)
 			return err
 		})
-		attempt := attemptOf(name, result, err)
+		attempt := run.attemptOf(name, result, err)
 		if err != nil && cmd != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
 			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
 		}
@@ -106,7 +106,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
 	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
 		result, err := encodeResult(fn(ctx, key))
-		return attemptOf(name, result, err)
+		return run.attemptOf(name, result, err)
 	}))
 }
 
@@ -131,27 +131,28 @@ func encodeResult[T any](value T, err error) ([]byte, error) {
 
 // attemptOf panics at an error that only other code can mend, which blocks the run. Recorded as the step's outcome, it would
 // fail the run for good, and a call that has had its effect but cannot store its result would look as if it had failed.
-func attemptOf(step string, result []byte, err error) worker.Attempt {
+func (r *Run) attemptOf(step string, result []byte, err error) worker.Attempt {
 	if err != nil {
-		if errors.Is(err, errMisuse) || errors.Is(err, ErrCrossRoute) {
+		if errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) || errors.Is(err, ErrCrossRoute) {
 			panic(fmt.Sprintf("the step %q: %v", step, err))
 		}
-		return worker.Attempt{Failure: encodeFailure(err), Permanent: isPermanent(err)}
+		return worker.Attempt{Failure: r.sealFailure(err), Permanent: isPermanent(err)}
 	}
-	return worker.Attempt{Result: result}
+	return worker.Attempt{Result: r.seal(result)}
 }
 
 // outcomeOf decodes a step's record, also the first time, so that a replay can see no difference.
 func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
 	if event.Failure != nil {
-		return value, decodeFailure(event.Failure)
+		return value, run.openFailure(event.Failure)
 	}
-	if value, err = decode[T](event.Result); err != nil {
+	result := run.open(event.Result)
+	if value, err = decodePlain[T](result); err != nil {
 		run.branch.Mismatch(fmt.Sprintf("step %s: the result of %q in its history does not fit the code: %v",
 			worker.PlaceName(event.Place), event.Name, err))
 	}
-	if holdsPending(event, event.Result) {
-		bindPending(reflect.ValueOf(value), answersOf(event.Effects))
+	if holdsPending(event, result) {
+		bindPending(reflect.ValueOf(value), answers{results: answersOf(event.Effects), sealer: run.worker.sealer})
 	}
 	return value, nil
 }

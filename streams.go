@@ -112,7 +112,7 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 			}
 			for _, raw := range page.Records {
 				record := Record[T]{Stream: stream, Offset: raw.Offset, Time: timeOf(raw.TimeMs)}
-				if record.Value, err = decode[T](raw.Data); err != nil {
+				if record.Value, err = decode[T](c.sealer, raw.Data); err != nil {
 					err = fmt.Errorf("stream %q, offset %d: %w", read.Stream, raw.Offset, err)
 				}
 				if !yield(record, err) || err != nil {

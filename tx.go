@@ -309,13 +309,16 @@ func (tx *Tx) add(w write) error {
 		tx.unmet = cmp.Or(tx.unmet, err)
 		return err
 	}
+	if err := tx.fail(tx.client.sealer.sealWrite(w)); err != nil {
+		return err
+	}
 	tx.effects = append(tx.effects, w.effect)
 	return nil
 }
 
 func (tx *Tx) last() receipt {
 	if tx.answers == nil {
-		tx.answers = new(answers)
+		tx.answers = &answers{sealer: tx.client.sealer}
 	}
 	return receipt{answers: tx.answers, effect: len(tx.effects) - 1}
 }
@@ -346,7 +349,14 @@ func (tx *Tx) expectKey(key string, version *uint64, value []byte) error {
 		return err
 	}
 	wrongVersion := version != nil && kv.Version != *version
-	wrongValue := value != nil && (kv.Version == 0 || !bytes.Equal(kv.Value, value))
+	wrongValue := false
+	if value != nil {
+		plain, err := tx.client.sealer.open(kv.Value)
+		if err != nil {
+			return tx.fail(err)
+		}
+		wrongValue = kv.Version == 0 || !bytes.Equal(plain, value)
+	}
 	if wrongVersion || wrongValue {
 		return publicError(api.Errorf(api.Code_CODE_CONFLICT, "the key %q is not as expected", key))
 	}

@@ -29,6 +29,8 @@ type WorkerOptions struct {
 	// Logger hears of blocked runs, lost leases and steps that keep failing, and is behind
 	// [Run.Logger]. The default is [slog.Default].
 	Logger *slog.Logger
+	// ReplayCodec is for [Worker.Replay] on a worker without a client. Any other uses [Options.Codec].
+	ReplayCodec PayloadCodec
 }
 
 // Worker executes workflows in this process. Give it their code with [Workflow.Handle], then call
@@ -36,6 +38,7 @@ type WorkerOptions struct {
 // take over its runs within five seconds, or behind a wave of timers that is due by then.
 type Worker struct {
 	client  *Client
+	sealer  sealer
 	config  worker.Config
 	err     error // what was wrong with the options, which Run reports
 	started atomic.Bool
@@ -45,13 +48,18 @@ type Worker struct {
 // [Worker.Replay] needs no client.
 func NewWorker(client *Client, options ...WorkerOptions) *Worker {
 	opts, err := optionsOf(options)
+	s := sealer{opts.ReplayCodec}
+	if client != nil {
+		s = client.sealer
+	}
 	host, _ := os.Hostname()
-	return &Worker{client: client, err: err, config: worker.Config{
+	return &Worker{client: client, sealer: s, err: err, config: worker.Config{
 		Name:     cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
 		Handlers: map[string]worker.Handler{},
 		MaxRuns:  cmp.Or(opts.MaxRuns, 2048),
 		MaxCalls: cmp.Or(opts.MaxCalls, 8192),
-		Observe:  observer(opts.Observe),
+		Observe:  observer(s, opts.Observe),
+		SealText: s.sealText,
 		Logger:   cmp.Or(opts.Logger, slog.Default()),
 	}}
 }

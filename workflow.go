@@ -41,8 +41,8 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)
 	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
-		run := &Run{branch: main, client: w.client}
-		in, err := decode[In](input)
+		run := &Run{branch: main, worker: w}
+		in, err := decodePlain[In](run.open(input))
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
@@ -58,13 +58,16 @@ func (r *Run) finish(result []byte, err error) *api.Finish {
 	if again {
 		result, err = next.input, nil
 	}
+	if err == nil {
+		result = r.seal(result)
+	}
 	if len(result) > api.MaxValueBytes {
 		err = publicError(api.Errorf(api.Code_CODE_TOO_LARGE, "the run's result or next input has %d bytes, "+
 			"and the limit is %d: keep it in keys or a stream", len(result), api.MaxValueBytes))
 	}
 	switch {
 	case err != nil:
-		failure := encodeFailure(r.compensate(err))
+		failure := r.sealFailure(r.compensate(err))
 		if r.branch.Canceled() && errors.Is(err, ErrCanceled) {
 			failure.Kind = api.Failure_KIND_CANCELED
 		}
@@ -216,9 +219,10 @@ func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string, opt
 	case info.Workflow != wf.name:
 		return out, invalidf("run %q is of the workflow %q, not %q", id, info.Workflow, wf.name)
 	case info.Failure != nil:
-		return out, decodeFailure(info.Failure)
+		failure, problem := c.sealer.openFailure(info.Failure)
+		return out, cmp.Or(problem, failure)
 	}
-	return decode[Out](info.Result)
+	return decode[Out](c.sealer, info.Result)
 }
 
 func (c *Client) awaitRun(ctx context.Context, id, uid string) (*api.RunInfo, error) {

@@ -155,7 +155,10 @@ type Command struct {
 	// Set on a further copy of a lone Pop, with the same id, once nobody is waiting for its jobs. This copy
 	// takes none, and neither will any other. If one has taken some already, they are given back as by
 	// Release.unseen, except for those whose leases have been extended.
-	Abandoned     bool `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Abandoned bool `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// For a client that sends equal requests as different bytes, as encryption does. A repeat under the idempotency
+	// key is then recognised by this, in place of its conditions and effects.
+	RequestDigest []byte `protobuf:"bytes,80,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +268,13 @@ func (x *Command) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Command) GetRequestDigest() []byte {
+	if x != nil {
+		return x.RequestDigest
+	}
+	return nil
 }
 
 // RequestId lets a partition apply a command once, and give each retry the first reply.
@@ -2423,7 +2433,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\x93\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xba\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2438,7 +2448,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\tends_turn\x18\t \x01(\x04R\bendsTurn\x12'\n" +
 	"\x05trace\x18\n" +
 	" \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x1c\n" +
-	"\tabandoned\x18\v \x01(\bR\tabandoned\"\x80\x01\n" +
+	"\tabandoned\x18\v \x01(\bR\tabandoned\x12%\n" +
+	"\x0erequest_digest\x18P \x01(\fR\rrequestDigest\"\x80\x01\n" +
 	"\tRequestId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +

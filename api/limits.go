@@ -85,7 +85,7 @@ const (
 	// partition. Beyond them the oldest are deleted, and counted.
 	MaxUndelivered      = 100_000
 	MaxUndeliveredBytes = 256 << 20
-	// MaxDigestBytes bounds the digest of a start's input.
+	// MaxDigestBytes bounds the digest of a start's input, or of a request.
 	MaxDigestBytes = 64
 	// CrewSize is how many workers of one kind a partition keeps while it has no work for them.
 	CrewSize = 3

@@ -71,6 +71,9 @@ func (l *lease) release(r *run) {
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run is blocked until other code can continue it", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
 		r.traceOutcome("halt", failure)
+		if l.SealText != nil {
+			failure.Message = l.SealText(failure.Message)
+		}
 	}
 	var err error
 	if finish := r.exit.GetFinish(); finish != nil {

@@ -59,7 +59,7 @@ const (
 // Handler is a workflow's code. The engine fills in the Hold of what it returns.
 type Handler func(main *Branch, input []byte) *api.Finish
 
-// Config has no defaults, and only Observe, Tracer and Harness may be nil.
+// Config has no defaults, and only Observe, Tracer, Harness and SealText may be nil.
 type Config struct {
 	Driver    *driver.Driver
 	Namespace string
@@ -74,6 +74,8 @@ type Config struct {
 	Tracer   trace.Tracer
 	Logger   *slog.Logger
 	Harness  *Harness
+	// SealText puts the reason for which a run is blocked through the client's codec, since it may quote the run's data.
+	SealText func(string) string
 }
 
 type worker struct {

@@ -15,7 +15,9 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	key := idempotencyKey(tx, cmd)
 	request := state.Borrow[api.Command](tx)
-	request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	if request.RequestDigest = cmd.RequestDigest; len(cmd.RequestDigest) == 0 {
+		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	}
 	fingerprint := xxhash.Sum64(tx.Encode(request))
 	var record viewpb.IdempotencyRecord
 	if tx.Load(key, &record) {

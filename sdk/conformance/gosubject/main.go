@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/examples/encryption"
 )
 
 // request has the arguments of every op. Where it is a script's step, Op says which.
 type request struct {
 	ID     int
-	Client keelson.Options
+	Client clientOptions
 	Op     string
 
 	Key, Name, Run, Value, Prefix, After, Cursor, Lease, Once string
@@ -44,6 +45,19 @@ func (r *request) UnmarshalJSON(data []byte) error {
 
 // MarshalJSON passes a script on as it came, for a worker in any language.
 func (r request) MarshalJSON() ([]byte, error) { return r.source, nil }
+
+// clientOptions ask for a codec that encrypts, if they have a secret.
+type clientOptions struct {
+	keelson.Options
+	Secret string
+}
+
+func (o clientOptions) connect() (*keelson.Client, error) {
+	if key := []byte(o.Secret); len(key) > 0 {
+		o.Codec = encryption.Codec{Keys: map[byte][]byte{1: key}, Current: 1, DigestKey: key}
+	}
+	return keelson.Connect(context.Background(), o.Options)
+}
 
 type millis int
 
@@ -83,9 +97,7 @@ func serve(ctx context.Context, r request) (any, error) {
 		cancel.(context.CancelFunc)()
 		return nil, nil
 	}
-	connect, _ := clients.LoadOrStore(r.Client, sync.OnceValues(func() (*keelson.Client, error) {
-		return keelson.Connect(context.Background(), r.Client)
-	}))
+	connect, _ := clients.LoadOrStore(r.Client, sync.OnceValues(r.Client.connect))
 	c, err := connect.(func() (*keelson.Client, error))()
 	if err != nil {
 		return nil, err

@@ -1,8 +1,8 @@
 // Keys, streams and queues, and a transaction over all three.
 
-import { connect, keys, queue, streams } from "keelson";
+import { connect, counters, queue, streams } from "keelson";
 
-const stock = keys<number>("stock/");
+const stock = counters("stock/");
 const ledger = streams<{ sold: number }>("ledger/");
 const sales = queue<{ item: string; count: number }>("sales");
 

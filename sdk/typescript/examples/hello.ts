@@ -1,9 +1,9 @@
 // A first workflow. Start `keelson dev`, then run it. Kill it during the sleep and run it again:
 // the workflow goes on from there, and the visit is counted once.
 
-import { connect, keys, runWorker, workflow } from "keelson";
+import { connect, counters, runWorker, workflow } from "keelson";
 
-const visits = keys<number>("visits/");
+const visits = counters("visits/");
 
 const hello = workflow("hello", async (run, name: string) => {
   const visit = await run.commit("count", (tx) => visits.add(tx, name, 1));

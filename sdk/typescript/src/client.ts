@@ -2,6 +2,7 @@
 
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
+import { create } from "@bufbuild/protobuf";
 import { childOf, ignore } from "./async.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
@@ -9,9 +10,10 @@ import { MAX_TRACE_BYTES } from "./driver/limits.js";
 import { parseAddr, type Credentials } from "./driver/link.js";
 import { Popper } from "./driver/pop.js";
 import { invalid, messageOf } from "./errors.js";
-import type { Reply } from "./gen/api/command_pb.js";
+import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import { Limits } from "./limits.js";
+import { Sealer, type PayloadCodec } from "./payload.js";
 import { Runs } from "./runs.js";
 import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
@@ -39,6 +41,8 @@ export interface ConnectOptions {
   ca?: string;
   /** Gives the caller's span at each write. The runs that the write starts or signals keep it, and show it as `Run.trace`. */
   trace?: () => Partial<TraceContext> | undefined;
+  /** Encodes all payloads that this client and its workers store, as to encrypt them. */
+  codec?: PayloadCodec;
   /** Gives up connecting. The default is after ten seconds. The client outlives it. */
   signal?: AbortSignal;
 }
@@ -58,7 +62,11 @@ export async function connect(options: ConnectOptions = {}): Promise<Client> {
   if (addrs.length === 0) throw invalid("there is no address to connect to");
   addrs.forEach(parseAddr);
   const connection = await Connection.open(addrs, await credentialsOf(options), options.signal);
-  return new Client(new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default"), options.trace);
+  return new Client(
+    new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default"),
+    options.trace,
+    new Sealer(options.codec),
+  );
 }
 
 async function credentialsOf(options: ConnectOptions): Promise<Credentials> {
@@ -84,12 +92,15 @@ export class Client {
   readonly driver: Driver;
   /** @internal */
   readonly popper: Popper;
+  /** @internal */
+  readonly sealer: Sealer;
   readonly #trace: ConnectOptions["trace"];
   readonly #closing = new AbortController();
   readonly #services = new Set<Promise<void>>();
 
   /** @internal */
-  constructor(driver: Driver, trace: ConnectOptions["trace"]) {
+  constructor(driver: Driver, trace: ConnectOptions["trace"], sealer: Sealer) {
+    this.sealer = sealer;
     this.driver = driver;
     this.popper = new Popper(driver);
     this.#trace = trace;
@@ -161,9 +172,18 @@ export class Client {
   }
 
   /** @internal */
-  async write(effect: () => EffectInit, { idempotencyKey, signal }: WriteOptions = {}): Promise<unknown> {
+  async write(make: () => EffectInit, { idempotencyKey, signal, plain }: WriteOptions = {}): Promise<unknown> {
     Tx.checkOutside();
-    return answerOf((await this.apply({ idempotencyKey, effects: [{ kind: effect() }] }, signal)).results[0]!);
+    const [{ sealer }, effect] = [this, create(EffectSchema, { kind: make() })];
+    if (sealer.codec && !plain && effect.kind.case === "put" && effect.kind.value.ifValue) {
+      // The cluster cannot compare values that have been through a codec, but a transaction can.
+      if (idempotencyKey)
+        throw invalid("with a payload codec, a put with ifValue can have no idempotency key: use ifVersion or transactOnce");
+      return this.transact((tx) => tx.write(make), { signal });
+    }
+    const requestDigest = plain ? undefined : sealer.requestDigest(idempotencyKey, effect);
+    const effects = [plain ? effect : sealer.sealEffect(effect)];
+    return answerOf((await this.apply({ idempotencyKey, requestDigest, effects }, signal)).results[0]!, sealer);
   }
 
   /** @internal */

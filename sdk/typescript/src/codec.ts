@@ -1,5 +1,6 @@
 import { MAX_DURATION_MS } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
+import { CodecError, isSealed } from "./payload.js";
 
 /** How values of some type are stored. `decode` must go on reading what older code wrote. */
 export interface Codec<T> {
@@ -101,6 +102,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
 
 /** @internal `kind` and `name` say whose value it is. */
 export function decode<T>(codec: Codec<T>, data: Uint8Array, kind: string, name: string): T {
+  if (isSealed(data)) throw new CodecError(`${kind} "${name}" was stored with a payload codec, and this client cannot decode it`);
   try {
     return codec.decode(data);
   } catch (cause) {

@@ -44,7 +44,7 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
       free -= limit;
       try {
         const { jobs, since } = await client.popper.pop({ queue, leaseMs, route, limit }, popping.signal);
-        for (const job of jobs) void work(consumer, rawJobOf(job), since, stop, warn).finally(() => vacate(1));
+        for (const job of jobs) void work(consumer, rawJobOf(job, client.sealer), since, stop, warn).finally(() => vacate(1));
         vacate(limit - jobs.length);
       } catch (error) {
         vacate(limit);

@@ -4,6 +4,7 @@ import { storable } from "./driver/limits.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api/runs_pb.js";
+import { CodecError } from "./payload.js";
 
 /**
  * Why a step or a run did not succeed:
@@ -126,7 +127,9 @@ export function isPermanent(thrown: unknown): boolean {
 
 /** @internal Whether only other code can mend this, so that it must block the run and not be recorded. */
 export function isMisuse(thrown: unknown): boolean {
-  return chainOf(thrown).some((error) => error instanceof Misuse || (error instanceof KeelsonError && error.code === "cross_route"));
+  return chainOf(thrown).some(
+    (error) => error instanceof Misuse || error instanceof CodecError || (error instanceof KeelsonError && error.code === "cross_route"),
+  );
 }
 
 /** @internal */

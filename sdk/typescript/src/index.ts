@@ -16,9 +16,11 @@ export { ApplicationError, Failure, PermanentError, type ApplicationErrorOptions
 export type { GroupOptions } from "./group.js";
 export type { Job, Undelivered } from "./job.js";
 export {
+  counters,
   keys,
   type AddOptions,
   type Change,
+  type Counters,
   type Entry,
   type Keys,
   type PutOptions,
@@ -28,6 +30,7 @@ export {
 } from "./keys.js";
 export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
 export type { Logger } from "./logger.js";
+export { CodecError, type PayloadCodec } from "./payload.js";
 export { queue, type Leased, type PopOptions, type PushOptions, type Queue, type QueueInfo, type ReleaseOptions } from "./queue.js";
 export type { CallContext, Child, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
 export type {

@@ -1,4 +1,5 @@
 import { Undelivered_Reason, type Job as JobMessage, type Undelivered as UndeliveredMessage } from "./gen/api/queues_pb.js";
+import type { Sealer } from "./payload.js";
 
 /** A payload, and the lease under which it is worked on. Unless it is acked, it is handed out again when the lease ends. */
 export interface Job<T> {
@@ -43,8 +44,19 @@ function undeliveredOf({ reason, kind, target, signal, signalKey, workflow, queu
   return { reason: Undelivered_Reason[reason].toLowerCase() as Undelivered["reason"], kind, target, ...Object.fromEntries(names) };
 }
 
-/** @internal */
-export function rawJobOf({ id, payload, lease, fencingToken, attempt, pushedAtMs, lastError, undelivered }: JobMessage): Job<Uint8Array> {
-  const job = { id, payload, lease, fencingToken: Number(fencingToken), attempt, pushedAt: new Date(Number(pushedAtMs)), lastError };
+/** @internal A payload that cannot be opened stays sealed, so that only its own job fails, when it is decoded. */
+export function rawJobOf(
+  { id, payload, lease, fencingToken, attempt, pushedAtMs, lastError, undelivered }: JobMessage,
+  sealer: Sealer,
+): Job<Uint8Array> {
+  const job = {
+    id,
+    payload: sealer.show(payload),
+    lease,
+    fencingToken: Number(fencingToken),
+    attempt,
+    pushedAt: new Date(Number(pushedAtMs)),
+    lastError: sealer.showText(lastError),
+  };
   return undelivered ? { ...job, undelivered: undeliveredOf(undelivered) } : job;
 }

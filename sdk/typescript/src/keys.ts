@@ -5,6 +5,7 @@ import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { UNCOMMITTED } from "./driver/turn.js";
 import { Watcher } from "./driver/watch.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
+import type { Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 
@@ -29,11 +30,11 @@ export interface PutOptions<T> extends WriteOptions {
   ttlMs?: number;
   /** Only if the key has this version. 0 means only if it is absent. */
   ifVersion?: number;
-  /** Only if the key's stored bytes are those of this value. */
+  /** Only if the key's value has the same encoding as this one. With a `PayloadCodec` that costs a read. */
   ifValue?: T;
 }
 
-/** Options of `Keys.add`. If the sum would leave these bounds, the add fails with `"out_of_bounds"`, and in a Tx the commit does. */
+/** Options of `Counters.add`. If the sum would leave these bounds, the add fails with `"out_of_bounds"`, and in a Tx the commit does. */
 export interface AddOptions extends WriteOptions {
   /** The least that the key may be left with. */
   min?: number;
@@ -89,13 +90,13 @@ export class Keys<T> {
   /** Gives a key's value, or undefined if it is absent. Transactions that get and then write a busy key take turns. */
   async get(scope: ReadScope, key: string, options?: ReadOptions): Promise<T | undefined> {
     const stored = await scope.readKey(this.#prefix + key, false, options);
-    return stored.version ? decode(this.#codec, stored.value, "the key", stored.key) : undefined;
+    return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
   }
 
   /** Gives a key with its version, or undefined. Of the transactions that look up a busy key, only one can win in each commit. */
   async lookup(scope: ReadScope, key: string, options?: ReadOptions): Promise<Entry<T> | undefined> {
     const stored = await scope.readKey(this.#prefix + key, true, options);
-    return stored.version ? this.#entry(stored) : undefined;
+    return stored.version ? this.#entry(stored, scope.sealer) : undefined;
   }
 
   /** Sets a key, and answers with its new version. */
@@ -116,21 +117,6 @@ export class Keys<T> {
     return write<S, void>(scope, () => ({ case: "delete", value: removal() }), options);
   }
 
-  /**
-   * Changes a key that holds a whole number, and answers with the sum. An absent key counts as 0. It never conflicts. The cluster
-   * counts in 64 bits, so a sum beyond ±(2^53 - 1) is stored, but its answer is an error.
-   */
-  add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
-    const add = () => ({
-      key: this.#prefix + key,
-      delta: whole("the delta", delta),
-      min: whole("min", options.min),
-      max: whole("max", options.max),
-      ttlMs: millis("ttlMs", options.ttlMs),
-    });
-    return write<S, number>(scope, () => ({ case: "add", value: add() }), options);
-  }
-
   /** Yields keys in name order, from all partitions. It is not a snapshot: each key is as it was when its page was read. */
   async *scan(client: Client, options: ScanOptions = {}): AsyncGenerator<Entry<T>, void> {
     const [{ driver }, prefix] = [client, this.#prefix + (options.prefix ?? "")];
@@ -142,7 +128,7 @@ export class Keys<T> {
         return { items: page.keys, next: page.more && page.after };
       },
     });
-    for await (const stored of all) yield this.#entry(stored);
+    for await (const stored of all) yield this.#entry(stored, client.sealer);
   }
 
   /**
@@ -155,24 +141,62 @@ export class Keys<T> {
       get cursor() {
         return watcher.cursor;
       },
-      [Symbol.asyncIterator]: () => this.#changes(watcher, signal),
+      [Symbol.asyncIterator]: () => this.#changes(watcher, client.sealer, signal),
     };
   }
 
-  async *#changes(watcher: Watcher, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
+  async *#changes(watcher: Watcher, sealer: Sealer, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
     for await (const { key: stored, deleted } of watcher.changes(signal)) {
       if (deleted) yield { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
-      else yield { ...this.#entry(stored!), deleted };
+      else yield { ...this.#entry(stored!, sealer), deleted };
     }
   }
 
-  #entry({ key, value, version, expiresAtMs }: KeyValue): Entry<T> {
+  #entry({ key, value, version, expiresAtMs }: KeyValue, sealer: Sealer): Entry<T> {
     return {
       key: key.slice(this.#prefix.length),
-      value: decode(this.#codec, value, "the key", key),
+      value: decode(this.#codec, sealer.open(value), "the key", key),
       version: version === UNCOMMITTED ? Infinity : Number(version),
       expiresAt: dateOf(expiresAtMs),
     };
+  }
+}
+
+/** Declares counters, which are named as in `keys`. */
+export function counters(prefix: string): Counters {
+  return new Counters(prefix);
+}
+
+/**
+ * A handle on keys that hold whole numbers. It does all that `Keys` do, and can also add. The cluster must be able to read them for
+ * that, so they do not go through a `PayloadCodec`.
+ */
+export class Counters extends Keys<number> {
+  readonly #prefix: string;
+
+  /** @internal */
+  constructor(prefix: string) {
+    super(prefix, json);
+    this.#prefix = prefix;
+  }
+
+  override put<S extends Scope>(scope: S, key: string, value: number, options?: PutOptions<number>): Promise<Answer<S, number>> {
+    return super.put(scope, key, value, { ...options, plain: true });
+  }
+
+  /**
+   * Changes a counter, and answers with the sum. An absent key counts as 0. It never conflicts. The cluster
+   * counts in 64 bits, so a sum beyond ±(2^53 - 1) is stored, but its answer is an error.
+   */
+  add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
+    const add = () => ({
+      key: this.#prefix + key,
+      delta: whole("the delta", delta),
+      min: whole("min", options.min),
+      max: whole("max", options.max),
+      ttlMs: millis("ttlMs", options.ttlMs),
+    });
+    return write<S, number>(scope, () => ({ case: "add", value: add() }), { ...options, plain: true });
   }
 }
 

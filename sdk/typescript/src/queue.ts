@@ -102,7 +102,7 @@ export class Queue<T> {
   async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
     Tx.checkOutside();
     const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
-    return this.decode(rawJobOf(jobs[0]!));
+    return this.decode(rawJobOf(jobs[0]!, client.sealer));
   }
 
   /** Leases a ready job of one route, without waiting. It gives undefined if there is none. */
@@ -172,7 +172,7 @@ export class Queue<T> {
         return { items: page.jobs, next: page.more && page.after };
       },
     });
-    for await (const job of all) yield rawJobOf(job);
+    for await (const job of all) yield rawJobOf(job, client.sealer);
   }
 
   /** Makes one dead letter ready again, with fresh attempts, or without a `jobId` all of them. It answers with how many. */

@@ -1,4 +1,5 @@
 import { createHash, randomBytes } from "node:crypto";
+import { create } from "@bufbuild/protobuf";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
@@ -8,9 +9,11 @@ import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
 import { messageOf, refuse } from "./errors.js";
 import { Failure, isCancellation, isConflict, isMisuse, recordOf } from "./failure.js";
+import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
+import { isSealed, type Sealer } from "./payload.js";
 import { Pending, recordedAnswerOf } from "./scope.js";
 import type { Signal } from "./signal.js";
 import { Contention, Tx } from "./tx.js";
@@ -82,14 +85,22 @@ export interface Child<Out> {
  */
 export class Run<In = never> {
   readonly #client?: Client;
+  readonly #sealer: Sealer;
   readonly #branch: Branch;
   readonly #input: Codec<any>;
   /** Ends the branch, which asks for the run to continue as new with this input. */
   readonly #continueWith: (input: Uint8Array) => Promise<never>;
   readonly #undo: ((run: Run) => Promise<unknown>)[] = [];
 
-  private constructor(client: Client | undefined, branch: Branch, input: Codec<In>, continueWith: (input: Uint8Array) => Promise<never>) {
+  private constructor(
+    client: Client | undefined,
+    sealer: Sealer,
+    branch: Branch,
+    input: Codec<In>,
+    continueWith: (input: Uint8Array) => Promise<never>,
+  ) {
     this.#client = client;
+    this.#sealer = sealer;
     this.#branch = branch;
     this.#input = input;
     this.#continueWith = continueWith;
@@ -142,12 +153,14 @@ export class Run<In = never> {
       failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
       return Object.assign(failed, draft);
     };
-    const event = await this.#branch.take(StepKind.COMMIT, name, (step) =>
+    const stored = await this.#branch.take(StepKind.COMMIT, name, (step) =>
       step.commit(policy, attempt, (conflict) => contention.lost(conflict)),
     );
+    const event = this.#opened(stored);
+    if (!event) return never();
     const effect = codec === json && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
     const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
-    return record ? recordedAnswerOf(record) : this.#outcome(event, codec);
+    return record ? recordedAnswerOf(record, this.#sealer) : this.#outcome(event, codec);
   }
 
   /**
@@ -178,7 +191,9 @@ export class Run<In = never> {
     const branch = this.#branch;
     for (let timer = deadline && this.#orBlock(() => timerOf(deadline)); ;) {
       const wait = { signal: name, ...timer };
-      const { failure, result, place, deadlineMs } = await branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+      const event = this.#opened(await branch.take(StepKind.WAIT, name, (step) => step.wait(wait)));
+      if (!event) return never();
+      const { failure, result, place, deadlineMs } = event;
       if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
       if (failure) throw new Failure(failure);
       // At a replay the history decides which signals were set aside, since other code may have judged them.
@@ -194,7 +209,8 @@ export class Run<In = never> {
         if (branch.passed || branch.run.activation.newestVersion > branch.run.codeVersion)
           return branch.run.mismatch(`what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`);
       }
-      await branch.take(StepKind.SET_ASIDE, name, (step) => step.record({ failure: recordOf(why) }));
+      const reason = this.#orBlock(() => this.#sealer.sealFailure(recordOf(why)));
+      await branch.take(StepKind.SET_ASIDE, name, (step) => step.record({ failure: reason }));
       if (deadlineMs) timer = { untilMs: deadlineMs };
     }
   }
@@ -216,7 +232,10 @@ export class Run<In = never> {
       try {
         results[index] = await new Promise((resolve, reject) => {
           const continueWith = (input: Uint8Array) => (inputs.push(input), resolve(undefined), never());
-          Promise.resolve(branches[index]!((arms[index] = new Run(this.#client, arm, this.#input, continueWith)))).then(resolve, reject);
+          Promise.resolve(branches[index]!((arms[index] = new Run(this.#client, this.#sealer, arm, this.#input, continueWith)))).then(
+            resolve,
+            reject,
+          );
         });
       } catch (thrown) {
         if (isBug(thrown)) await arm.run.panic(thrown);
@@ -238,7 +257,7 @@ export class Run<In = never> {
     input: ChildIn,
     options: StartOptions = {},
   ): Promise<Child<Out>> {
-    const sent = this.#orBlock(() => [{ kind: workflow.startEffect(id, input, options) }]);
+    const sent = this.#orBlock(() => [this.#sealer.sealEffect(create(EffectSchema, { kind: workflow.startEffect(id, input, options) }))]);
     const event = await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent }));
     await this.#outcome(event, json);
     const { name: recordedId, uid } = event.effects[0]!;
@@ -260,7 +279,8 @@ export class Run<In = never> {
 
   /** A step that records a seed. The function gives the same numbers from 0 to below 1 at every replay, if only its branch calls it. */
   async random(): Promise<() => number> {
-    const event = await this.#branch.take(StepKind.VALUE, "rand", (step) => step.record({ result: randomBytes(32) }));
+    const result = this.#orBlock(() => this.#sealer.seal(randomBytes(32)));
+    const event = await this.#branch.take(StepKind.VALUE, "rand", (step) => step.record({ result }));
     const seed = await this.#outcome(event, bytes);
     let draws = 0;
     return () => createHash("sha256").update(seed).update(String(draws++)).digest().readUIntBE(0, 6) / 2 ** 48;
@@ -297,17 +317,23 @@ export class Run<In = never> {
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
-    return this.#continueWith(withinLimit(encode(this.#input, input)));
+    return this.#continueWith(withinLimit(this.#sealer.seal(encode(this.#input, input))));
   };
 
   /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
-  static async play<In>(client: Client | undefined, main: Branch, input: Codec<In>, code: (run: Run<In>) => Promise<Uint8Array>) {
-    const run = new Run(client, main, input, (value) => main.run.finish(main, { case: "continueAsNew", value }));
+  static async play<In>(
+    client: Client | undefined,
+    sealer: Sealer,
+    main: Branch,
+    input: Codec<In>,
+    code: (run: Run<In>) => Promise<Uint8Array>,
+  ) {
+    const run = new Run(client, sealer, main, input, (value) => main.run.finish(main, { case: "continueAsNew", value }));
     try {
-      return { case: "result", value: withinLimit(await code(run)) } satisfies Finish["outcome"];
+      return { case: "result", value: withinLimit(sealer.seal(await code(run))) } satisfies Finish["outcome"];
     } catch (thrown) {
       if (isBug(thrown)) throw thrown;
-      const failure = recordOf(await run.#compensate(thrown));
+      const failure = sealer.sealFailure(recordOf(await run.#compensate(thrown)));
       if (main.run.canceled && isCancellation(thrown)) failure.kind = Failure_Kind.CANCELED;
       return { case: "failure", value: failure } satisfies Finish["outcome"];
     }
@@ -338,8 +364,22 @@ export class Run<In = never> {
     }
   }
 
+  /** Undoes the payload codec in a step's record. If that fails it blocks the run, whose path must not depend on a key being at hand. */
+  #opened(event: Event): Event | undefined {
+    const { result, failure } = event;
+    try {
+      if (!failure && !isSealed(result)) return event;
+      return { ...event, result: this.#sealer.open(result), failure: failure && this.#sealer.openFailure(failure) };
+    } catch (error) {
+      return void this.#branch.run.mismatch(messageOf(error));
+    }
+  }
+
   /** Decodes a step's record, also the first time, so that a replay can see no difference. */
-  #outcome<T>({ failure, result, place, name }: Event, codec: Codec<T>): T | Promise<never> {
+  #outcome<T>(stored: Event, codec: Codec<T>): T | Promise<never> {
+    const event = this.#opened(stored);
+    if (!event) return never();
+    const { failure, result, place, name } = event;
     if (failure) throw new Failure(failure);
     try {
       return codec.decode(result);

@@ -10,6 +10,7 @@ import { Control_Action, RunStatus as Status } from "./gen/api/runs_pb.js";
 import type { ListSchedulesResult_Entry, OpenStep as OpenStepMessage, RunInfo as RunMessage } from "./gen/api/runs_pb.js";
 import { HistoryResultSchema, type Event } from "./gen/api/workers_pb.js";
 import { limitOf, type Limit } from "./limits.js";
+import type { Sealer } from "./payload.js";
 import type { RequestOptions } from "./scope.js";
 
 /** Where a run stands. A ready one needs a worker. One waits for a signal, a timer, a retry, a child, another partition or a limit. */
@@ -168,14 +169,19 @@ export class Runs {
 
   /** Says what a run is doing, or why it is not. */
   async describe(runId: string, { uid, signal }: RunOptions = {}): Promise<RunInfo> {
-    return runInfoOf(partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId, uid } } }, signal), "run"));
+    return runInfoOf(
+      partOf(await this.#client.driver.ask({ kind: { case: "describeRun", value: { runId, uid } } }, signal), "run"),
+      this.#client.sealer,
+    );
   }
 
   /** Gives a run's recorded steps. */
   async history(runId: string, { uid, signal }: RunOptions = {}): Promise<History> {
     const history = partOf(await this.#client.driver.ask({ kind: { case: "history", value: { runId, uid } } }, signal), "history");
     const toJSON = () => toJson(HistoryResultSchema, history);
-    return { run: runInfoOf(history.run!), input: history.input, steps: history.events.map(stepRecordOf), toJSON };
+    const { sealer } = this.#client;
+    const steps = history.events.map((event) => stepRecordOf(event, sealer));
+    return { run: runInfoOf(history.run!, sealer), input: sealer.show(history.input), steps, toJSON };
   }
 
   /** Yields runs from all partitions, the newest first. */
@@ -193,7 +199,7 @@ export class Runs {
         return { items: runs, next: nextPage.length > 0 && nextPage };
       },
     });
-    for await (const run of all) yield runInfoOf(run);
+    for await (const run of all) yield runInfoOf(run, this.#client.sealer);
   }
 
   /** Makes the run's waits and further steps fail as canceled, so that it can do its compensations. A call finishes its attempt first. */
@@ -253,7 +259,7 @@ export class Runs {
   }
 }
 
-function runInfoOf(run: RunMessage): RunInfo {
+function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
   return {
     id: run.runId,
     uid: run.uid,
@@ -262,8 +268,8 @@ function runInfoOf(run: RunMessage): RunInfo {
     status: Status[run.status].toLowerCase() as RunStatus,
     createdAt: new Date(Number(run.createdAtMs)),
     endedAt: dateOf(run.endedAtMs),
-    failure: run.failure && new Failure(run.failure),
-    openSteps: run.openSteps.map(openStepOf),
+    failure: run.failure && new Failure(sealer.showFailure(run.failure)),
+    openSteps: run.openSteps.map((step) => openStepOf(step, sealer)),
     unreadSignals: run.unreadSignals,
     undeliveredSignals: run.undeliveredSignals,
     repeatedStarts: run.repeatedStarts,
@@ -286,24 +292,24 @@ function identityOf({ place, name, kind }: OpenStepMessage | Event): StepIdentit
   return { place: placeName(place!), name, kind: kindName(kind) };
 }
 
-function openStepOf(step: OpenStepMessage): OpenStep {
+function openStepOf(step: OpenStepMessage, sealer: Sealer): OpenStep {
   return {
     ...identityOf(step),
     signal: step.signal || undefined,
     childId: step.childRunId || undefined,
     wakeAt: dateOf(step.wakeAtMs),
     attempts: step.attempts,
-    lastError: step.lastError || undefined,
+    lastError: sealer.showText(step.lastError) || undefined,
     remote: step.remote,
   };
 }
 
-function stepRecordOf(event: Event): StepRecord {
+function stepRecordOf(event: Event, sealer: Sealer): StepRecord {
   return {
     ...identityOf(event),
     time: new Date(Number(event.timeMs)),
-    result: event.result,
-    failure: event.failure && new Failure(event.failure),
+    result: sealer.show(event.result),
+    failure: event.failure && new Failure(sealer.showFailure(event.failure)),
     effects: event.effects.map(({ kind, name, sent }) => ({ kind, name, sent })),
     compensating: event.compensating,
   };

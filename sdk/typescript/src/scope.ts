@@ -5,6 +5,7 @@ import { Consistency, type Result } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { EffectRecord } from "./gen/api/workers_pb.js";
 import { rawJobOf } from "./job.js";
+import type { Sealer } from "./payload.js";
 import type { Outbox, Tx } from "./tx.js";
 
 /** Where a read takes place: on its own and at once, or as part of a transaction or step. */
@@ -38,15 +39,23 @@ export interface WriteOptions extends RequestOptions {
    * answer, for a day unless the cluster is set otherwise. Retries within one call are safe without this. A `Tx` refuses it.
    */
   idempotencyKey?: string;
+  /** @internal Keeps the write from the payload codec, since the cluster must be able to read it. */
+  plain?: boolean;
+}
+
+/** @internal What the answers of one attempt at a Tx share. It has no results unless that attempt commits. */
+export interface Commit {
+  results?: Result[];
+  sealer: Sealer;
 }
 
 /** The answer to a write in a `Tx`, which is known only after the commit. Return it from the transaction's or step's function. */
 export class Pending<T> {
   readonly #effect: number;
-  readonly #commit: { results?: Result[] };
+  readonly #commit: Commit;
 
   /** @internal */
-  constructor(effect: number, commit: { results?: Result[] }) {
+  constructor(effect: number, commit: Commit) {
     this.#effect = effect;
     this.#commit = commit;
   }
@@ -55,7 +64,7 @@ export class Pending<T> {
   get value(): T {
     const result = this.#commit.results?.[this.#effect];
     if (!result) throw invalid("a write in a Tx has an answer only after the commit: return it from the function");
-    return answerOf(result) as T;
+    return answerOf(result, this.#commit.sealer) as T;
   }
 
   /** @internal The number would point at the wrong write in any other Tx. */
@@ -76,7 +85,7 @@ export function write<S extends Scope, T>(scope: S, effect: () => EffectInit, op
 }
 
 /** @internal */
-export function answerOf({ kind }: Result): unknown {
+export function answerOf({ kind }: Result, sealer: Sealer): unknown {
   switch (kind.case) {
     case "put":
       return Number(kind.value.version);
@@ -87,7 +96,7 @@ export function answerOf({ kind }: Result): unknown {
     case "push":
       return kind.value.jobId;
     case "pop":
-      return kind.value.jobs[0] && rawJobOf(kind.value.jobs[0]);
+      return kind.value.jobs[0] && rawJobOf(kind.value.jobs[0], sealer);
     case "start":
       return { uid: kind.value.uid, created: kind.value.created };
     case "signal":
@@ -98,9 +107,9 @@ export function answerOf({ kind }: Result): unknown {
 }
 
 /** @internal The same answer, from a run's history. */
-export function recordedAnswerOf({ kind, position, number, jobs, uid }: EffectRecord): unknown {
+export function recordedAnswerOf({ kind, position, number, jobs, uid }: EffectRecord, sealer: Sealer): unknown {
   if (kind === "push") return jobs[0]?.id;
-  if (kind === "pop") return jobs[0] && rawJobOf(jobs[0]);
+  if (kind === "pop") return jobs[0] && rawJobOf(jobs[0], sealer);
   if (kind === "start") return { uid, created: number === 1n };
   if (kind === "signal") return number === 1n;
   return kind === "add" ? sumOf(number) : kind === "put" || kind === "append" ? Number(position) : undefined;

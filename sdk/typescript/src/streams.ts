@@ -161,7 +161,12 @@ export class Streams<T> {
       const reply = await client.driver.ask({ consistency: consistencyOf(options), waitMs, kind }, options.signal);
       const { records, nextOffset, end } = partOf(reply, "read");
       for (const { offset, timeMs, data } of records) {
-        yield { stream, offset: Number(offset), time: new Date(Number(timeMs)), value: decode(this.#codec, data, "a record of", name) };
+        yield {
+          stream,
+          offset: Number(offset),
+          time: new Date(Number(timeMs)),
+          value: decode(this.#codec, client.sealer.open(data), "a record of", name),
+        };
       }
       if (waitMs === 0 && nextOffset >= end) return;
       // A time that is still to come has no offset yet.

@@ -7,10 +7,11 @@ import { partOf, type EffectInit } from "./driver/driver.js";
 import { UNCOMMITTED, Turn } from "./driver/turn.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
 import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
-import type { Condition, Effect, Result } from "./gen/api/command_pb.js";
+import type { Condition, Effect } from "./gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
 import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
-import { Pending, type Committed, type WriteOptions } from "./scope.js";
+import type { Sealer } from "./payload.js";
+import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
@@ -73,7 +74,7 @@ export class Tx {
   readonly #conditions: Condition[] = [];
   readonly #effects: Effect[] = [];
   readonly #sent: Effect[] = [];
-  readonly #commit: { results?: Result[] } = {};
+  readonly #commit: Commit;
   #turn?: Turn;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
@@ -88,6 +89,7 @@ export class Tx {
   /** @internal */
   constructor(client: Client, contention: Contention, signal?: Abort, step?: StepOfTx) {
     this.#client = client;
+    this.#commit = { sealer: client.sealer };
     this.#contention = contention;
     this.#signal = signal;
     this.#step = step;
@@ -99,7 +101,7 @@ export class Tx {
    */
   get outbox(): Outbox {
     if (!this.#step) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
-    return new Outbox((make, options) => this.#collect(make, options, (effect) => void this.#sent.push(effect)));
+    return new Outbox((make, options) => this.#collect(make, options, (effect) => void this.#sent.push(this.#sealed(effect, options))));
   }
 
   /**
@@ -175,8 +177,17 @@ export class Tx {
 
   /** @internal */
   write(make: () => EffectInit, options?: WriteOptions): Promise<Pending<unknown>> {
-    const add = (effect: Effect) => new Pending(this.#effects.push(effect) - 1, this.#commit);
+    const add = (effect: Effect) => new Pending(this.#effects.push(this.#sealed(effect, options)) - 1, this.#commit);
     return this.#collect(make, options, (effect) => (hasCondition(effect) ? this.#judge(effect).then(() => add(effect)) : add(effect)));
+  }
+
+  /** @internal */
+  get sealer(): Sealer {
+    return this.#client.sealer;
+  }
+
+  #sealed(effect: Effect, options?: WriteOptions): Effect {
+    return options?.plain ? effect : this.sealer.sealEffect(effect);
   }
 
   #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
@@ -185,7 +196,6 @@ export class Tx {
       if (options?.idempotencyKey) throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
       const effect = create(EffectSchema, { kind: make() });
       result = this.#inOrder(() => keep(effect));
-      if (!hasCondition(effect)) return result;
     } catch (error) {
       result = Promise.reject(error);
     }
@@ -210,7 +220,7 @@ export class Tx {
       const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
       this.#contention.needsVersions ||= !!ifVersion;
       const { version, value } = await this.#keyAfter(key, this.#effects.length);
-      if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, value) !== 0))) {
+      if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, this.sealer.open(value)) !== 0))) {
         throw refuse(Code.CONFLICT, `the key "${key}" is not as expected`);
       }
       kind.value.ifVersion = undefined;

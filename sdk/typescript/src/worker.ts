@@ -13,6 +13,7 @@ import { Failure } from "./failure.js";
 import { RunStatus } from "./gen/api/runs_pb.js";
 import { ActivationSchema, HistoryResultSchema } from "./gen/api/workers_pb.js";
 import { sparingly, type Logger } from "./logger.js";
+import { Sealer, type PayloadCodec } from "./payload.js";
 import type { StepIdentity } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
 import type { Implementation } from "./workflow.js";
@@ -72,7 +73,9 @@ export async function runWorker(
   options: WorkerOptions = {},
 ): Promise<void> {
   const { name = `${hostname()}/${process.pid}`, maxRuns = 256, maxCalls = 8192, logger = console } = options;
-  const handlers = new Map(workflows.map((each): [string, Handler] => [each.name, (main, input) => each.play(client, main, input)]));
+  const handlers = new Map(
+    workflows.map((each): [string, Handler] => [each.name, (main, input) => each.play(client, client.sealer, main, input)]),
+  );
   if (handlers.size === 0 || handlers.size < workflows.length) throw invalid("a worker needs one or more workflows, with different names");
   if (![maxRuns, maxCalls].every((bound) => Number.isSafeInteger(bound) && bound > 0)) {
     throw invalid(`maxRuns is ${maxRuns} and maxCalls is ${maxCalls}, and each must be 1 or more`);
@@ -80,6 +83,7 @@ export async function runWorker(
   const sources = workflows.map((each) => ({ workflow: each.name, queue: each.queue?.name, version: each.version }));
   const config = {
     driver: client.driver,
+    sealer: client.sealer,
     name,
     handlers,
     sources,
@@ -93,13 +97,13 @@ export async function runWorker(
   await client.serve(options.signal, async (signal) => {
     const stop = childOf(signal);
     let failure: unknown;
-    const observe = options.observe && observer(options.observe);
+    const observe = options.observe && observer(options.observe, client.sealer);
     await servePartitions({ ...config, observe, stopping: stop.signal }, (error) => stop.abort((failure ??= error)));
     if (failure) throw failure;
   });
 }
 
-function observer(observe: (event: StepEvent) => void): Config["observe"] {
+function observer(observe: (event: StepEvent) => void, sealer: Sealer): Config["observe"] {
   return (phase, { workflow, hold }, step, event) =>
     observe({
       phase,
@@ -111,7 +115,7 @@ function observer(observe: (event: StepEvent) => void): Config["observe"] {
       leaseCheckedMs: step?.checkedMs ?? 0,
       attempts: (step?.failures ?? 0) + 1,
       conflicts: step?.conflicts ?? 0,
-      failure: event?.failure && new Failure(event.failure),
+      failure: event?.failure && new Failure(sealer.showFailure(event.failure)),
     });
 }
 
@@ -119,7 +123,11 @@ function observer(observe: (event: StepEvent) => void): Config["observe"] {
  * Rejects unless a workflow's code still matches a history, which is how to test a change against live runs before deploying it.
  * The history is JSON from `History.toJSON`, the command line or the HTTP API. It starts no step's code, and needs no cluster.
  */
-export async function checkHistory(workflow: Implementation<any, any>, history: JsonValue): Promise<void> {
+export async function checkHistory(
+  workflow: Implementation<any, any>,
+  history: JsonValue,
+  { codec }: { codec?: PayloadCodec } = {},
+): Promise<void> {
   const { run, incarnation, input, events } = fromJson(HistoryResultSchema, history, { ignoreUnknownFields: true });
   if (run?.workflow !== workflow.name) throw invalid(`the JSON is not the history of a run of the workflow "${workflow.name}"`);
   const { runId, openSteps, cancelRequested, createdAtMs, status } = run;
@@ -136,7 +144,7 @@ export async function checkHistory(workflow: Implementation<any, any>, history: 
       undefined,
       ended,
     );
-    void execution.play((main) => workflow.play(undefined, main, input));
+    void execution.play((main) => workflow.play(undefined, new Sealer(codec), main, input));
   });
   const trouble = troubleOf(exit);
   if (trouble) throw new Error(trouble.message.replace(MISMATCH_ADVICE, ""));

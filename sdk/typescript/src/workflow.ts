@@ -9,6 +9,7 @@ import { Failure } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { IdPolicy as Policy, RunStatus, type RunInfo, type StartSchema } from "./gen/api/runs_pb.js";
 import type { Finish } from "./gen/api/workers_pb.js";
+import type { Sealer } from "./payload.js";
 import type { Queue } from "./queue.js";
 import { Run } from "./run.js";
 import type { RunOptions } from "./runs.js";
@@ -171,8 +172,8 @@ export class Workflow<In, Out> {
       }
     }
     if (run.workflow !== this.name) throw invalid(`the run "${id}" is of the workflow "${run.workflow}", not "${this.name}"`);
-    if (run.failure) throw new Failure(run.failure);
-    return decode(this.output, run.result, "the result of the run", id);
+    if (run.failure) throw new Failure(client.sealer.openFailure(run.failure));
+    return decode(this.output, client.sealer.open(run.result), "the result of the run", id);
   }
 
   /** Starts a run at each time that a cron expression names, in UTC, such as "0 6 * * 1-5". It replaces any schedule of that name. */
@@ -214,14 +215,14 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
   }
 
   /** @internal */
-  play(client: Client | undefined, main: Branch, input: Uint8Array): Promise<Finish["outcome"]> {
+  play(client: Client | undefined, sealer: Sealer, main: Branch, input: Uint8Array): Promise<Finish["outcome"]> {
     let decoded: In;
     try {
-      decoded = this.input.decode(input);
+      decoded = this.input.decode(sealer.open(input));
     } catch (error) {
       return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
     }
-    return Run.play(client, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
+    return Run.play(client, sealer, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
   }
 }
 

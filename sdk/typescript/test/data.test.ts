@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { bytes, connect, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
+import { bytes, connect, counters, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
 import { eventually, open } from "./fixture.js";
 
-const counts = keys<number>("");
+const counts = counters("");
 const range = (count: number) => Array.from({ length: count }, (_, i) => i);
 
 describe("a client", { concurrency: true }, () => {

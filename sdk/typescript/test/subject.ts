@@ -7,6 +7,7 @@ import { createInterface } from "node:readline";
 import {
   ApplicationError,
   connect,
+  counters,
   Failure,
   json,
   KeelsonError,
@@ -21,6 +22,7 @@ import {
   workflow,
 } from "keelson";
 import type { CallContext, Client, ConnectOptions, IdPolicy, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
+import { encryption } from "../examples/encryption.js";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
 interface Request
@@ -30,7 +32,7 @@ interface Request
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
-  client: ConnectOptions;
+  client: ConnectOptions & { secret?: string };
   values: string[];
   ifRunning?: "use_existing" | "fail" | "replace";
   ifEnded?: IdPolicy;
@@ -40,7 +42,7 @@ interface Request
 }
 
 const texts = keys("", text);
-const numbers = keys<number>("");
+const numbers = counters("");
 const records = streams("", text);
 const jobs = queue("jobs", text);
 const orders = queue<Request[] | undefined>("orders", json);
@@ -424,7 +426,8 @@ async function serve(r: Request): Promise<unknown> {
   const [name, abort] = [JSON.stringify(r.client), new AbortController()];
   aborts.set(r.id, abort);
   if (r.timeoutMs) setTimeout(() => abort.abort(), r.timeoutMs);
-  if (!clients.has(name)) clients.set(name, connect(r.client));
+  const key = r.client.secret && Buffer.from(r.client.secret);
+  if (!clients.has(name)) clients.set(name, connect({ ...r.client, codec: key ? encryption(new Map([[1, key]]), 1, key) : undefined }));
   return perform(await clients.get(name)!, r, abort.signal);
 }
 

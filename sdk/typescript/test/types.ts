@@ -1,8 +1,8 @@
 // It is compiled against the packed SDK, in an empty project. Each line that expects an error must have one.
 
-import { connect, keys, queue, signal, text, workflow, type Codec, type Pending } from "keelson";
+import { connect, counters, keys, queue, signal, text, workflow, type Codec, type Pending } from "keelson";
 
-const counts = keys<number>("counts/");
+const counts = counters("counts/");
 const names = keys("names/", text);
 // @ts-expect-error Strings need a codec, since other programs write them without the quotes of JSON.
 void keys<string>("names/");

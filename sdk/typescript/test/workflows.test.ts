@@ -5,20 +5,20 @@ import { once } from "node:events";
 import { describe, test } from "node:test";
 import {
   checkHistory,
-  type Client,
-  type Failure,
-  keys,
+  counters,
   PermanentError,
   queue,
   runWorker,
   signal,
   streams,
   workflow,
+  type Client,
+  type Failure,
   type Run,
 } from "keelson";
 import { eventually, open, serve, until } from "./fixture.js";
 
-const counts = keys<number>("");
+const counts = counters("");
 const go = signal("go");
 
 describe("a workflow", { concurrency: true }, () => {

@@ -1,7 +1,7 @@
 // A freight company's booking. It reserves room on a truck, tells the shipper, waits for a carrier and charges for the load: each
 // exactly once, whatever crashes on the way. examples/tidewell, at the top of the repository, is the same in Go.
 
-import { bytes, Failure, keys, PermanentError, queue, signal, streams, text, workflow, type Run } from "keelson";
+import { bytes, counters, Failure, PermanentError, queue, signal, streams, text, workflow, type Run } from "keelson";
 import { DECLINED } from "./gateway.js";
 import { orderCodec, receiptCodec, type Order } from "./order.js";
 
@@ -10,7 +10,7 @@ export const booking = workflow("booking", { queue: orders, output: receiptCodec
 /** Carries the carrier's name. */
 export const accepted = signal("accepted", text);
 /** Free pallets, by truck. The braces in its keys make the truck their route. */
-export const capacity = keys<number>("free/");
+export const capacity = counters("free/");
 export const events = streams("shipper/", bytes);
 
 const LEGS = ["reserve", "second_leg"];

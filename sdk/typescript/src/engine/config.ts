@@ -1,6 +1,7 @@
 import type { Logger } from "../logger.js";
 import type { Driver } from "../driver/driver.js";
 import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
+import type { Sealer } from "../payload.js";
 import type { Branch } from "./branch.js";
 import type { Workload } from "./probation.js";
 import type { Step } from "./step.js";
@@ -42,6 +43,7 @@ export type Phase = "starting" | "acknowledged" | "found" | "replayed" | "waitin
 /** What all of one worker's leases and runs share. */
 export interface Config {
   driver: Driver;
+  sealer: Sealer;
   name: string;
   handlers: Map<string, Handler>;
   sources: { workflow: string; queue?: string; version: number }[];

@@ -226,6 +226,7 @@ export class Lease {
       this.config.logger.error(
         `keelson: the run ${workflow}/${hold!.runId} is blocked until other code can continue it: ${trouble.message}`,
       );
+    if (trouble) trouble.message = this.config.sealer.sealText(trouble.message); // It may quote the run's data.
     while (exit && !this.#life.signal.aborted) {
       const effect: EffectInit =
         "finish" in exit

@@ -181,12 +181,17 @@ export class Step {
       this.#turn?.pass();
       return never();
     }
-    const { result, failure, conditions, effects, sent } = product;
-    if (!failure) return this.#command({ result, sent }, conditions, effects);
-    if (product.misuse) {
+    const { conditions, effects, sent } = product;
+    let { result, failure } = product;
+    try {
+      if (failure && product.misuse) throw `the step "${this.name}": ${failure.message}`;
+      const { sealer } = this.#lease.config;
+      [result, failure] = [result && sealer.seal(result), failure && sealer.sealFailure(failure)];
+    } catch (bug) {
       this.#turn?.pass();
-      return this.#run.panic(`the step "${this.name}": ${failure.message}`);
+      return this.#run.panic(bug);
     }
+    if (!failure) return this.#command({ result, sent }, conditions, effects);
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {

@@ -1,0 +1,190 @@
+package keelson
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"strings"
+
+	"keelson.dev/keelson/api"
+)
+
+// PayloadCodec changes the bytes of all that a Client stores, as to encrypt or compress them. It works
+// below all types: on values, records, jobs, signals, inputs, results, and the messages and details of
+// failures. Its methods are called from many goroutines, and must not change or keep their arguments.
+//
+// The cluster has to read some things, so these stay as they are: names and ids of every kind, the codes
+// of errors, the reasons given to a cancel or a pause, and [Counters]. Data that was stored without a
+// codec is still read. docs/guides/encryption.md has a whole codec.
+type PayloadCodec interface {
+	// Encode may give different bytes each time. If keys change, it should note which one it has used.
+	Encode(plain []byte) ([]byte, error)
+	// Decode undoes Encode, also for what older code wrote.
+	Decode(encoded []byte) ([]byte, error)
+	// Digest must give the same bytes for the same input, in every process, and other bytes for any
+	// other. The cluster compares digests to tell a repeated request from a different one, which it
+	// cannot do with bytes that were encrypted under a random nonce. To keep the input secret, use an
+	// HMAC under a key that is not rotated.
+	Digest(plain []byte) []byte
+}
+
+// ErrCodec means that the [PayloadCodec] has failed, or that a Client without one has met data that was
+// stored with one. In a workflow that blocks the run, so that no step fails because a key is missing.
+var ErrCodec = ownError("codec", "the payload codec has failed")
+
+const (
+	// sealedPrefix begins all bytes that have been through a codec. Its first byte is in no text or JSON.
+	sealedPrefix = "\xffKeelson"
+	// sealedTextPrefix does the same for fields that must be text. Base64 follows it.
+	sealedTextPrefix = "keelson.encoded:"
+	// maxSealedText is how much of a text is kept. It leaves room for the codec's own bytes, and for base64.
+	maxSealedText = api.MaxTextBytes / 2
+)
+
+// A sealer applies a Client's codec: it seals payloads on their way out, and opens them on their way in.
+// The zero value has no codec. Plain bytes never begin with sealedPrefix, so that tells the two apart.
+type sealer struct{ codec PayloadCodec }
+
+func isSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(sealedPrefix)) }
+
+func codecError(err error) error { return fmt.Errorf("%w: %w (%w)", ErrCodec, err, ErrNotApplied) }
+
+func (s sealer) seal(plain []byte) ([]byte, error) {
+	if isSealed(plain) {
+		return nil, invalidf("a value cannot begin with %q, which marks the output of a payload codec", sealedPrefix)
+	}
+	if s.codec == nil {
+		return plain, nil
+	}
+	encoded, err := s.codec.Encode(plain)
+	if err != nil {
+		return nil, codecError(err)
+	}
+	return append([]byte(sealedPrefix), encoded...), nil
+}
+
+func (s sealer) open(stored []byte) ([]byte, error) {
+	if !isSealed(stored) {
+		return stored, nil
+	}
+	if s.codec == nil {
+		return nil, fmt.Errorf("%w: the data was stored with a codec, and Options.Codec is not set", ErrCodec)
+	}
+	plain, err := s.codec.Decode(stored[len(sealedPrefix):])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCodec, err)
+	}
+	return plain, nil
+}
+
+// show is open for data that is only displayed. What cannot be opened is shown as it is stored.
+func (s sealer) show(stored []byte) []byte {
+	if plain, err := s.open(stored); err == nil {
+		return plain
+	}
+	return stored
+}
+
+// sealText cannot fail. A message is only for people, so one that cannot be sealed is left out.
+func (s sealer) sealText(text string) string {
+	if s.codec == nil || text == "" {
+		return text
+	}
+	encoded, err := s.codec.Encode([]byte(strings.ToValidUTF8(text[:min(len(text), maxSealedText)], "")))
+	if sealed := sealedTextPrefix + base64.StdEncoding.EncodeToString(encoded); err == nil && len(sealed) <= api.MaxTextBytes {
+		return sealed
+	}
+	return "the message was left out, since the payload codec could not encode it"
+}
+
+// showText is show for a text.
+func (s sealer) showText(stored string) string {
+	if text, sealed := strings.CutPrefix(stored, sealedTextPrefix); sealed && s.codec != nil {
+		if encoded, err := base64.StdEncoding.DecodeString(text); err == nil {
+			if plain, err := s.codec.Decode(encoded); err == nil {
+				return string(plain)
+			}
+		}
+	}
+	return stored
+}
+
+// digest has a fixed length, whatever the codec's has.
+func (s sealer) digest(plain []byte) []byte {
+	sum := sha256.Sum256(s.codec.Digest(plain))
+	return sum[:]
+}
+
+// sealWrite seals the payloads of a write's effect in place.
+func (s sealer) sealWrite(w write) (err error) {
+	if w.err != nil || w.plain {
+		return w.err
+	}
+	switch e := w.effect.Kind.(type) {
+	case *api.Effect_Put:
+		e.Put.Value, err = s.seal(e.Put.Value)
+	case *api.Effect_Append:
+		for i := 0; i < len(e.Append.Records) && err == nil; i++ {
+			e.Append.Records[i], err = s.seal(e.Append.Records[i])
+		}
+	case *api.Effect_Push:
+		e.Push.Payload, err = s.seal(e.Push.Payload)
+	case *api.Effect_Release:
+		e.Release.Error = s.sealText(e.Release.Error)
+	case *api.Effect_Start:
+		err = s.sealStart(e.Start.RunId, e.Start)
+	case *api.Effect_Signal:
+		e.Signal.Payload, err = s.seal(e.Signal.Payload)
+		err = cmp.Or(err, s.sealStart(e.Signal.RunId, e.Signal.Start))
+	case *api.Effect_Schedule:
+		if e.Schedule.Cron != "" {
+			e.Schedule.Input, err = s.seal(e.Schedule.Input)
+		}
+	}
+	return err
+}
+
+// sealStart puts the run's id into the digest, so that nobody can see that two runs have the same input.
+func (s sealer) sealStart(runID string, start *api.Start) (err error) {
+	if start == nil {
+		return nil
+	}
+	if s.codec != nil {
+		start.InputDigest = s.digest(append([]byte(runID+"\x00"), start.Input...))
+	}
+	start.Input, err = s.seal(start.Input)
+	return err
+}
+
+// sealFailure seals a failure in place. Its codes stay, so that operators can still see what has gone wrong.
+func (s sealer) sealFailure(failure *api.Failure) (err error) {
+	failure.Message = s.sealText(failure.Message)
+	for _, cause := range failure.Causes {
+		if len(cause.Details) > 0 && err == nil {
+			cause.Details, err = s.seal(cause.Details)
+		}
+	}
+	return err
+}
+
+// openFailure returns the error that a failure stands for. If its details cannot be opened, the error lacks
+// them, and problem says why.
+func (s sealer) openFailure(stored *api.Failure) (failure, problem error) {
+	if stored == nil {
+		return nil, nil
+	}
+	plain := &api.Failure{Kind: stored.Kind, Message: s.showText(stored.Message), Details: stored.Details}
+	for _, cause := range stored.Causes {
+		details, err := s.open(cause.Details)
+		plain.Causes, problem = append(plain.Causes, &api.Cause{Code: cause.Code, Details: details}), cmp.Or(problem, err)
+	}
+	return decodeFailure(plain), problem
+}
+
+// showFailure is show for a failure.
+func (s sealer) showFailure(stored *api.Failure) error {
+	failure, _ := s.openFailure(stored)
+	return failure
+}

@@ -1,0 +1,144 @@
+import { createHash } from "node:crypto";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { MAX_TEXT_BYTES } from "./driver/limits.js";
+import { invalid, messageOf } from "./errors.js";
+import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
+import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
+
+/**
+ * Changes the bytes of all that a client stores, as to encrypt or compress them. It works below all types: on values, records, jobs,
+ * signals, inputs, results, and the messages and details of failures. Its methods must not change or keep their arguments.
+ *
+ * The cluster has to read some things, so these stay as they are: names and ids of every kind, the codes of errors, the reasons given to
+ * a cancel or a pause, and counters. Data that was stored without a codec is still read.
+ */
+export interface PayloadCodec {
+  /** May give different bytes each time. If keys change, it should note which one it has used. */
+  encode(plain: Uint8Array): Uint8Array;
+  /** Undoes `encode`, also for what older code wrote. */
+  decode(encoded: Uint8Array): Uint8Array;
+  /**
+   * Must give the same bytes for the same input, in every process, and other bytes for any other. The cluster compares digests to tell
+   * a repeated request from a different one. To keep the input secret, use an HMAC under a key that is not rotated.
+   */
+  digest(plain: Uint8Array): Uint8Array;
+}
+
+/**
+ * The `PayloadCodec` has thrown, or a client without one has met data that was stored with one. A write that fails so was not applied.
+ * In a workflow it blocks the run, so that no step fails because a key is missing.
+ */
+export class CodecError extends Error {
+  override readonly name = "CodecError";
+}
+
+/** Begins all bytes that have been through a codec. Its first byte is in no text or JSON. */
+const SEALED_PREFIX = Buffer.from("\xffKeelson", "latin1");
+/** Does the same for fields that must be text. Base64 follows it. */
+const SEALED_TEXT_PREFIX = "keelson.encoded:";
+
+/** @internal Plain bytes never begin with the prefix, so that tells them from sealed ones. */
+export function isSealed(data: Uint8Array): boolean {
+  return data[0] === SEALED_PREFIX[0] && SEALED_PREFIX.equals(data.subarray(0, SEALED_PREFIX.length));
+}
+
+/** @internal Applies a client's codec, if it has one: it seals payloads on their way out, and opens them on their way in. */
+export class Sealer {
+  constructor(readonly codec?: PayloadCodec) {}
+
+  seal(plain: Uint8Array): Uint8Array {
+    if (isSealed(plain)) throw invalid("a value cannot begin with the bytes that mark the output of a payload codec");
+    return this.codec ? Buffer.concat([SEALED_PREFIX, this.#use("encode", plain)]) : plain;
+  }
+
+  open(stored: Uint8Array): Uint8Array {
+    return isSealed(stored) ? this.#use("decode", stored.subarray(SEALED_PREFIX.length)) : stored;
+  }
+
+  /** Is `open`, but leaves as it is stored what cannot be opened. */
+  show(stored: Uint8Array): Uint8Array {
+    try {
+      return this.open(stored);
+    } catch {
+      return stored;
+    }
+  }
+
+  /** It does not throw. A message is only for people, so one that cannot be sealed is left out. */
+  sealText(text: string): string {
+    if (!this.codec || !text) return text;
+    try {
+      const kept = Buffer.from(text).subarray(0, MAX_TEXT_BYTES / 2); // leaves room for the codec's own bytes, and for base64
+      const sealed = SEALED_TEXT_PREFIX + Buffer.from(this.codec.encode(kept)).toString("base64");
+      if (sealed.length <= MAX_TEXT_BYTES) return sealed;
+    } catch {}
+    return "the message was left out, since the payload codec could not encode it";
+  }
+
+  showText(stored: string): string {
+    if (!stored.startsWith(SEALED_TEXT_PREFIX)) return stored;
+    try {
+      return Buffer.from(this.#use("decode", Buffer.from(stored.slice(SEALED_TEXT_PREFIX.length), "base64"))).toString();
+    } catch {
+      return stored;
+    }
+  }
+
+  /** What a repeat of an effect is recognised by. It must be taken before the effect is sealed. */
+  requestDigest(idempotencyKey: string | undefined, effect: Effect): Uint8Array | undefined {
+    return this.codec && idempotencyKey ? this.#digest(idempotencyKey, toBinary(EffectSchema, effect)) : undefined;
+  }
+
+  /** Seals an effect's payloads in place. */
+  sealEffect(effect: Effect): Effect {
+    const { kind } = effect;
+    if (kind.case === "put") kind.value.value = this.seal(kind.value.value);
+    if (kind.case === "append") kind.value.records = kind.value.records.map((record) => this.seal(record));
+    if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
+    if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
+    if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);
+    if (kind.case === "signal" && kind.value.start) this.#sealStart(kind.value.runId, kind.value.start);
+    if (kind.case === "schedule" && kind.value.cron) kind.value.input = this.seal(kind.value.input);
+    return effect;
+  }
+
+  /** A failure's codes stay, so that operators can still see what has gone wrong. */
+  sealFailure(failure: Failure): Failure {
+    return changed(failure, this.sealText(failure.message), (details) => this.seal(details));
+  }
+
+  openFailure(failure: Failure): Failure {
+    return changed(failure, this.showText(failure.message), (details) => this.open(details));
+  }
+
+  /** Leaves out the details that cannot be opened. */
+  showFailure(failure: Failure): Failure {
+    const shown = (details: Uint8Array) => (isSealed((details = this.show(details))) ? new Uint8Array() : details);
+    return changed(failure, this.showText(failure.message), shown);
+  }
+
+  #sealStart(runId: string, start: Start): void {
+    if (this.codec) start.inputDigest = this.#digest(runId, start.input);
+    start.input = this.seal(start.input);
+  }
+
+  /** The name keeps anybody from seeing that two runs or requests have the same payload. */
+  #digest(name: string, plain: Uint8Array): Uint8Array {
+    const digest = this.#use("digest", Buffer.concat([Buffer.from(`${name}\0`), plain]));
+    return createHash("sha256").update(digest).digest();
+  }
+
+  #use(method: keyof PayloadCodec, data: Uint8Array): Uint8Array {
+    if (!this.codec) throw new CodecError("the data was stored with a payload codec, and this client has none");
+    try {
+      return this.codec[method](data);
+    } catch (cause) {
+      throw new CodecError(`the payload codec has failed: ${messageOf(cause)}`, { cause });
+    }
+  }
+}
+
+function changed({ kind, details, causes }: Failure, message: string, change: (details: Uint8Array) => Uint8Array): Failure {
+  const each = causes.map((cause) => ({ code: cause.code, details: cause.details.length > 0 ? change(cause.details) : cause.details }));
+  return create(FailureSchema, { kind, message, details, causes: each });
+}
