@@ -96,6 +96,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 	config.Driver = w.client.driver
 	config.Namespace = w.client.namespace
+	config.EncodeFailure = encodeFailure
 	config.Harness = w.client.harness
 	config.Tracer = w.client.tracer
 	return publicError(worker.Run(ctx, config))

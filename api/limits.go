@@ -72,8 +72,8 @@ const (
 	MaxBranches = 256
 	// MaxForkDepth bounds the forks, one of another, through which a run's effects are passed on.
 	MaxForkDepth = 100
-	// ProbationsAtOnce bounds the runs that one worker begins together when each is suspected of crashing workers.
-	ProbationsAtOnce = 16
+	// ProbationsAtOnce is how many runs a worker begins with when many are suspected of crashing workers.
+	ProbationsAtOnce = 8
 	// MaxAbandonedAttempts bounds the attempts that a worker has given up at their time-outs, and whose code has not returned.
 	MaxAbandonedAttempts = 512
 	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.

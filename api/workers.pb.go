@@ -26,7 +26,7 @@ type ProbationTerms_Isolation int32
 const (
 	// It runs like any other.
 	ProbationTerms_ISOLATION_NONE ProbationTerms_Isolation = 0
-	// The worker has at most ProbationsAtOnce such runs on probation at a time.
+	// The worker begins ProbationsAtOnce such runs, and two more for each whose probation ends.
 	ProbationTerms_ISOLATION_FEW ProbationTerms_Isolation = 1
 	// The worker runs no code of any other run meanwhile.
 	ProbationTerms_ISOLATION_ALONE ProbationTerms_Isolation = 2
@@ -680,7 +680,9 @@ type Probation struct {
 	//	*Probation_Begin
 	//	*Probation_Attempt_
 	//	*Probation_Survived
-	Stage         isProbation_Stage `protobuf_oneof:"stage"`
+	Stage isProbation_Stage `protobuf_oneof:"stage"`
+	// With begin: the run is one of those beyond ProbationsAtOnce. A crash among so many says nothing new, and is not counted.
+	Crowded       bool `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *Probation) GetSurvived() bool {
 		if x, ok := x.Stage.(*Probation_Survived); ok {
 			return x.Survived
 		}
+	}
+	return false
+}
+
+func (x *Probation) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
 	}
 	return false
 }
@@ -1914,12 +1923,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tIsolation\x12\x12\n" +
 	"\x0eISOLATION_NONE\x10\x00\x12\x11\n" +
 	"\rISOLATION_FEW\x10\x01\x12\x13\n" +
-	"\x0fISOLATION_ALONE\x10\x02\"\xde\x01\n" +
+	"\x0fISOLATION_ALONE\x10\x02\"\xf8\x01\n" +
 	"\tProbation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x16\n" +
 	"\x05begin\x18\x02 \x01(\bH\x00R\x05begin\x129\n" +
 	"\aattempt\x18\x03 \x01(\v2\x1d.keelson.v1.Probation.AttemptH\x00R\aattempt\x12\x1c\n" +
-	"\bsurvived\x18\x04 \x01(\bH\x00R\bsurvived\x1a1\n" +
+	"\bsurvived\x18\x04 \x01(\bH\x00R\bsurvived\x12\x18\n" +
+	"\acrowded\x18\x05 \x01(\bR\acrowded\x1a1\n" +
 	"\aAttempt\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +

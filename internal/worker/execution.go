@@ -194,8 +194,8 @@ func (e *execution) replaceBranch() {
 		r.worker.Logger.Warn("keelson: a step's code has ignored its context and outlasted its time-out, and is left running",
 			"workflow", r.Workflow, "run", s.RunID(), "step", s.name, "timeout", e.policy.Timeout)
 	})
-	attempt := Attempt{Failure: NewFailure(api.Failure_KIND_APPLICATION, fmt.Sprintf(
-		"the attempt took longer than %v, and its code did not return when its context ended", e.policy.Timeout))}
+	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
+		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
 	s.attempted(attempt)
 	r.leaveIfStopped()
 	if outcome := s.send(s.commandFor(e.policy, attempt)); outcome.Event != nil || outcome.Refusal != nil {

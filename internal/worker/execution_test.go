@@ -2,6 +2,7 @@ package worker_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func TestAbandonedCodeThatReturnsOrPanicsLaterChangesNothing(t *testing.T) {
 						_, err = keelson.Call(run, "stuck", func(context.Context, string) (string, error) { return code() }, options)
 					}
 					ends.Add(1)
-					want(t, "the attempt has failed", err != nil, true)
+					want(t, "the attempt has timed out", errors.Is(err, context.DeadlineExceeded), true)
 					return keelson.Call(run, "again", func(context.Context, string) (string, error) { return code() })
 				}
 				s.serve(keelson.WorkerOptions{MaxRuns: 1}, func(run *keelson.Run, _ string) (got string, err error) {

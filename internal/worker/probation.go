@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"keelson.dev/keelson/api"
 )
 
@@ -17,14 +15,21 @@ import (
 
 // isolation makes room for the runs that are on probation.
 type isolation struct {
-	// slots has a unit for each run that may begin beside a few others. One that must be alone takes all of them.
-	slots *semaphore.Weighted
+	// few has a token for each run that is on probation beside a few others, and alone one for the run that is alone.
+	few, alone chan struct{}
+	// invitations lets in runs that wait for room in few. Each of their probations that ends lets in two, so when thousands
+	// were lost together and are harmless, their number doubles with each round of calls.
+	invitations chan struct{}
 	// wanted counts the runs that are alone, or wait to be. While there are any, the worker claims nothing, and hands other runs back.
 	wanted atomic.Int32
 
 	mu sync.Mutex
 	// over is closed when wanted falls to 0.
 	over chan struct{}
+}
+
+func (i *isolation) init() {
+	i.few, i.alone, i.invitations = make(chan struct{}, api.ProbationsAtOnce), make(chan struct{}, 1), make(chan struct{})
 }
 
 func (i *isolation) want(change int32) {
@@ -55,6 +60,8 @@ func (i *isolation) awaitOver(ctx context.Context) {
 type probation struct {
 	// alone is true until the probation of a run that must be alone has ended.
 	alone atomic.Bool
+	// crowded is set if the run was invited in, beyond the few.
+	crowded bool
 	// end gives back the room that was made for the run. It may be called many times.
 	end func()
 	// over is closed by end.
@@ -91,7 +98,7 @@ func (r *run) awaitProbation() {
 			"workflow", r.Workflow, "run", r.Hold.RunId)
 		r.worker.executions.clear(r.ctx)
 	}
-	r.tellOfProbation(&api.Probation{Stage: &api.Probation_Begin{Begin: true}})
+	r.tellOfProbation(&api.Probation{Stage: &api.Probation_Begin{Begin: true}, Crowded: r.probation.crowded})
 	go func() {
 		select {
 		case <-time.After(time.Duration(terms.LengthMs) * time.Millisecond):
@@ -105,23 +112,35 @@ func (r *run) awaitProbation() {
 // makeRoom waits until the run may have as much of the worker as its probation needs.
 func (r *run) makeRoom(level api.ProbationTerms_Isolation) {
 	isolation, p := &r.worker.isolation, &probation{over: make(chan struct{})}
-	var slots int64
+	var room, invitations chan struct{}
 	switch level {
 	case api.ProbationTerms_ISOLATION_FEW:
-		slots = 1
+		room, invitations = isolation.few, isolation.invitations
 	case api.ProbationTerms_ISOLATION_ALONE:
-		slots = api.ProbationsAtOnce
+		room = isolation.alone
 		p.alone.Store(true)
 		isolation.want(1)
 	}
-	if slots > 0 && isolation.slots.Acquire(r.ctx, slots) != nil {
-		slots = 0
+	var entered bool
+	if room != nil {
+		select {
+		case room <- struct{}{}:
+			entered = true
+		case <-invitations:
+			p.crowded = true
+		case <-r.ctx.Done():
+		}
 	}
 	p.end = sync.OnceFunc(func() {
 		if p.alone.Swap(false) {
 			isolation.want(-1)
 		}
-		isolation.slots.Release(slots)
+		if entered {
+			<-room
+		} else {
+			nudge(invitations)
+		}
+		nudge(invitations)
 		close(p.over)
 	})
 	r.probation = p

@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"keelson.dev/keelson/api"
@@ -76,6 +75,8 @@ type Config struct {
 	Harness  *Harness
 	// SealText puts the reason for which a run is blocked through the client's codec, since it may quote the run's data.
 	SealText func(string) string
+	// EncodeFailure gives the record of an error, as it does for those that steps return.
+	EncodeFailure func(error) *api.Failure
 }
 
 type worker struct {
@@ -99,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
 	w.executions.abandoned = map[string]int{}
-	w.isolation.slots = semaphore.NewWeighted(api.ProbationsAtOnce)
+	w.isolation.init()
 	return newChooser(w, stop).run(ctx)
 }
 

@@ -222,25 +222,35 @@ func TestASuspectRunsOnlyOnceItsWorkerHasStoppedAllOtherCalls(t *testing.T) {
 	})
 }
 
-func TestAWorkerHasOnlyAFewSuspectsOnProbationAtATime(t *testing.T) {
+// A worker that never let in more than a few would take minutes over the thousands that can be lost together.
+func TestAWorkerBeginsWithAFewSuspectsAndLetsInMoreAsThoseSurvive(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1})
 	eachSDK(t, func(t *testing.T, sdk string) {
 		var mu sync.Mutex
-		var onProbation, most, begun int
+		var begun, crowded, survived int
+		amongFew := map[string]bool{}
 		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
 			mu.Lock()
 			defer mu.Unlock()
-			if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetBegin() {
-				onProbation, begun = onProbation+1, begun+1
-			} else if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetSurvived() {
-				onProbation--
+			for _, effect := range cmd.Effects {
+				switch told := effect.GetProbation(); {
+				case told.GetSurvived():
+					survived++
+					delete(amongFew, told.Hold.RunId)
+				case told.GetCrowded():
+					begun, crowded = begun+1, crowded+1
+				case told.GetBegin():
+					begun, amongFew[told.Hold.RunId] = begun+1, true
+				}
 			}
-			most = max(most, onProbation)
+			if len(amongFew) > api.ProbationsAtOnce || begun > api.ProbationsAtOnce+2*survived {
+				t.Errorf("%d runs have begun, %d are among the few, and %d have survived", begun, len(amongFew), survived)
+			}
 			return false
 		})
 		user := client{startSubject(t, sdk), t, newPlace(c)}
-		ids := make([]string, 2*api.ProbationsAtOnce+1)
+		ids := make([]string, 6*api.ProbationsAtOnce)
 		for i := range ids {
 			ids[i] = fmt.Sprint("{r}/", i)
 		}
@@ -252,11 +262,11 @@ func TestAWorkerHasOnlyAFewSuspectsOnProbationAtATime(t *testing.T) {
 		eventually(t, "all probations to begin", func() bool {
 			mu.Lock()
 			defer mu.Unlock()
-			if most > api.ProbationsAtOnce {
-				t.Fatalf("%d runs were on probation at once", most)
-			}
-			return begun >= len(ids)
+			return survived >= len(ids)
 		})
+		if crowded == 0 {
+			t.Error("no run was let in beyond the few")
+		}
 	})
 }
 

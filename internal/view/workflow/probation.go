@@ -17,7 +17,7 @@ import (
 //     was already dead or frozen would be blamed too.
 //  2. If the lease expires before the probation is over, that is a crash. A probation is short, so an ordinary kill
 //     seldom falls into one, however long the run's calls take.
-//  3. Many runs crash together, so after one crash a worker begins only a few such runs at a time, and after two, only
+//  3. Many runs crash together, so after one crash a worker begins with only a few such runs, and after two, with only
 //     one, with nothing else running. Only crashes in that isolation count as attempts, and lead to a pause.
 //  4. Code may take longer to kill its worker than the probation lasts. So the next probation is longer if the lease
 //     expires after one was survived, with no step recorded.
@@ -44,7 +44,7 @@ func Probation(tx *state.Tx, p *api.Probation) (*api.ProbationResult, *api.Error
 	if losses := r.Losses; losses != nil {
 		switch stage := p.Stage.(type) {
 		case *api.Probation_Begin:
-			losses.OnProbation = true
+			losses.OnProbation = !p.Crowded
 		case *api.Probation_Attempt_:
 			losses.Step, losses.LastAttempt = stage.Attempt.GetStep(), stage.Attempt.GetLast()
 		case *api.Probation_Survived:

@@ -78,8 +78,11 @@ func TestARunThatCrashesItsWorkersIsIsolatedAndThenPaused(t *testing.T) {
 
 func TestOnlyALeaseThatExpiresDuringAProbationIsACrash(t *testing.T) {
 	for name, do := range map[string]func(*held){
-		"the worker never began the run":       func(*held) {},
-		"the worker outlived the probation":    (*held).survive,
+		"the worker never began the run":    func(*held) {},
+		"the worker outlived the probation": (*held).survive,
+		"the run began in a crowd": func(h *held) {
+			h.c.do(&api.Probation{Hold: h.Hold, Stage: &api.Probation_Begin{Begin: true}, Crowded: true})
+		},
 		"the run was handed back":              func(h *held) { h.beginProbation(); h.handBack() },
 		"a step of the main line was recorded": func(h *held) { h.beginProbation(); h.step(fmt.Sprint(len(h.History)), call("c", "")) },
 	} {

@@ -7,8 +7,11 @@ import { HAND_BACK, type Execution } from "./execution.js";
 
 /** The steps' code that one worker is running, and the room that it makes for runs on probation. */
 export class Workload {
-  /** Has a unit for each run that may begin beside a few others. One that must be alone takes all of them. */
-  readonly slots = new Room(PROBATIONS_AT_ONCE);
+  /** The runs that are on probation beside a few others, and the one that is alone. */
+  readonly few = new Room(PROBATIONS_AT_ONCE);
+  readonly alone = new Room(1);
+  /** Has a way to let in each run that waits for room among the few. */
+  readonly uninvited = new Set<Halt>();
   /** Rings when no run wants to be alone any more. */
   readonly reopened = new Bell();
   #wanted = 0;
@@ -25,6 +28,17 @@ export class Workload {
 
   want(change: number): void {
     if ((this.#wanted += change) === 0) this.reopened.ring();
+  }
+
+  /**
+   * Lets in a run beyond the few. Each of their probations that ends lets in two, so when thousands were lost together and are
+   * harmless, their number doubles with each round of calls.
+   */
+  invite(): void {
+    for (const invitation of this.uninvited) {
+      this.uninvited.delete(invitation);
+      if (!invitation.aborted) return invitation.abort("invited");
+    }
   }
 
   add(attempt: Attempt, run: Execution): void {
@@ -69,7 +83,8 @@ export class Probation {
   alone: boolean;
   readonly #workload: Workload;
   readonly #over = new Halt();
-  #slots = 0;
+  /** Where it has taken up room. */
+  #room?: Room;
 
   constructor(
     private readonly run: Execution,
@@ -84,26 +99,26 @@ export class Probation {
   async begin(): Promise<void> {
     const { run, terms } = this;
     const { logger, stopping } = run.lease!.config;
-    const slots = this.alone ? PROBATIONS_AT_ONCE : terms.isolation === Level.FEW ? 1 : 0;
-    if (slots > 0 && !(await this.#workload.slots.enter(slots, this.#over))) return;
-    if (this.#over.aborted) return this.#workload.slots.leave(slots);
-    this.#slots = slots;
+    const room = this.alone ? this.#workload.alone : terms.isolation === Level.FEW ? this.#workload.few : undefined;
+    const entered = room && (await this.#enter(room));
+    if (this.#over.aborted) return entered ? room.leave(1) : undefined;
+    if (entered) this.#room = room;
     if (stopping.aborted || run.mustMakeRoom) return run.stop(HAND_BACK);
     if (this.alone) {
       const name = `${run.activation.workflow}/${run.id}`;
       logger.warn(`keelson: workers have died with the run ${name}, so this one sets all else aside to try it alone`);
       await this.#workload.clear();
     }
-    await this.tell({ case: "begin", value: true });
+    await this.tell({ case: "begin", value: true }, entered === false);
     void this.#outlive(Number(terms.lengthMs));
   }
 
   /** Resolves once home has taken note. If that is not sure, it stops the run. */
-  async tell(stage: Told["stage"]): Promise<void> {
+  async tell(stage: Told["stage"], crowded = false): Promise<void> {
     const { run } = this;
     if (run.stopped) return;
     try {
-      const result = await run.lease!.config.driver.applyOne({ case: "probation", value: { hold: run.activation.hold, stage } });
+      const result = await run.lease!.config.driver.applyOne({ case: "probation", value: { hold: run.activation.hold, stage, crowded } });
       run.canceled ||= result.case === "probation" && result.value.cancelRequested;
     } catch {
       run.stop(HAND_BACK);
@@ -116,7 +131,21 @@ export class Probation {
     this.#over.abort("over");
     if (this.alone) this.#workload.want(-1);
     this.alone = false;
-    this.#workload.slots.leave(this.#slots);
+    this.#room?.leave(1);
+    if (this.terms.isolation !== Level.FEW) return;
+    if (!this.#room) this.#workload.invite();
+    this.#workload.invite();
+  }
+
+  /** Resolves to false if the run was invited in without room, or the probation has ended. */
+  async #enter(room: Room): Promise<boolean> {
+    const { few, uninvited } = this.#workload;
+    const invitation = new Halt();
+    const entering = room.enter(1, invitation);
+    if (entering === true) return true;
+    if (room === few) uninvited.add(invitation);
+    this.#over.listen(() => invitation.abort("over"));
+    return entering.finally(() => uninvited.delete(invitation));
   }
 
   async #outlive(ms: number): Promise<void> {
