@@ -15,51 +15,60 @@ import (
 
 // isolation makes room for the runs that are on probation.
 type isolation struct {
-	// few has a token for each run that is on probation beside a few others, and alone one for the run that is alone.
-	few, alone chan struct{}
-	// invitations lets in runs that wait for room in few. Each of their probations that ends lets in two, so when thousands
-	// were lost together and are harmless, their number doubles with each round of calls.
+	// few has a token for each run that is on probation beside a few others, and turn one for the run that may be alone.
+	few, turn chan struct{}
+	// invitations lets in runs that wait for room in few. Each of their probations that ends lets in two, so when
+	// thousands were lost together and are harmless, their number doubles with each round of calls.
 	invitations chan struct{}
-	// wanted counts the runs that are alone, or wait to be. While there are any, the worker claims nothing, and hands other runs back.
-	wanted atomic.Int32
-
-	mu sync.Mutex
-	// over is closed when wanted falls to 0.
-	over chan struct{}
+	// alone is set while a run has the worker to itself. The worker then claims nothing, and hands other runs back.
+	alone atomic.Pointer[probation]
 }
 
 func (i *isolation) init() {
-	i.few, i.alone, i.invitations = make(chan struct{}, api.ProbationsAtOnce), make(chan struct{}, 1), make(chan struct{})
-}
-
-func (i *isolation) want(change int32) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if n := i.wanted.Add(change); n == 0 {
-		close(i.over)
-	} else if n == change {
-		i.over = make(chan struct{})
-	}
+	i.few, i.turn, i.invitations = make(chan struct{}, api.ProbationsAtOnce), make(chan struct{}, 1), make(chan struct{})
 }
 
 // awaitOver returns once the worker may take in other runs again, or ctx has ended.
 func (i *isolation) awaitOver(ctx context.Context) {
-	if i.wanted.Load() == 0 {
-		return
+	if p := i.alone.Load(); p != nil {
+		select {
+		case <-p.over:
+		case <-ctx.Done():
+		}
 	}
-	i.mu.Lock()
-	over := i.over
-	i.mu.Unlock()
+}
+
+// admitAmongFew waits until a probation may begin beside a few others, and returns what ends that.
+func (i *isolation) admitAmongFew(ctx context.Context, p *probation) (end func()) {
 	select {
-	case <-over:
+	case i.few <- struct{}{}:
+		return func() { nudge(i.invitations); <-i.few }
+	case <-i.invitations:
+		p.crowded = true
+		return func() { nudge(i.invitations); nudge(i.invitations) }
 	case <-ctx.Done():
+		return func() {}
+	}
+}
+
+// admitAlone is the same for a probation that needs the whole worker. Other runs then get as much time as it
+// has taken, before the next begins. Otherwise a line of innocent suspects would stop all other work.
+func (i *isolation) admitAlone(ctx context.Context, p *probation) (end func()) {
+	select {
+	case i.turn <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	i.alone.Store(p)
+	began := time.Now()
+	return func() {
+		i.alone.Store(nil)
+		time.AfterFunc(time.Since(began), func() { <-i.turn })
 	}
 }
 
 // probation is that of one activation.
 type probation struct {
-	// alone is true until the probation of a run that must be alone has ended.
-	alone atomic.Bool
 	// crowded is set if the run was invited in, beyond the few.
 	crowded bool
 	// end gives back the room that was made for the run. It may be called many times.
@@ -69,10 +78,15 @@ type probation struct {
 }
 
 // isAlone tells whether the worker is kept free for this run.
-func (r *run) isAlone() bool { return r.probation != nil && r.probation.alone.Load() }
+func (r *run) isAlone() bool {
+	return r.probation != nil && r.worker.isolation.alone.Load() == r.probation
+}
 
 // mustMakeRoom tells whether the run must be handed back, since another has to be alone on this worker.
-func (r *run) mustMakeRoom() bool { return r.worker.isolation.wanted.Load() > 0 && !r.isAlone() }
+func (r *run) mustMakeRoom() bool {
+	alone := r.worker.isolation.alone.Load()
+	return alone != nil && alone != r.probation
+}
 
 // endProbation is for when home has ended the run's probation, if it had one.
 func (r *run) endProbation() {
@@ -112,35 +126,15 @@ func (r *run) awaitProbation() {
 // makeRoom waits until the run may have as much of the worker as its probation needs.
 func (r *run) makeRoom(level api.ProbationTerms_Isolation) {
 	isolation, p := &r.worker.isolation, &probation{over: make(chan struct{})}
-	var room, invitations chan struct{}
+	end := func() {}
 	switch level {
 	case api.ProbationTerms_ISOLATION_FEW:
-		room, invitations = isolation.few, isolation.invitations
+		end = isolation.admitAmongFew(r.ctx, p)
 	case api.ProbationTerms_ISOLATION_ALONE:
-		room = isolation.alone
-		p.alone.Store(true)
-		isolation.want(1)
-	}
-	var entered bool
-	if room != nil {
-		select {
-		case room <- struct{}{}:
-			entered = true
-		case <-invitations:
-			p.crowded = true
-		case <-r.ctx.Done():
-		}
+		end = isolation.admitAlone(r.ctx, p)
 	}
 	p.end = sync.OnceFunc(func() {
-		if p.alone.Swap(false) {
-			isolation.want(-1)
-		}
-		if entered {
-			<-room
-		} else {
-			nudge(invitations)
-		}
-		nudge(invitations)
+		end()
 		close(p.over)
 	})
 	r.probation = p

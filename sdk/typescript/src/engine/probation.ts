@@ -7,28 +7,20 @@ import { HAND_BACK, type Execution } from "./execution.js";
 
 /** The steps' code that one worker is running, and the room that it makes for runs on probation. */
 export class Workload {
-  /** The runs that are on probation beside a few others, and the one that is alone. */
+  /** The runs that are on probation beside a few others, and the one whose turn it is to be alone. */
   readonly few = new Room(PROBATIONS_AT_ONCE);
-  readonly alone = new Room(1);
+  readonly turn = new Room(1);
   /** Has a way to let in each run that waits for room among the few. */
   readonly uninvited = new Set<Halt>();
-  /** Rings when no run wants to be alone any more. */
+  /** A run is alone. Meanwhile the worker claims nothing, and hands other runs back. */
+  isolating = false;
+  /** Rings when that is over. */
   readonly reopened = new Bell();
-  #wanted = 0;
   readonly #running = new Map<Attempt, Execution>();
   readonly #left = new Bell();
   /** Counts, by the step's name, the code that has outlasted its time-out and has not settled. */
   readonly #abandoned = new Map<string, number>();
   #totalAbandoned = 0;
-
-  /** A run is alone, or waits to be. Meanwhile the worker claims nothing, and hands other runs back. */
-  get isolating(): boolean {
-    return this.#wanted > 0;
-  }
-
-  want(change: number): void {
-    if ((this.#wanted += change) === 0) this.reopened.ring();
-  }
 
   /**
    * Lets in a run beyond the few. Each of their probations that ends lets in two, so when thousands were lost together and are
@@ -80,34 +72,33 @@ export class Workload {
  */
 export class Probation {
   /** The worker is kept free for this run. */
-  alone: boolean;
+  alone = false;
   readonly #workload: Workload;
   readonly #over = new Halt();
-  /** Where it has taken up room. */
-  #room?: Room;
+  #hasRoom = false;
+  #beganMs = 0;
 
   constructor(
     private readonly run: Execution,
     private readonly terms: ProbationTerms,
   ) {
     this.#workload = run.lease!.config.workload;
-    this.alone = terms.isolation === Level.ALONE;
-    if (this.alone) this.#workload.want(1);
   }
 
   /** Resolves once the run's code may begin, or the run has stopped. */
   async begin(): Promise<void> {
-    const { run, terms } = this;
+    const [{ run, terms }, workload] = [this, this.#workload];
     const { logger, stopping } = run.lease!.config;
-    const room = this.alone ? this.#workload.alone : terms.isolation === Level.FEW ? this.#workload.few : undefined;
+    const room = terms.isolation === Level.ALONE ? workload.turn : terms.isolation === Level.FEW ? workload.few : undefined;
     const entered = room && (await this.#enter(room));
     if (this.#over.aborted) return entered ? room.leave(1) : undefined;
-    if (entered) this.#room = room;
+    [this.#hasRoom, this.#beganMs] = [!!entered, performance.now()];
+    if (room === workload.turn) this.alone = workload.isolating = true;
     if (stopping.aborted || run.mustMakeRoom) return run.stop(HAND_BACK);
     if (this.alone) {
       const name = `${run.activation.workflow}/${run.id}`;
       logger.warn(`keelson: workers have died with the run ${name}, so this one sets all else aside to try it alone`);
-      await this.#workload.clear();
+      await workload.clear();
     }
     await this.tell({ case: "begin", value: true }, entered === false);
     void this.#outlive(Number(terms.lengthMs));
@@ -129,12 +120,17 @@ export class Probation {
   end(): void {
     if (this.#over.aborted) return;
     this.#over.abort("over");
-    if (this.alone) this.#workload.want(-1);
-    this.alone = false;
-    this.#room?.leave(1);
-    if (this.terms.isolation !== Level.FEW) return;
-    if (!this.#room) this.#workload.invite();
-    this.#workload.invite();
+    const workload = this.#workload;
+    if (this.alone) {
+      this.alone = workload.isolating = false;
+      workload.reopened.ring();
+      // Other runs get as much time as this one has taken. Otherwise a line of innocent suspects would stop all other work.
+      setTimeout(() => workload.turn.leave(1), performance.now() - this.#beganMs).unref();
+    } else if (this.terms.isolation === Level.FEW) {
+      workload.invite();
+      if (this.#hasRoom) workload.few.leave(1);
+      else workload.invite();
+    }
   }
 
   /** Resolves to false if the run was invited in without room, or the probation has ended. */
