@@ -59,11 +59,24 @@ func (i *isolation) admitAlone(ctx context.Context, p *probation) (end func()) {
 	case <-ctx.Done():
 		return func() {}
 	}
+	i.awaitFew(ctx)
 	i.alone.Store(p)
 	began := time.Now()
 	return func() {
 		i.alone.Store(nil)
 		time.AfterFunc(time.Since(began), func() { <-i.turn })
+	}
+}
+
+// awaitFew lets the suspects that are in line for few go first. They may be thousands, and would otherwise be handed
+// back for each run that is tried alone, and begin again with only a few.
+func (i *isolation) awaitFew(ctx context.Context) {
+	for range cap(i.few) {
+		select {
+		case i.few <- struct{}{}:
+			defer func() { <-i.few }()
+		case <-ctx.Done():
+		}
 	}
 }
 

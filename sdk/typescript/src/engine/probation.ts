@@ -91,6 +91,10 @@ export class Probation {
     const { logger, stopping } = run.lease!.config;
     const room = terms.isolation === Level.ALONE ? workload.turn : terms.isolation === Level.FEW ? workload.few : undefined;
     const entered = room && (await this.#enter(room));
+    // The suspects that are in line go first. They may be thousands, and would otherwise be handed back for each run that is alone.
+    if (entered && room === workload.turn && (await workload.few.enter(PROBATIONS_AT_ONCE, this.#over))) {
+      workload.few.leave(PROBATIONS_AT_ONCE);
+    }
     if (this.#over.aborted) return entered ? room.leave(1) : undefined;
     [this.#hasRoom, this.#beganMs] = [!!entered, performance.now()];
     if (room === workload.turn) this.alone = workload.isolating = true;
