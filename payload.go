@@ -130,6 +130,7 @@ func (s sealer) sealWrite(w write) (err error) {
 			e.Append.Records[i], err = s.seal(e.Append.Records[i])
 		}
 	case *api.Effect_Push:
+		e.Push.InputDigest = s.inputDigest(e.Push.RunId, e.Push.Payload)
 		e.Push.Payload, err = s.seal(e.Push.Payload)
 	case *api.Effect_Release:
 		e.Release.Error = s.sealText(e.Release.Error)
@@ -146,14 +147,19 @@ func (s sealer) sealWrite(w write) (err error) {
 	return err
 }
 
-// sealStart puts the run's id into the digest, so that nobody can see that two runs have the same input.
+// inputDigest is nil without a codec or a run. The run's id goes into it, so that nobody can see that two runs have the same input.
+func (s sealer) inputDigest(runID string, input []byte) []byte {
+	if s.codec == nil || runID == "" {
+		return nil
+	}
+	return s.digest(append([]byte(runID+"\x00"), input...))
+}
+
 func (s sealer) sealStart(runID string, start *api.Start) (err error) {
 	if start == nil {
 		return nil
 	}
-	if s.codec != nil {
-		start.InputDigest = s.digest(append([]byte(runID+"\x00"), start.Input...))
-	}
+	start.InputDigest = s.inputDigest(runID, start.Input)
 	start.Input, err = s.seal(start.Input)
 	return err
 }

@@ -174,6 +174,7 @@ func (k *checker) push(namespace string, p *Push) {
 	k.optionalName("order key", p.OrderKey)
 	k.optionalName("fairness key", p.FairnessKey)
 	k.optionalName("run id", p.RunId)
+	k.atMost("bytes of the input's digest", len(p.InputDigest), MaxDigestBytes)
 	k.sameRoute(namespace, "the order key", p.OrderKey, p.JobRoute())
 	k.sameRoute(namespace, "the run id", p.RunId, p.JobRoute())
 	if p.Priority > MaxPriority {

@@ -352,7 +352,9 @@ type Push struct {
 	MaxAttempts uint32 `protobuf:"varint,8,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	// The id of the run that this job becomes, if a worker starts workflows from the queue. It is a
 	// name: its route is the job's.
-	RunId         string `protobuf:"bytes,9,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId string `protobuf:"bytes,9,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// With run_id: the input_digest of that start.
+	InputDigest   []byte `protobuf:"bytes,50,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *Push) GetRunId() string {
 		return x.RunId
 	}
 	return ""
+}
+
+func (x *Push) GetInputDigest() []byte {
+	if x != nil {
+		return x.InputDigest
+	}
+	return nil
 }
 
 type PushResult struct {
@@ -1508,7 +1517,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x14REASON_NEVER_STARTED\x10\x03\x12\x16\n" +
 	"\x12REASON_UNDECODABLE\x10\x04\x12\x13\n" +
 	"\x0fREASON_ID_TAKEN\x10\x05\x12\x11\n" +
-	"\rREASON_FAILED\x10\x06\"\xfd\x01\n" +
+	"\rREASON_FAILED\x10\x06\"\xa0\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +
@@ -1518,7 +1527,8 @@ const file_api_queues_proto_rawDesc = "" +
 	"\torder_key\x18\x06 \x01(\tR\borderKey\x12!\n" +
 	"\ffairness_key\x18\a \x01(\tR\vfairnessKey\x12!\n" +
 	"\fmax_attempts\x18\b \x01(\rR\vmaxAttempts\x12\x15\n" +
-	"\x06run_id\x18\t \x01(\tR\x05runId\"#\n" +
+	"\x06run_id\x18\t \x01(\tR\x05runId\x12!\n" +
+	"\finput_digest\x182 \x01(\fR\vinputDigest\"#\n" +
 	"\n" +
 	"PushResult\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"b\n" +

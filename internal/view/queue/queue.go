@@ -48,7 +48,7 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	*j = job{number: tx.Next(), slot: api.RouteSlot(tx.Namespace, route), JobRow: viewpb.JobRow{
 		Queue: push.Queue, Route: route, PayloadBytes: uint32(len(push.Payload)), PushedAtMs: tx.Now, Origin: tx.Origin,
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
-		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace,
+		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace, InputDigest: push.InputDigest,
 	}}
 	j.delay(tx, push.DelayMs)
 	if j.PayloadBytes <= inlineBytes {
@@ -81,8 +81,8 @@ type Taken struct {
 	Number uint64
 	Route  string
 	// RunID is empty if the push named none.
-	RunID, FairnessKey string
-	Payload            []byte
+	RunID, FairnessKey   string
+	Payload, InputDigest []byte
 	// Origin is the Tx.Origin of the push, which all the pushes of one command share.
 	Origin []byte
 	Trace  *api.Trace
@@ -94,7 +94,7 @@ type Taken struct {
 func Take(tx *state.Tx, queue string, n int) []Taken {
 	jobs := make([]Taken, 0, n)
 	for j := range takeReady(tx, queue, "", n) {
-		jobs = append(jobs, Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.Origin, j.Trace, j.Permits})
+		jobs = append(jobs, Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits})
 		j.finish(tx)
 	}
 	return jobs

@@ -125,8 +125,10 @@ type JobRow struct {
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
 	// For the run that it may become.
-	Trace         *api.Trace       `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
-	Undelivered   *api.Undelivered `protobuf:"bytes,50,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
+	Trace       *api.Trace       `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
+	Undelivered *api.Undelivered `protobuf:"bytes,50,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
+	// For the run that it may become.
+	InputDigest   []byte `protobuf:"bytes,51,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *JobRow) GetUndelivered() *api.Undelivered {
 	return nil
 }
 
+func (x *JobRow) GetInputDigest() []byte {
+	if x != nil {
+		return x.InputDigest
+	}
+	return nil
+}
+
 // QueueCounts are a queue's jobs that are not ready. The ready ones are counted by their line.
 type QueueCounts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -459,7 +468,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xdd\a\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x80\b\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -491,7 +500,8 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1a\n" +
 	"\bextended\x18\x19 \x01(\bR\bextended\x12'\n" +
 	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\x129\n" +
-	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x7f\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\x12!\n" +
+	"\finput_digest\x183 \x01(\fR\vinputDigest\"\x7f\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +

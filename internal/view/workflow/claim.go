@@ -182,7 +182,7 @@ func (c *claim) take(s supply, n int) int {
 func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	c.tx.Trace = job.Trace
 	start := state.Borrow[api.Start](c.tx)
-	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, FairnessKey: job.FairnessKey}
+	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, InputDigest: job.InputDigest, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}

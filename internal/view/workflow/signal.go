@@ -3,7 +3,6 @@ package workflow
 import (
 	"bytes"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -123,8 +122,7 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 	r.forgetKey(wait.SignalKey)
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: wait.Name, Key: wait.SignalKey, Payload: wait.Result}
-	undeliveredSignal(r.tx, signal, api.Undelivered_REASON_UNDECODABLE,
-		fmt.Sprintf("run %q could not decode the signal %q: %s", r.id, wait.Name, step.Failure.Message))
+	undeliveredSignal(r.tx, signal, api.Undelivered_REASON_UNDECODABLE, step.Failure.Message) // as it is, since a codec may have encoded it
 	event := newEvent(r.tx, step)
 	r.record(event)
 	r.save()

@@ -94,6 +94,7 @@ export class Sealer {
     const { kind } = effect;
     if (kind.case === "put") kind.value.value = this.seal(kind.value.value);
     if (kind.case === "append") kind.value.records = kind.value.records.map((record) => this.seal(record));
+    if (kind.case === "push" && kind.value.runId && this.codec) kind.value.inputDigest = this.#digest(kind.value.runId, kind.value.payload);
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
     if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
     if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);

@@ -91,7 +91,7 @@ const undeliveredColumns = [
   ["When", (job) => ago(job.pushedAtMs)],
   ["What", ({ undelivered: u = {} }) => [u.queue ? "job" : u.kind, " ", h("b", u.signal ?? u.workflow)]],
   ["For", ({ undelivered: u = {} }) => (u.signal || u.workflow ? link("run", u.target) : u.target)],
-  ["Why", (job) => clip(job.lastError ?? "", 400), "wide"],
+  ["Why", (job) => [job.undelivered?.reason === "REASON_UNDECODABLE" && "It did not decode: ", clip(job.lastError ?? "", 400)], "wide"],
 ];
 
 function deadLetters(page, queue) {
