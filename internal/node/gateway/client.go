@@ -95,7 +95,10 @@ func (g *Gateway) leave(client *served) {
 	delete(g.clients, client.conn)
 	routes := slices.Collect(maps.Values(g.routes))
 	g.mu.Unlock()
+	if client.gone.Store(true); client.unanswered.Load() == 0 {
+		return
+	}
 	for _, r := range routes {
-		r.withdraw(client)
+		r.withdraw()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -43,6 +44,10 @@ type route struct {
 	hosts  []uint32
 	linked uint32
 	reseek context.CancelFunc
+
+	// These belong to withdraw.
+	withdrawing sync.Mutex
+	looks       atomic.Uint64
 
 	// These belong to receive.
 	received []api.Answer
@@ -207,15 +212,24 @@ func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending
 	return removed, r.link
 }
 
-// withdraw drops the calls of a sender that has gone, and tells the leader to drop those that are parked there.
+// withdraw drops the calls of the clients that have gone, and tells the leader to drop those that are parked there.
 // A pop may have leased jobs already, whose answer will now reach nobody. So it is sent once more, as abandoned.
-func (r *route) withdraw(from Sender) {
+//
+// It must look at every call, and holds up the route meanwhile. So when a crowd leaves, one look serves all who wait for it.
+func (r *route) withdraw() {
+	looks := r.looks.Load()
+	r.withdrawing.Lock()
+	defer r.withdrawing.Unlock()
+	if !r.looks.CompareAndSwap(looks, looks+1) {
+		return // Another look has begun since this one was asked for.
+	}
 	var messages []transport.Message
 	removed, link := r.remove(func(tag uint64, p pending) bool {
-		if p.from == from {
+		client, ok := p.from.(*served)
+		if ok = ok && client.gone.Load(); ok {
 			messages = append(messages, &api.Call{Tag: tag})
 		}
-		return p.from == from
+		return ok
 	})
 	send(link, messages)
 	var pops []*api.Call

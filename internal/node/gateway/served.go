@@ -33,6 +33,8 @@ type served struct {
 	number uint64
 	// unanswered is the cost of its calls. settled is the part of that which the next Answer gives back.
 	unanswered, settled atomic.Int64
+	// gone is set once its connection has ended.
+	gone atomic.Bool
 }
 
 // reserve waits for the memory to decode and keep the calls in some messages, and returns how much that is.

@@ -132,6 +132,9 @@ func (r *Request) Await(ctx context.Context, reply int) error {
 	r.mu.Lock()
 	lacking := r.lacking(reply)
 	r.mu.Unlock()
+	if lacking == 0 {
+		return nil
+	}
 	return r.reserve(ctx, lacking, &r.forReplies)
 }
 
