@@ -34,7 +34,7 @@ func TestAFailureIsKnownByItsCodesAndNeverByItsText(t *testing.T) {
 			errNoDriver: false, errPlain: false, keelson.ErrCanceled: false, keelson.ErrNotApplied: false,
 		} {
 			if errors.Is(err, target) != want {
-				return fmt.Errorf("whether it is %#v must be %t", target, want)
+				return fmt.Errorf("whether it is %w must be %t", target, want)
 			}
 		}
 		short, _ := errors.AsType[*shortfall](err)
@@ -43,7 +43,7 @@ func TestAFailureIsKnownByItsCodesAndNeverByItsText(t *testing.T) {
 		_, isDetour := errors.AsType[detour](err)
 		if short == nil || short.Missing != 3 || request == nil || request.Code != "not_found" || isDetour ||
 			failure.Code != "shortfall" || string(failure.Details) != `{"Missing":3}` {
-			return fmt.Errorf("its types are lost: %#v, %#v, %#v, %t", short, request, failure, isDetour)
+			return fmt.Errorf("its types are lost: %v", []any{short, request, failure, isDetour})
 		}
 		return nil
 	}

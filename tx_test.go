@@ -78,7 +78,7 @@ func TestATransactionIsAllOrNothing(t *testing.T) {
 		keelson.ErrOutOfBounds: func(tx *keelson.Tx) error { return errorOf(accounts.AddWithinTx(tx, "b", -1, 0, 9)) },
 		keelson.ErrLeaseLost:   func(tx *keelson.Tx) error { return keelson.Lease("1:1@bank").AckTx(tx) },
 		keelson.ErrCrossRoute:  func(tx *keelson.Tx) error { return keelson.NewKeys[int]("").PutTx(tx, "elsewhere", 1) },
-		keelson.ErrInvalid:     func(tx *keelson.Tx) error { ledgers.AppendTx(tx.Outbox(), "unheeded", 1); return nil },
+		keelson.ErrInvalid:     func(tx *keelson.Tx) error { _, _ = ledgers.AppendTx(tx.Outbox(), "unheeded", 1); return nil },
 	} {
 		f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errors.Join(accounts.PutTx(tx, "a", 1), spoil(tx)) }), want)
 		f.fails(errorOf(accounts.Get(f.ctx, f.client, "a")), keelson.ErrNotFound)

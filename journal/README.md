@@ -74,7 +74,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | entry | what was decided |
 |---|---|
 | [The wire](wire-protocol.md) | Our own batched frames on an upgraded HTTP connection, since gRPC-style calls and streams cost several times as much. |
-| [Calls and errors](client-api.md) | One method in or out of a transaction, and "not applied" only when it is sure. Also, what a first application taught us. |
+| [Calls and errors](client-api.md) | Why each request has a twin for transactions, failures have codes, and a codec lies below all types. "Not applied" only when it is sure. Also, what a first application taught us. |
 | [The TypeScript SDK](typescript.md) | It speaks the same protocol as Go's, and refuses `Promise.all` over steps. |
 
 ## Running it

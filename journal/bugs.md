@@ -805,3 +805,16 @@ Relatives:
 - **On a slow disk, `cluster recover` broke off, and healthy nodes were said not to have confirmed a revocation.** A new replica took 32 syncs in a row, and a node saved one layout twice, syncing
   every folder above its own in turn. `cluster init` and `cluster recover` now also allow a minute for each node by default. `TestAFoundingWaitsForFewSyncs`, `TestReplicasAreFoundedSideBySide`,
   `TestALayoutThatIsOnTheDiskIsConfirmedWithoutAWrite`.
+
+## The SDKs' shape let mistakes pass
+
+**Found by** using the Go SDK as a newcomer would. [client-api.md](client-api.md) has the new design.
+
+- **A step whose swap was lost reported success**, and its other writes applied. `TestAFailedConditionFailsItsTransactionEvenIfTheErrorIsDropped`.
+- **A write through the client inside a `Commit` applied at every attempt.** `TestAWriteThroughTheClientIsRefusedInsideATransaction`.
+- **Errors matched by their text**, and lost their types. `TestAFailureIsKnownByItsCodesAndNeverByItsText`.
+- **A second struct of options dropped the first**, and an answer inside a step's result was never filled in. `TestASecondStructOfOptionsIsRefused`, `TestAPendingIsFilledInAtAnyDepthOfItsOwnStepOnly`.
+- **A type's codec was skipped for pointers, slices and fields.** `TestACustomEncodingIsNeverSkipped`, `TestNoPayloadPassesTheCodecBy`.
+- **An add ignored its TTL**, and a lookup after a write in a transaction said that the key never expires. `TestAnAddHonoursItsTTLAndALookupAfterItKnowsTheExpiry`.
+- **A string from TypeScript reached Go with quotes.** The story `keys` of the conformance suite.
+- **A consumer that was told to stop waited for its whole lease** while the cluster was down, in a group and on a queue. `TestConsumersStopWhileTheClusterIsDown`.

@@ -1,18 +1,71 @@
 # What the client's calls look like, and what its errors promise
 
-## One method, in or out of a transaction
+## A request, and its twin in a transaction
 
-`Put` should be the same call on its own, in a transaction and in a workflow step. The trouble is results: an
-add's sum or a popped job exists at once in the first case, and only after the commit in the others.
+The first API had one method for both: it took a `Scope` (`client.With(ctx)` or a `*Tx`), and a write with an answer returned a `Result`, since in a
+transaction the answer exists only after the commit. We chose that to keep the surface small, and it was the wrong thing to save. Ten writes returned no
+`error`, so no linter saw a dropped failure, and a write through the client looked just like one through the `Tx`. It is last seen at `3933419`.
 
-- Two sets of methods would double the surface.
-- Returning a zero inside a transaction would be a wrong answer that looks right.
-- So each operation takes a `Scope` (`client.With(ctx)` or a `*Tx`), and writes with an answer return a
-  `Result`, which gives an error when it is asked too early. The price is `.Err()` or `.Get()` after such a write.
+Now a request takes `(ctx, client, ...)`, its twin takes `(tx, ...)`, and both end in an error. A twin's answer is a `Pending`. The price is some twenty more
+methods, and a `_, err :=` where the answer is of no interest. Only `Counters` can add, and only a `*Tx`, not an outbox, is accepted by a write with a condition.
 
-Inside a `Tx`, a swap is judged by reading, and the read becomes the condition. Passing the swap's own condition
-on would leave a conflict ambiguous: did a read go stale, which another run mends, or did the swap fail, which
-it does not? Now every conflict means "run again".
+A step records a `Pending` as the number of its write, and the SDK finds it again at any depth of the result. Passed on to another step, that number would
+point at the wrong write, so there it cannot be stored.
+
+For 300 bookings in `keelsontest`, with every allocation profiled, the SDK's and the booking's own code in the worker made 41.3 allocations of 2,548 bytes
+for each booking at `3933419`, and 40.3 of 2,484 bytes at `7fd7bc1`, with all that follows here. We did not time the two on a quiet machine.
+
+## A failed write fails its transaction
+
+Inside a `Tx`, a swap is judged by reading, and the read becomes the condition. Passing the swap's own condition on would leave a conflict ambiguous: did a read
+go stale, which another run mends, or did the swap fail, which it does not? Now every conflict at the commit means "run again".
+
+At first the function could go on after a failed swap, and TypeScript tried to notice whether anybody had awaited it. But to have seen an error is not to have
+handled it. Now the transaction fails, as in PostgreSQL. "Create it unless it is there" must read first, which costs nothing, since the create made that read anyway.
+
+## A write through the client inside a transaction
+
+Such a write applied at every attempt. Marking `tx.Context()` catches only those who were careful already: the ordinary mistake is a closure over an outer `ctx`.
+
+- A counter of running transactions on the client cannot tell the culprit from an innocent goroutine.
+- Noting each transaction's goroutine id means formatting a stack trace in every step.
+- Profiler labels are inherited by new goroutines, but can be read only by linking into the runtime, and belong to the user.
+- So the *write* pays: it looks for the frame that calls a transaction's function on its own stack, as the worker already looks for a panic. Only after a hit
+  are goroutine ids used, to tell the `Tx`, which then fails even if the error is dropped. We built only this one.
+
+It misses a goroutine that the function starts with an unrelated context. Our own tests use just that to play a rival. TypeScript has `AsyncLocalStorage`, which
+follows every callback. With and without it, one worker at 400 bookings a second took 0.18, 0.19, 0.23 against 0.18, 0.21, 0.23 s of CPU for 1,000 steps. The machine
+was so busy that this shows only that the cost is not large.
+
+A `Call` may write through the client. Its contract is already "at least once, with a key", that key works as Keelson's idempotency key, and it is the only way
+for a step to make a conditional write on another route, or in another cluster. Reads are allowed everywhere, since repeating one does no harm.
+
+## Failures have codes
+
+A failure used to remember the text of each error in its chain, so that `errors.Is` worked with any sentinel. But two unrelated "not found" matched, a
+reworded message changed the path of a live run, and `errors.As` found nothing. Go's type names, which Temporal records, change with a refactoring, and
+mean nothing to TypeScript. So the user names a code. A type needs no registry: `errors.As` brings the type, and the failure checks its code and fills in the fields.
+The price is that a plain `errors.New` matches nothing after a step. It does so the first time too, so the first test of that path shows it.
+
+## One codec, below all types
+
+The old `Codec` was a pair of methods on a type, which JSON skips for fields and elements. It is now called `CustomEncoding`, serves only speed, and is refused where
+it would be skipped. The hook is on the client, and sees bytes. Its output has a prefix, so old plain data stays readable, and a client without the codec gets an
+error in place of ciphertext.
+
+Random nonces break whatever compares bytes. Asking for deterministic encryption, or storing a digest with every value, would show the cluster which values are equal.
+So only a start and a request with an idempotency key carry a digest, salted with the run's id or the key. A swap by value becomes a transaction. Reading the bytes
+and swapping on those would not do, since a rewrite of the same value in between would look like a conflict. Counters stay in the clear, which is one more reason
+for their own type.
+
+In a workflow, a codec's error blocks the run. As a step's error it could fail a charge that had succeeded, and as a decoding error it would set a good signal aside.
+
+## Strings between the languages
+
+Go stored a string as it is, and TypeScript as JSON. JSON everywhere would put quotes into all that the command line shows. Letting TypeScript fall back to text
+would hand garbage to code that expects an object, and still take the text `123` for a number. So a reader that expects a string takes either form, and a TypeScript
+handle for strings does not compile without a codec. The input of a workflow whose code is in TypeScript, and a step's result, have inferred types and no such check. If Go writes `abc` there,
+TypeScript fails with the advice to use `text`. If Go writes `123`, TypeScript still gets a number.
 
 ## Lists need no cursor for each partition
 
@@ -80,5 +133,4 @@ types went, since they covered a corner of what the command line and `api` do fo
 changed to say what they are about (`RunHistory`, `LimitUsage`, `DeadLetters`, `ScheduleInfo`, `Codec`), and counts in options are all `int`.
 `StepEvent` and its phases are more than an application needs, but the benchmark and the fault tests watch workers through them, as a user's metrics would.
 
-Left as it is: `Put` returns an `error` and `Append` a `Result`, so one must remember which needs `.Err()`. The rule is at least simple, since only a write with an
-answer has a `Result`. And a struct with some fields exported still loses the others, as anywhere in Go.
+Left as it is: a struct with some fields exported still loses the others, as anywhere in Go.

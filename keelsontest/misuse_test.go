@@ -34,7 +34,9 @@ func both(branches ...code) code {
 }
 
 func emptyCall(name string) code {
-	return func(run *keelson.Run) error { return run.Call(name, func(context.Context, string) error { return nil }) }
+	return func(run *keelson.Run) error {
+		return run.Call(name, func(context.Context, string) error { return nil })
+	}
 }
 
 func nap(run *keelson.Run) error { return keelson.Sleep(run, "nap", time.Hour) }

@@ -33,7 +33,7 @@ func TestEveryWayToStartARun(t *testing.T) {
 		check(t, errorOf(jobs.Push(t.Context(), env.Client, "job", keelson.PushOptions{RunID: "queued"})))
 		check(t, errorOf(jobs.Push(t.Context(), env.Client, "late job", keelson.PushOptions{RunID: "queued late", Delay: 3 * time.Hour})))
 		check(t, env.Client.Transact(ctx, func(tx *keelson.Tx) error {
-			counts.AddTx(tx, "{tx}", 1)
+			_, _ = counts.AddTx(tx, "{tx}", 1)
 			return errorOf(flow.StartTx(tx, "{tx}", "tx", keelson.StartOptions{}))
 		}))
 		for id, result := range map[string]string{

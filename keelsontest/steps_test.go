@@ -139,9 +139,9 @@ func TestCommitAppliesItsWritesOnceAndGivesTheirResults(t *testing.T) {
 		check(t, errorOf(jobs.Push(t.Context(), env.Client, "cargo", keelson.PushOptions{Route: "a"})))
 		got, err := execute(t, env, func(run *keelson.Run) (string, error) {
 			popped, err := keelson.Commit(run, "load", func(tx *keelson.Tx) (keelson.Pending[keelson.Job[string]], error) {
-				counts.AddTx(tx, "{a}", 1)
-				notes.AppendTx(tx, "{a}", "loaded")
-				counts.AddTx(tx.Outbox(), "elsewhere", 5)
+				_, _ = counts.AddTx(tx, "{a}", 1)
+				_, _ = notes.AppendTx(tx, "{a}", "loaded")
+				_, _ = counts.AddTx(tx.Outbox(), "elsewhere", 5)
 				return jobs.PopTx(tx, keelson.PopOptions{})
 			})
 			job, popErr := popped.Get()
@@ -176,7 +176,7 @@ func TestConflictRunsTheCodeAgainAndLeavesNothing(t *testing.T) {
 				if rival.Value == 1 {
 					return "", keelson.Permanent(errFull) // rests on a read that no longer holds
 				}
-				counts.AddTx(tx, "{a}commits", 1)
+				_, _ = counts.AddTx(tx, "{a}commits", 1)
 				return fmt.Sprint(rival.Value), err
 			}, keelson.StepOptions{MaxAttempts: 1})
 		})
@@ -212,7 +212,7 @@ func TestErrorsMatchTheSameWayInTheRunAndForItsCaller(t *testing.T) {
 	bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 		_, err := execute(t, env, func(run *keelson.Run) (string, error) {
 			_, err := keelson.Commit(run, "reserve", func(tx *keelson.Tx) (int, error) {
-				counts.AddTx(tx, "a", 1)
+				_, _ = counts.AddTx(tx, "a", 1)
 				return 0, keelson.Permanent(fmt.Errorf("truck 7: %w", errFull))
 			})
 			if !errors.Is(err, errFull) || errors.Is(err, keelson.ErrTimeout) {
@@ -237,7 +237,7 @@ func TestRefusedStepIsRecordedAndTheRunGoesOn(t *testing.T) {
 			bothWays(t, func(t *testing.T, env *keelsontest.Env) {
 				_, err := execute(t, env, func(run *keelson.Run) (string, error) {
 					_, err := keelson.Commit(run, "try", func(tx *keelson.Tx) (string, error) {
-						counts.AddTx(tx, "{a}", 1)
+						_, _ = counts.AddTx(tx, "{a}", 1)
 						return fn(tx)
 					})
 					return "", errors.Join(err, add(run, "after", 1))

@@ -62,7 +62,7 @@ func TestScripts(t *testing.T) {
 
 func greet(run *keelson.Run, name string) (string, error) {
 	_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (bool, error) {
-		keelson.NewCounters("greeted/").AddTx(tx.Outbox(), name, 1)
+		_, _ = keelson.NewCounters("greeted/").AddTx(tx.Outbox(), name, 1)
 		return true, errorOf(keelson.NewCounters("visits/").AddTx(tx, name, 1))
 	})
 	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)

@@ -26,7 +26,7 @@ func (s site) melee(run *keelson.Run, plan string) (string, error) {
 			_, err := keelson.Commit(run, "count", func(tx *keelson.Tx) (int, error) {
 				switch n / meleeSites {
 				case 1:
-					notes.AppendTx(tx, route, strings.Repeat("x", 8<<10))
+					_, _ = notes.AppendTx(tx, route, strings.Repeat("x", 8<<10))
 				case 2:
 					busy, _ := counts.GetTx(tx, route+"busy") // absent at first
 					_ = counts.PutTx(tx, route+"busy", busy+1)

@@ -22,7 +22,7 @@ func TestLargeAndSmallStepsInEveryPartitionApplyOnceAndInOrder(t *testing.T) {
 		for i := range steps {
 			route := "{" + s.name("site", i%3) + "}"
 			sum, err := keelson.Commit(run, "add", func(tx *keelson.Tx) (keelson.Pending[int64], error) {
-				notes.AppendTx(tx, route, large[:i%2*len(large)])
+				_, _ = notes.AppendTx(tx, route, large[:i%2*len(large)])
 				return counts.AddWithinTx(tx, route, 1, 0, steps/3-1)
 			})
 			got, _ := sum.Get()

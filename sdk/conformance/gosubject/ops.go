@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"math"
 	"sync"
 
@@ -39,7 +40,7 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: r.Ms.duration()})
 	case "group":
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
-			opts := keelson.GroupOptions{Streams: r.Values}
+			opts := keelson.GroupOptions{Streams: r.Values, Lease: r.Ms.duration()}
 			return streams.Consume(ctx, c, r.Name, opts, func(_ context.Context, record keelson.Record[string]) error {
 				found(record.Stream + " " + record.Value)
 				return nil
@@ -50,7 +51,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return showJob(job), err
 	case "consume":
 		return gather(ctx, r.Count, func(ctx context.Context, found func(any)) error {
-			return jobs.Consume(ctx, c, keelson.ConsumeOptions{Lease: r.Ms.duration()}, func(_ context.Context, job keelson.Job[string]) error {
+			opts := keelson.ConsumeOptions{Lease: r.Ms.duration(), Logger: slog.New(slog.DiscardHandler)}
+			return jobs.Consume(ctx, c, opts, func(_ context.Context, job keelson.Job[string]) error {
 				if job.Payload == "flaky" && job.Attempt == 1 {
 					return errBoom
 				}

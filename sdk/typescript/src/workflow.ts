@@ -1,6 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, type Codec, type Stored } from "./codec.js";
+import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -104,8 +104,11 @@ export function workflow<In = void, Out = void>(
   code: WorkflowCode<In, Out>,
   options: WorkflowOptions<In, Out> & CodeOptions,
 ): Implementation<In, Out>;
-/** Declares a workflow whose code is elsewhere, perhaps in another language. */
-export function workflow<In = void, Out = void>(name: string): Workflow<Stored<In>, Stored<Out>>;
+/** Declares a workflow whose code is elsewhere, perhaps in another language. If its input or result is a string, name the codecs. */
+export function workflow<In = void, Out = void>(
+  name: string,
+  ...codecs: [...UnlessText<In>, ...UnlessText<Out>] extends [] ? [] : [options: never]
+): Workflow<Stored<In>, Stored<Out>>;
 /** Declares a workflow with codecs or a queue. */
 export function workflow<In = void, Out = void>(name: string, options: WorkflowOptions<In, Out>): Workflow<In, Out>;
 export function workflow<In, Out>(

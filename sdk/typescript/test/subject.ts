@@ -74,7 +74,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       return records.retain(client, r.name, { maxAgeMs: r.ms });
     case "group":
       return gather(r.count, (found, signal) =>
-        records.consume(client, r.name, ({ stream, value }) => found(`${stream} ${value}`), { streams: r.values, signal }),
+        records.consume(client, r.name, ({ stream, value }) => found(`${stream} ${value}`), { streams: r.values, leaseMs: r.ms, signal }),
       );
     case "pop":
       return jobs.pop(client, { leaseMs: r.ms, route: r.route, signal });

@@ -6,6 +6,9 @@ const counts = counters("counts/");
 const names = keys("names/", text);
 // @ts-expect-error Strings need a codec, since other programs write them without the quotes of JSON.
 void keys<string>("names/");
+// @ts-expect-error So does the result of a workflow whose code may be in Go.
+void workflow<number, string>("report");
+void workflow<number, { title: string }>("report");
 const approved = signal<{ by: string }>("approved");
 
 const dates: Codec<Date> = { encode: (date) => text.encode(date.toISOString()), decode: (data) => new Date(text.decode(data)) };
