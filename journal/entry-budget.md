@@ -71,6 +71,8 @@ Counting itself takes about 2,200 instructions of a booking. The last row pays f
   So a command that fills an entry by itself now goes last in it.
 - We expected the trouble to be in applying. A leader also did unbounded work of its own: see [bugs.md](bugs.md#one-request-could-stop-a-partition).
 - The simulator's audit took an empty page of a watch for the last one. With tiny budgets that failed 36 of 40 seeds, although no change was lost. It now reads on until the position stands still.
+- The simulator's first trees passed with a planted bug that dropped every cancel which was left for later. Their runs had let go before all their waits were open, so no cancel ever
+  outgrew its command. `TestSeedsWithLargeValuesAndTrees` now catches that bug in its first seed, and also a relay batch that is acknowledged when only a part of it was applied.
 
 ## What is still not bounded
 

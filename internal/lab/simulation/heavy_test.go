@@ -80,14 +80,17 @@ func (t *task) sendCostlyCommands(tally map[string]int) {
 }
 
 // startCostlyRun starts a run whose steps do so much work that the effects which they send are left to later entries.
+// Two of them go out side by side, and are then too much for one entry of their site.
 func (t *task) startCostlyRun() {
 	c := t.c
 	r := c.newRun(pick(c, c.routes))
-	for range 3 {
-		s := c.reserveAt(pick(c, c.routes))
-		s.alsoReads = readsOfLargeKey(s.site, pick(c, []int{0, 5, 20}))
-		r.steps = append(r.steps, s)
+	costly := func(site string, reads int) *step {
+		s := c.reserveAt(site)
+		s.alsoReads = readsOfLargeKey(site, reads)
+		return s
 	}
+	site := pick(c, c.routes)
+	r.steps = []*step{costly(pick(c, c.routes), 5), {kind: inParallel, arms: []*step{costly(site, 20), costly(site, 20)}}}
 	t.do(command(r.start()))
 	r.started = true
 }
@@ -96,13 +99,13 @@ func (t *task) startCostlyRun() {
 // So the cluster gets its work done only if the cancel reaches every run.
 func (t *task) cancelTree(width, depth int) {
 	c, route := t.c, pick(t.c, t.c.routes)
-	var leaves []*step
+	var lastSteps []*step // the waits and the sleeps
 	var plan func(depth int) *run
 	plan = func(depth int) *run {
 		r := c.newRun(route)
 		if depth == 0 {
 			r.steps = []*step{{kind: sleep, delay: 1000 * time.Hour}}
-			leaves = append(leaves, r.steps[0])
+			lastSteps = append(lastSteps, r.steps[0])
 			return r
 		}
 		waits := &step{kind: inParallel}
@@ -111,15 +114,16 @@ func (t *task) cancelTree(width, depth int) {
 			r.steps = append(r.steps, &step{kind: startChild, child: child})
 			waits.arms = append(waits.arms, &step{kind: awaitChild, child: child})
 		}
-		r.steps = append(r.steps, waits)
+		r.steps, lastSteps = append(r.steps, waits), append(lastSteps, waits.arms...)
 		return r
 	}
 	root := plan(depth)
 	t.do(command(root.start()))
 	root.started = true
-	for slices.ContainsFunc(leaves, func(s *step) bool { return s.began == 0 }) {
+	for slices.ContainsFunc(lastSteps, func(s *step) bool { return s.began == 0 }) {
 		t.sleep(100 * time.Millisecond)
 	}
+	t.sleep(time.Second)
 	root.canceled = true
 	// Every run keeps the reason, so with this one the wide tree is too much for one command.
 	cancel := &api.Control{RunId: root.id, Action: api.Control_ACTION_CANCEL, Reason: strings.Repeat("r", api.MaxTextBytes)}

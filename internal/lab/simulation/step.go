@@ -68,7 +68,7 @@ func (s *liveStep) attempt() *api.Command {
 	case inParallel:
 		step.Kind = api.StepKind_STEP_KIND_JOIN
 	}
-	step.Yield = (step.Wait != nil || step.Retry != nil) && c.Chance(0.5)
+	step.Yield = (step.Wait != nil || step.Retry != nil) && s.place.Branch == "" && c.Chance(0.5)
 	return cmd
 }
 
