@@ -32,6 +32,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 
 | entry | what was decided |
 |---|---|
+| [The clients' memory](client-memory.md) | Memory is reserved before it is read, and the heaviest clients are the ones that wait. |
 | [Finding the leader](gateway.md) | Only a leader accepts a connection for its partition, so there are no redirects. The directory is one more partition. |
 | [Joining and leaving](joining.md) | An empty node is known by its address, and only the directory can have a replica deleted. |
 | [How a layout spreads](layouts.md) | By gossip. That costs more in total than having all watch the directory, but no node's cost grows with the cluster. |

@@ -818,3 +818,9 @@ Relatives:
 - **An add ignored its TTL**, and a lookup after a write in a transaction said that the key never expires. `TestAnAddHonoursItsTTLAndALookupAfterItKnowsTheExpiry`.
 - **A string from TypeScript reached Go with quotes.** The story `keys` of the conformance suite.
 - **A consumer that was told to stop waited for its whole lease** while the cluster was down, in a group and on a queue. `TestConsumersStopWhileTheClusterIsDown`.
+
+## The clients' budget counted memory too late, or not at all
+
+**Found by** floods of padded reads, of requests that never end, and of JSON readers, the first two of which took a node past 4 GiB. **Cause:** memory was counted after it was allocated, a waiting call kept its whole
+frame, and the first clients to come could fill a route or a leader. **Fix:** [reserve first, and make the heaviest wait](client-memory.md). `TestAWaitingReadDoesNotKeepTheFrameThatItCameIn`,
+`TestLargeWaitingReadsLeaveRoomForOtherClients`, `TestRequestsThatNeverEndWaitForMemoryAndALighterOneDoesNot`, `TestReadersOfALongStreamTakeTurnsAtTheBudget`, `TestAMessageThatMakesNoProgressIsTimedOut`.

@@ -169,6 +169,8 @@ What is left is probably the link from gateway to leader, which is first come, f
 We thought of not reading a connection for a while after its calls are refused, and did not build it. An SDK under overload is refused too, and its
 connection also carries its workers' renewals. Long lists were far worse, and are [fixed](bugs.md#budgets-counted-bytes-on-the-wire-and-not-what-they-decode-to).
 
+The peaks above were not bounds: other floods took a node past 5 GiB. See [client-memory.md](client-memory.md).
+
 ## The check repeated, on ea526fb
 
 Someone who wrote none of the system ran these three side by side, on machines of 8 cores. Nothing failed, and nothing was run twice.
