@@ -46,6 +46,14 @@ Each lease goes through the line once. So a blocked run costs one replay for eac
 
 The worker's `code_id` is random. When runs are pinned to builds, a build's id can take its place, and a fleet will then try a blocked run once in all.
 
+## Cost, and the check under faults
+
+`BenchmarkBooking`, four times each in turn on a crowded machine, gave 64.8, 73.3, 72.8 and 71.2 µs a booking on each replica before the change, and 68.0, 67.8, 71.0 and 75.0 after it. It made the same number of
+allocations. The worker's CPU and the booking's latency were not measured.
+
+`make chaos` now rolls out one version of the booking after another: a canary, its rollback, a full rollout, a full rollback and the rollout again, by kills and by stops. Each version renames the charge, and adds or removes
+a call in front of it. Nobody resumes a booking. In two minutes with seed 3, deploys restarted a worker 49 times, and 88 attempts at a charge came from another version than its first, all under the same key.
+
 ## Wrong guesses
 
 - We first let a lost holder keep any run on the old path. But a blocked run is tried again and again, so sooner or later a worker is stopped while it holds one, and the fix behind a version then never applied.
