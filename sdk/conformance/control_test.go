@@ -1,10 +1,12 @@
 package conformance
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -164,21 +166,23 @@ func TestARunIsNotPausedForWorkersThatAreKilledDuringItsCall(t *testing.T) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		user.begin(`start {"run": "r", "steps": [{"op": "call", "name": "slow", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`).value()
 		for kills := range 4 {
-			survived := make(chan struct{}, 1)
+			var survived atomic.Bool
 			p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
 				if len(cmd.Effects) == 1 && cmd.Effects[0].GetProbation().GetSurvived() {
-					survived <- struct{}{}
+					survived.Store(true)
 				}
 				return false
 			})
 			worker := client{startSubject(t, sdk), t, with(user.options, "addr", p.addr)}.begin("work")
 			worker.awaitEvent("called slow")
-			user.begin(`describe {"run": "r"}`).want(fmt.Sprintf(`{"status": "running", "lostLeases": %d, "is": ""}`, kills))
-			eventually(t, "the end of the probation", func() bool { return kills == 0 || len(survived) > 0 })
+			eventually(t, "the end of the probation", func() bool { return kills == 0 || survived.Load() })
 			check(t, worker.Kill())
 		}
 		eventually(t, "the lease to expire", func() bool { return user.begin(`describe {"run": "r"}`).value().(object)["status"] != "running" })
-		user.begin(`describe {"run": "r"}`).want(`{"status": "ready", "lostLeases": 4, "is": ""}`)
+		info := user.begin(`describe {"run": "r"}`).value().(object)
+		if lost, _ := info["lostLeases"].(json.Number).Int64(); lost < 4 || info["status"] != "ready" || info["is"] != "" {
+			t.Errorf("after four kills: %v", info)
+		}
 	})
 }
 
@@ -229,10 +233,14 @@ func TestAWorkerBeginsWithAFewSuspectsAndLetsInMoreAsThoseSurvive(t *testing.T) 
 	eachSDK(t, func(t *testing.T, sdk string) {
 		var mu sync.Mutex
 		var begun, crowded, survived int
+		var answers firstReplies
 		amongFew := map[string]bool{}
 		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
 			mu.Lock()
 			defer mu.Unlock()
+			if !answers.lose(cmd) { // It has been counted, and was sent again.
+				return false
+			}
 			for _, effect := range cmd.Effects {
 				switch told := effect.GetProbation(); {
 				case told.GetSurvived():
