@@ -799,7 +799,7 @@ Relatives:
   that is whole is no error. A node that was closed also gave up its folder while such calls still ran. `TestNothingOvertakesTheWorkOfAnInterruptedRestore`, `TestAChunkForACopyThatIsWholeIsNoError`.
 - **One seed gave snapshots of two sizes.** Pebble begins to flush a large batch by itself. The flush that the store asked for then either joined that one or followed it, which put one more record
   in the manifest. A repeatable store now waits for the first. `TestARepeatableStoreWritesFilesOfTheSameSizesEveryTime`.
-- **A split kept half of its keys waiting for 74 syncs in a row.** `TestASplitWaitsForFewSyncsHoweverManyTablesThereAre`.
+- **A split kept half of its keys waiting for about 74 syncs in a row.** `TestASplitWaitsForFewSyncsHoweverManyTablesThereAre`.
 - **A slow split ended workers' leases in the old half**, so that all their calls were made again. A worker renews in one half after the other, and so sent the old half nothing while it waited for the new.
   Each half now gets renewals of its own as well, in both SDKs. `TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent`.
 - **On a slow disk, `cluster recover` broke off, and healthy nodes were said not to have confirmed a revocation.** A new replica took 32 syncs in a row, and a node saved one layout twice, syncing

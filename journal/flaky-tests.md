@@ -12,7 +12,7 @@ Each suite is held to its own cores, and gets a network namespace where that is 
 
 One fault test found a push `unavailable` after 8 s, during a split without faults. We first read the driver and the gateway for a way to lose a request, and found none.
 Then we timed a sync beside the split. On two crowded cores, in nine runs, a sync took 10 to 17 ms on average, and the slowest request took 1.0 to 1.9 s.
-A trace showed why: **the upper half waited for 74 syncs in a row**. And this machine's syncs do take 100 ms for seconds on end, while Go links test programs.
+A trace showed why: **the upper half waited for about 74 syncs in a row**. And this machine's syncs do take 100 ms for seconds on end, while Go links test programs.
 The log of the original failure was gone, so that this was its cause is inferred. Slowing the syncs gives the same failure.
 
 | added to every sync | the slowest request of a split, before | after |
