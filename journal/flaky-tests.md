@@ -50,4 +50,5 @@ The record of `make verify` still uses the monotonic clock alone.
 | `TestScripts`, the script `workflow` | Its loop ended at any step that waits, and a step in another partition does so for a moment. |
 | the tutorial | `cluster wait` told its progress on standard output. It now uses standard error, as `backup` does. |
 | `TestAStaleReadAfterAStepAsksTheLeaderOnce`, `TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf` | They counted attempts, also those from before the partition's first entry. |
+| `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` | The node that was to miss the news had heard it. We infer a gossip call that was under way when its new connections were stopped, and now end those calls too. |
 | the simulator's seeds 75 and 118, once the runs were at their full rate again | Users stop starting runs when limits hold back 80, but did not count starts that were on their way. After an outage over 300 arrived together, and needed more than two minutes under their limit. |

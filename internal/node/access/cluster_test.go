@@ -285,6 +285,8 @@ type moat struct {
 	addr              string
 	inbound, outbound bool // what it stops
 	conns             []net.Conn
+	// links has the local addresses of those conns that have become links.
+	links sync.Map
 }
 
 func (m *moat) configure(i int, cfg *node.Config) {
@@ -292,6 +294,14 @@ func (m *moat) configure(i int, cfg *node.Config) {
 	defer m.mu.Unlock()
 	if i == 3 {
 		m.addr = cfg.Listener.Addr().String()
+	}
+	cfg.Wrap = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, member.LinksPath) {
+				m.links.Store(r.RemoteAddr, nil)
+			}
+			next.ServeHTTP(w, r)
+		})
 	}
 	cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		m.mu.Lock()
@@ -316,11 +326,17 @@ func (m *moat) stop(inbound, outbound bool) {
 	}
 }
 
-// deafen stops only new connections.
+// deafen stops new connections, and leaves the node its links. It ends the node's other calls, since one
+// that is answered late would bring it the news.
 func (m *moat) deafen() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inbound, m.outbound = true, true
+	for _, conn := range m.conns {
+		if _, isLink := m.links.Load(conn.LocalAddr().String()); !isLink {
+			conn.Close()
+		}
+	}
 }
 
 func TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported(t *testing.T) {
