@@ -824,3 +824,16 @@ Relatives:
 **Found by** floods of padded reads, of requests that never end, and of JSON readers, the first two of which took a node past 4 GiB. **Cause:** memory was counted after it was allocated, a waiting call kept its whole
 frame, and the first clients to come could fill a route or a leader. **Fix:** [reserve first, and make the heaviest wait](client-memory.md). `TestAWaitingReadDoesNotKeepTheFrameThatItCameIn`,
 `TestLargeWaitingReadsLeaveRoomForOtherClients`, `TestRequestsThatNeverEndWaitForMemoryAndALighterOneDoesNot`, `TestReadersOfALongStreamTakeTurnsAtTheBudget`, `TestAMessageThatMakesNoProgressIsTimedOut`.
+
+## A saturated leader rebuilt its replicas too slowly
+
+**Found by** `verify` beside Tidewell's peak, with moves and splits during a rebuild. A leader at the limit of its CPU made nine large entries a second. Its snapshot of 490 MB took 80 s, where one of 335 MB had taken 6,
+and its two learners then needed two minutes and more for the log.
+
+**Cause.** All of catching up was counted in turns of the leader's loop, which normally take a millisecond or two, and then took 110. Four chunks were in flight, each for two turns. The pace counted ticks, of which a slow loop drops
+most. It kept no credit beyond 256 KiB, which is less than one such entry, and two learners shared what was meant to let one gain.
+
+**Fix.** The pace counts time and each follower that lags, and a burst or a read of the log may be as large as one turn's share. A receiver that is kept waiting asks for up to 16 files at a time, under the same cap on bytes.
+
+**Test.** `TestASaturatedLeaderRebuildsTwoReplicasAtOnce`, in virtual time, with 50 MiB of state. Before, the snapshots took 13.1 s, and the replicas were not rebuilt after 100 s. With the new pace
+they were after 16.4 s, and with more files as well after 6.5 s.

@@ -16,7 +16,7 @@ often was a race: one other return cost the old code 880 ms, and the rest 22 to 
 Dropping the repeats would have left the reads on the loop, 8 MiB at a time; we did not build that. Instead Raft's
 storage says "no entries" for anything already applied, unless it is in memory and a pace allows it (`catchUp`). Raft
 then sends an empty append, which probes just as well. Reads happen beside the loop. The pace is 16 MiB/s plus twice
-what is being proposed, since any fixed rate loses to some load, and it is lifted when commits wait for that follower.
+what is being proposed for each follower that lags, since any fixed rate loses to some load, and it is lifted when commits wait for that follower.
 What limits catching up now is applying: 6 to 8 s of absence take 1.6 to 5 s at full size.
 
 A follower whose log is whole may still have seconds of it to apply, and could be elected. It now campaigns last, and

@@ -22,7 +22,7 @@ snapshot back on the other side as storage work, in no order with the entries be
 A replica with an empty disk has no Raft node to step a snapshot into, so it would have been a second mechanism.
 
 Instead `Storage.Snapshot` never has one. The leader sees that a member needs entries that are gone, takes a
-checkpoint in its next flush, and repeats an offer. The receiver pulls four files at a time, in chunks of 512 KiB with a CRC,
+checkpoint in its next flush, and repeats an offer. The receiver pulls four files at a time, and up to 16 from a sender that is slow to answer, in chunks of 512 KiB with a CRC,
 at most 100 MiB/s, and syncs each chunk so that the log's syncs never queue behind a mass of dirty pages. Pulling
 gives flow control and retries with no position kept at the sender. Committed state is right whoever leads, so a
 transfer also survives an election. If either end dies, the other gives up (the receiver after 4 s, the sender
@@ -57,4 +57,4 @@ commits took 0.9 ms at the median and 12 to 14 ms at p99, and there was no elect
 
 [recovery.md](recovery.md) has the figures under Tidewell's load, with up to 3.5 GB.
 
-Four chunks are in flight, so a round trip of 50 ms would allow only 40 MB/s. The simulation's one finding here is the first bug in `consensus.md`.
+Four chunks in flight were [too few for a saturated leader](bugs.md#a-saturated-leader-rebuilt-its-replicas-too-slowly), so a receiver that is kept waiting now asks for up to 16. The simulation's one finding here is the first bug in `consensus.md`.

@@ -29,8 +29,8 @@ histories, whatever was canceled, forked or restored.
   fault spoiled a second replica of the same partition, which then waited for good, as it should. The fault now ends with an empty disk. At first that came
   with no wait before it, so a replica that never mended itself would have passed. A review put the wait back.
 - That a cluster can be asked to come to rest while its nodes are drained one after another. Beside Tidewell's load, three drains followed each other
-  through the whole 90 s of such a wait. The limit has stayed, and no move or split now begins during one. That narrows the check: it no longer begins
-  either while a replica is being rebuilt. The simulator still does.
+  through the whole 90 s of such a wait. For a while no move or split began during one, which narrowed the check. Now a fault waits only for the replicas
+  that there were when its wait began, with the same limit, and after it has spoiled a disk only for that node's. The narrow check had hidden [a real bug](bugs.md#a-saturated-leader-rebuilt-its-replicas-too-slowly).
 - That a proxy is transparent while its node starts. It accepts connections first, so founding has to be repeated.
 
 ## What it does not see

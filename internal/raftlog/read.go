@@ -78,18 +78,18 @@ func (l *Log) BytesAfter(index uint64) int64 { return l.disk.bytesAfter(index) }
 // InMemory reports whether Entries can give those from index on without reading the disk.
 func (l *Log) InMemory(index uint64) bool { return index >= l.tailStart() }
 
-// ReadLater prepares a read that any goroutine may carry out, of some entries from lo on, up to last at
+// ReadLater prepares a read that any goroutine may carry out, of about that many bytes from lo on, up to last at
 // most. lo must be in the log and not in memory, and none of the entries may ever be replaced. If they
 // are truncated meanwhile, the read can fail with ErrDamaged though nothing is damaged.
-func (l *Log) ReadLater(lo, last uint64) func() ([]*raftpb.Entry, error) {
+func (l *Log) ReadLater(lo, last uint64, bytes int64) func() ([]*raftpb.Entry, error) {
 	var spans []span
 	last = min(last, l.tailStart()-1)
-	for next, size := lo, int64(0); next <= last && size < maxReadBytes; {
+	for next, size := lo, int64(0); next <= last && size < bytes; {
 		s, end := l.disk.locate(next)
 		spans = append(spans, s)
 		next = end + 1
 		size += s.size()
-		if size >= maxReadBytes {
+		if size >= bytes {
 			last = min(last, end)
 		}
 	}

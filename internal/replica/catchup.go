@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,11 @@ import (
 // heartbeat that is answered while it probes. Instead it is told that there are none unless they
 // are in memory and the pace allows. It asks again with every proposal and acknowledgment.
 //
-// The pace is catchUpBytesPerTick on top of twice what is being proposed, so a follower gains at
-// any load. It holds only while the group commits: otherwise the group is idle, or waits for them.
+// The pace is catchUpBytesPerSecond, on top of twice what is being proposed for each follower that lags, so
+// that all of them gain at any load. It holds only while the group commits: otherwise the group is idle, or waits for them.
+//
+// A saturated leader's loop turns, and ticks, only a few times a second. So the pace counts time and not
+// ticks, and both a burst and a read may be as large as the pace allows from one tick to the next.
 type catchUp struct {
 	// runs were read off the loop: one for each peer, and the newest. Being applied, they stay true.
 	runs    [][]*raftpb.Entry
@@ -24,6 +28,11 @@ type catchUp struct {
 	debt    int    // bytes that were handed out ahead of the pace
 	commit  uint64 // at the last tick
 	unpaced bool   // the group committed nothing in the last tick
+
+	tickedAt time.Duration
+	lagging  int // followers that needed applied entries at the last tick
+	// allowed is what the pace has allowed since the last tick, and burst what it did between the last two.
+	allowed, burst int
 }
 
 // isCatchUpRead tells the reads for a follower from those for applying and campaigning, which cannot wait.
@@ -75,7 +84,7 @@ func (c *catchUp) take(lo, hi, maxSize uint64) []*raftpb.Entry {
 
 // readAhead reads the entries from lo on off the loop, so that they are at hand when Raft asks again.
 func (r *Replica) readAhead(lo uint64) {
-	c, read := &r.catchUp, r.log.ReadLater(lo, r.applied.index)
+	c, read := &r.catchUp, r.log.ReadLater(lo, r.applied.index, int64(r.catchUp.readBytes()))
 	c.reading = true
 	var run []*raftpb.Entry
 	r.background(func() error {
@@ -114,13 +123,35 @@ func (r *Replica) prodFollowers() {
 	}
 }
 
+// readBytes is enough for the turns that pass until the next read has ended, and its entries are asked for.
+func (c *catchUp) readBytes() int {
+	return min(max(4*c.burst, minCatchUpReadBytes), maxCatchUpReadBytes)
+}
+
 // allow lets that many more bytes go.
-func (c *catchUp) allow(bytes int) { c.debt = max(c.debt-bytes, -catchUpAppendBytes) }
+func (c *catchUp) allow(bytes int) {
+	c.allowed += bytes
+	c.debt = max(c.debt-bytes, -max(c.burst, catchUpAppendBytes))
+}
+
+// proposed lets the followers that lag have twice as much each.
+func (c *catchUp) proposed(bytes int) { c.allow(2 * bytes * max(c.lagging, 1)) }
 
 func (r *Replica) tickCatchUp() {
-	c := &r.catchUp
+	c, now := &r.catchUp, r.host.Mono()
 	c.unpaced, c.commit = c.commit == r.commit, r.commit
-	c.allow(catchUpBytesPerTick)
+	allowed := c.allowed
+	c.burst, c.allowed, c.lagging = 0, 0, 0
+	if c.usedAt != 0 && r.ticks-c.usedAt <= second {
+		c.burst = min(allowed, maxInflightBytes)
+		for _, p := range r.progress() {
+			if p.next <= r.applied.index {
+				c.lagging++
+			}
+		}
+	}
+	c.allow(int(min(now-c.tickedAt, time.Second).Seconds() * catchUpBytesPerSecond))
+	c.tickedAt = now
 	if c.unpaced {
 		c.debt = 0
 	}

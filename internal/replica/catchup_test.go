@@ -112,3 +112,34 @@ func TestALeaderThatIsFarBehindDoesNotHandOverToTheDead(t *testing.T) {
 	g.start(1)
 	g.settle()
 }
+
+// A leader at the limit of its CPU applies large entries, and so looks at its messages and its clock only a few times a
+// second. All that it sends in one turn of its loop, or allows in one tick, must then be more.
+func TestASaturatedLeaderRebuildsTwoReplicasAtOnce(t *testing.T) {
+	const turn = 110 * time.Millisecond
+	g := newGroup(t, 1, 5, func(cfg *replica.Config) { cfg.FlushBytes = 1 << 20 })
+	g.padding = 512 << 10
+	g.write(100)
+	leader := g.procs[g.awaitLeader(g.running()...)]
+	wiped := g.others(leader.id)[:2]
+	g.kill(wiped...)
+	for _, id := range wiped {
+		g.Node(id).SwapDisk(nil)
+	}
+	g.start(wiped...)
+	began, installed := g.Now(), time.Duration(0)
+	for g.isFounder(wiped[0]) || !g.status(wiped[0]).Serving || !g.status(wiped[1]).Serving {
+		if installed == 0 && g.status(wiped[0]).Snapshots+g.status(wiped[1]).Snapshots == 2 {
+			installed = g.Now() - began
+		}
+		if g.Now()-began > 10*time.Second {
+			t.Fatalf("they are not rebuilt; their snapshots took %v:\n%s", installed, g.describe())
+		}
+		leader.Do(leader.propose)
+		g.Run(time.Microsecond)
+		leader.Pause()
+		g.Run(turn)
+		leader.Resume()
+	}
+	t.Logf("the snapshots took %v, and the rebuild %v", installed, g.Now()-began)
+}

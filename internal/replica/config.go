@@ -128,13 +128,17 @@ const (
 	followerApplyTime = 100 * time.Microsecond
 
 	// A lagging follower gets the log in appends of this size, at 16 MiB/s and more (catchUp).
-	catchUpAppendBytes  = 256 << 10
-	catchUpBytesPerTick = int(16 << 20 / second)
+	catchUpAppendBytes    = 256 << 10
+	catchUpBytesPerSecond = 16 << 20
+	// So much of the log is read for it at a time: the more, the slower the leader's loop turns.
+	minCatchUpReadBytes, maxCatchUpReadBytes = 2 << 20, 16 << 20
 	// A replica with this much more left to apply than a peer leaves the lead to that peer.
 	behindBytes = 2 << 20
 
 	chunkBytes = 512 << 10
-	// A snapshot comes as this many files at a time, and at 100 MiB/s at most.
-	fetchStreams      = 4
-	fetchBytesPerTick = 100 << 20 / second
+	// A snapshot comes as this many files at a time, and at 100 MiB/s at most. Each chunk takes two turns of the
+	// sender's loop, so a receiver that is kept waiting for slowFetchTicks asks for one more file, up to the most.
+	fetchStreams, maxFetchStreams = 4, 16
+	slowFetchTicks                = 2
+	fetchBytesPerTick             = 100 << 20 / second
 )

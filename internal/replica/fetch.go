@@ -30,6 +30,7 @@ type incoming struct {
 	busy    bool  // work off the loop is using the whole folder
 	missing []int // the files that no stream has begun
 	streams []*stream
+	extra   int // streams beyond fetchStreams, since the sender is slow to answer
 
 	heardAt   int64 // tick
 	allowance int64 // bytes that the throttle still allows
@@ -135,7 +136,7 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 // fetch asks for each chunk whose time has come.
 func (r *Replica) fetch() {
 	in := r.incoming
-	for len(in.streams) < fetchStreams && len(in.missing) > 0 {
+	for len(in.streams) < fetchStreams+in.extra && len(in.missing) > 0 {
 		in.streams = append(in.streams, &stream{file: in.missing[0]})
 		in.missing = in.missing[1:]
 	}
@@ -160,9 +161,13 @@ func (r *Replica) tickIncoming() {
 		return
 	}
 	in.allowance = min(in.allowance, 0) + fetchBytesPerTick
+	writing := slices.ContainsFunc(in.streams, func(s *stream) bool { return s.writing })
+	if !writing && r.ticks-in.heardAt > slowFetchTicks {
+		in.extra = min(in.extra+1, maxFetchStreams-fetchStreams)
+	}
 	if r.ticks-in.heardAt <= abandonTicks && r.wantsOffer(in.offer) {
 		r.fetch()
-	} else if !slices.ContainsFunc(in.streams, func(s *stream) bool { return s.writing }) {
+	} else if !writing {
 		r.logger.Warn("gave up on a snapshot", "peer", nodeOf(in.offer.From))
 		r.dropIncoming()
 	}

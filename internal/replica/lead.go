@@ -56,7 +56,7 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 		l.lastTable = l.proposed
 	}
 	r.wake()
-	r.catchUp.allow(2 * len(l.scratch))
+	r.catchUp.proposed(len(l.scratch))
 	return l.proposed, nil
 }
 

@@ -118,7 +118,7 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		return
 	}
 	s := r.peers[i].snapshot
-	if s.users >= fetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
+	if s.users >= maxFetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}
 	r.peers[i].heardAt = r.ticks
