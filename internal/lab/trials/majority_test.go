@@ -100,14 +100,23 @@ func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	}
 	t.progress(load)
 	load.Close()
-	t.await("every run has ended", func() bool { return t.resumeAll(client) == 0 })
+	var open []keelson.RunInfo
+	defer func() {
+		for _, run := range open[:min(len(open), 10)] {
+			t.Logf("one of %d runs that have not ended: %+v", len(open), run)
+		}
+	}()
+	t.await("every run has ended", func() bool {
+		open = t.resumeAll(client)
+		return len(open) == 0
+	})
 	t.awaitNoOperation()
 	t.requireShape(4, 2)
 }
 
 // resumeAll is an operator who would rather do a step twice than not at all, and who sends again the
-// signals that are waited for. It counts the runs that have not ended.
-func (t *trial) resumeAll(client *keelson.Client) (open int) {
+// signals that are waited for. It returns the runs that have not ended.
+func (t *trial) resumeAll(client *keelson.Client) (open []keelson.RunInfo) {
 	for run, err := range client.Runs(t.ctx, keelson.RunFilter{}) {
 		t.check(err)
 		if run.Status == keelson.RunPaused {
@@ -118,7 +127,7 @@ func (t *trial) resumeAll(client *keelson.Client) (open int) {
 			_, _ = keelson.NewSignal[string]("nudge").Send(t.ctx, client, run.ID, "", keelson.SignalOptions{}) // it may have ended since
 		}
 		if run.EndedAt.IsZero() {
-			open++
+			open = append(open, run)
 		}
 	}
 	return open
