@@ -51,4 +51,10 @@ The record of `make verify` still uses the monotonic clock alone.
 | the tutorial | `cluster wait` told its progress on standard output. It now uses standard error, as `backup` does. |
 | `TestAStaleReadAfterAStepAsksTheLeaderOnce`, `TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf` | They counted attempts, also those from before the partition's first entry. |
 | `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` | The node that was to miss the news had heard it. We infer a gossip call that was under way when its new connections were stopped, and now end those calls too. |
+| `TestTypeScriptsOwnTests` | All tests of one suite stood still for 9 s, and one ran out of time to connect. We infer that the test of many requests held their event loop, and now run it alone. |
 | the simulator's seeds 75 and 118, once the runs were at their full rate again | Users stop starting runs when limits hold back 80, but did not count starts that were on their way. After an outage over 300 arrived together, and needed more than two minutes under their limit. |
+
+## Not explained
+
+`TestAfterARecoveryThatLosesWritesNothingWaitsForEver` twice waited in vain for its runs to end, on a very busy machine, and once more with slow syncs. It then passed 14 times in
+a row, with up to 100 ms added to each sync, though it needed 241 s at that. A run that never ends has not been ruled out. The test now names the runs that are left.

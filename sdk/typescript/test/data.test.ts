@@ -35,14 +35,6 @@ describe("a client", { concurrency: true }, () => {
     await Promise.all([waiting, assert.rejects(counts.add(client, "n", 1), { outcomeUnknown: false })]);
   });
 
-  test("takes more requests than a partition has room for, under one signal", async (t) => {
-    const [client, { signal }] = [await open(t), new AbortController()];
-    await Promise.all(range(10_000).map((i) => counts.put(client, `{k}${i}`, i, { signal })));
-    let sum = 0;
-    for await (const { value } of counts.scan(client)) sum += value;
-    assert.equal(sum, (9999 * 10_000) / 2);
-  });
-
   test("refuses what cannot be sent, and goes on", async (t) => {
     const [client, blobs] = [await open(t), streams("", bytes)];
     const large = new Uint8Array(1 << 20).fill(7);
@@ -152,5 +144,16 @@ describe("a client", { concurrency: true }, () => {
     await append(2);
     await eventually(() => seen.length >= 8);
     assert.deepEqual(seen.sort(), ["a1", "a2", "b1", "b2", "c1", "c2", "d1", "d2"]);
+  });
+});
+
+// This keeps the event loop busy for seconds on a crowded machine, so beside the others it would use up their time to connect.
+describe("a busy client", () => {
+  test("takes more requests than a partition has room for, under one signal", async (t) => {
+    const [client, { signal }] = [await open(t), new AbortController()];
+    await Promise.all(range(10_000).map((i) => counts.put(client, `{k}${i}`, i, { signal })));
+    let sum = 0;
+    for await (const { value } of counts.scan(client)) sum += value;
+    assert.equal(sum, (9999 * 10_000) / 2);
   });
 });
