@@ -178,6 +178,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	done := len(applied.Commands)
 	if done < len(b.commands) {
+		l.queue.noteCostly(b.commands[:done], applied.CommandWork)
 		l.queue.putBack(b.commands[done:], b.commands[done-1].line)
 		b.commands = b.commands[:done]
 	}

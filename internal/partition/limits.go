@@ -11,6 +11,13 @@ const (
 	lightBytes = 1 << 10
 	// entriesInFlight bounds the entries that are proposed and not applied.
 	entriesInFlight = 4
+
+	// A client counts as costly once a command of at least costlyWork has helped to use up an entry's budget. Its commands then
+	// go last, in all but one of undeferredEvery entries. The leader remembers up to costlyClients, for costlyEntries.
+	costlyWork      = 256 << 10
+	undeferredEvery = 8
+	costlyClients   = 1 << 14
+	costlyEntries   = 1024
 	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for
 	// each of its requests is enough, which is less than a commit takes for a lone client.
 	gatherPerRequest = 200 * time.Microsecond

@@ -23,6 +23,11 @@ type queue struct {
 
 	len, bytes int
 	added      uint64
+
+	// costly names the clients whose commands have lately used up entries' budgets. It is forgotten once
+	// costlyEntries have been taken without a command being left out. entries counts those that were taken.
+	costly                 map[lineName]bool
+	entries, lastExhausted uint64
 }
 
 type line struct {
@@ -92,6 +97,19 @@ func (q *queue) add(r *Request) {
 	q.bytes += r.weight
 }
 
+// noteCostly is given the commands that have used up an entry's budget, and the work of each.
+func (q *queue) noteCostly(requests []*Request, work []int) {
+	if q.costly == nil || len(q.costly) > costlyClients {
+		q.costly = map[lineName]bool{}
+	}
+	q.lastExhausted = q.entries
+	for i, r := range requests {
+		if work[i] >= costlyWork && r.line != runsLine && r.line != renewalsLine {
+			q.costly[r.line] = true
+		}
+	}
+}
+
 // putBack returns to the front of their lines the commands that an entry had no budget for.
 //
 // An entry applies its commands in the order of their numbers. The line that used up the budget gets new numbers, and the
@@ -145,7 +163,27 @@ func (q *queue) take() []*Request {
 	q.len -= len(taken)
 	q.bytes -= size
 	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.turn(), b.turn()) })
+	q.deferCostly(taken)
 	return taken
+}
+
+// deferCostly moves the commands of costly clients to the end of an entry. Otherwise a cheap command would wait for
+// as many entries as there are such clients. Now and then it does not, so that those cannot be kept out for ever.
+func (q *queue) deferCostly(taken []*Request) {
+	q.entries++
+	if q.entries-q.lastExhausted > costlyEntries {
+		q.costly = nil
+	}
+	if len(q.costly) == 0 || q.entries%undeferredEvery == 0 {
+		return
+	}
+	rank := func(r *Request) int {
+		if q.costly[r.line] {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(taken, func(a, b *Request) int { return rank(a) - rank(b) })
 }
 
 // turn orders the requests of an entry. It is their number, with two exceptions, since an entry's budget may not

@@ -60,7 +60,9 @@ type Applied struct {
 	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
 	// another partition. Its reply then stays up to date until that topic is woken.
 	Awaited []state.Topic
-	Woken   []state.Topic
+	// CommandWork has the work that each command took.
+	CommandWork []int
+	Woken       []state.Topic
 	// Behind says that it left deadlines that were due.
 	Behind bool
 	// Split says that the partition has given up some of its slots.
@@ -118,7 +120,9 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	m.items = 0
 	tx, out := m.tx, &m.applied
-	*out = Applied{Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0]}
+	*out = Applied{
+		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
+	}
 
 	tx.Begin(at, term)
 	tx.Claiming = entry.Claiming
@@ -144,7 +148,9 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		if tx.PhaseSpent() {
 			break
 		}
+		before := tx.Work()
 		out.Commands = append(out.Commands, m.command(command, false))
+		out.CommandWork = append(out.CommandWork, tx.Work()-before)
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
 	m.sessions.Close(tx)
