@@ -35,7 +35,7 @@
 // [Run.Commit] and [Run.Call] are the first two without a result. Runs begin with [Workflow.Start],
 // from a queue ([Workflow.HandleQueue]) or by the clock ([Workflow.Schedule]), and a [Limit] bounds them.
 //
-// [Run.Compensate] undoes steps after a failure or a cancel, and [Run.Version] lets code change
+// [Run.Compensate] undoes steps after a failure or a cancel, and [Run.VersionAtLeast] lets code change
 // under live runs. To find runs that are stuck, and why, use [Client.Runs] with [RunFilter.Failing],
 // and [Client.DescribeRun]. Package [keelson.dev/keelson/keelsontest] tests workflows.
 package keelson
@@ -106,7 +106,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 		return nil, publicError(err)
 	}
 	namespace := cmp.Or(opts.Namespace, os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace)
-	c := &Client{driver: d, namespace: namespace, sealer: sealer{opts.Codec}, harness: harness}
+	c := &Client{driver: d, namespace: namespace, sealer: sealerOf(opts.Codec), harness: harness}
 	if opts.Tracing != nil {
 		c.tracer = opts.Tracing.Tracer("keelson.dev/keelson")
 	}
@@ -137,7 +137,7 @@ func (c *Client) do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
 // ask answers a query in the Client's namespace.
 func (c *Client) ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	q.Namespace = c.namespace
-	reply, err := c.driver.Ask(ctx, q)
+	reply, err := c.cluster().Ask(ctx, q)
 	return reply, publicError(err)
 }
 

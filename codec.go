@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -114,6 +115,33 @@ func encodeText(text string) ([]byte, error) {
 	if data := []byte(text); !isJSONString(data) {
 		return data, nil
 	}
+	return quoteText(text)
+}
+
+// encodeForRun is encode for a run's input and for the results of runs and steps. TypeScript reads those as JSON
+// unless it is told otherwise, and would take the text 123 for a number. So such a text is stored as a string in JSON.
+func encodeForRun[T any](value T) ([]byte, error) {
+	if text, ok := any(&value).(*string); ok && readsAsJSON(*text) {
+		return quoteText(*text)
+	}
+	return encode(value)
+}
+
+// readsAsJSON also holds for no bytes at all, which are undefined in TypeScript. Most texts are ruled out without
+// the parser, whose error would cost an allocation.
+func readsAsJSON(text string) bool {
+	switch bare := strings.Trim(text, " \t\r\n"); {
+	case bare == "":
+		return text == ""
+	case bare == "true", bare == "false", bare == "null":
+		return true
+	case bare[0] == '"', bare[0] == '[', bare[0] == '{', strings.Trim(bare, "0123456789+-.eE") == "":
+		return utf8.ValidString(text) && json.Valid([]byte(text))
+	}
+	return false
+}
+
+func quoteText(text string) ([]byte, error) {
 	var quoted bytes.Buffer
 	encoder := json.NewEncoder(&quoted)
 	encoder.SetEscapeHTML(false) // as in JavaScript, so that both SDKs store the same bytes

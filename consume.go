@@ -80,7 +80,7 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 			return err
 		}
 		asked := time.Now()
-		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places)
+		jobs, err := k.queue.pop(popping, k.client, PopOptions{Lease: k.opts.Lease, Route: k.opts.Route}, places, api.MaxDuration)
 		for range places - len(jobs) {
 			<-k.places
 		}

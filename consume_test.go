@@ -84,3 +84,17 @@ func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
 	f.gives(2)(received(f, popped), nil)
 }
+
+func TestPopFromReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1, Route: "home"})))
+	client, answers := f.slowClient()
+	answers.Lock()
+	popped := make(chan error, 1)
+	go func() {
+		popped <- errorOf(chores.PopFrom(f.ctx, client, keelson.PopOptions{Route: "home", Lease: 300 * time.Millisecond}))
+	}()
+	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	answers.Unlock()
+	f.fails(received(f, popped), keelson.ErrNoJob)
+}

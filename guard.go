@@ -4,69 +4,182 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/worker"
 )
 
+// Two kinds of user code run more than once, and this file keeps them from using the Client.
+//
 // The function of a transaction or of a Commit runs once for each attempt. A write that it makes through
 // the Client, rather than through its Tx, would apply at every attempt, and even if the transaction
-// fails. This file refuses such a write, and fails the transaction.
+// fails. Such a write is refused, and fails the transaction. A read through the Client is allowed, but the
+// commit does not check it, so the transaction may not overwrite that key.
 //
-// A write is recognised in two ways. Its context may come from Tx.Context, which works in any goroutine.
-// Or callTxFunc may be on its stack, which works with any context. Neither costs a transaction anything
-// beyond one atomic load. A goroutine that the function starts, and gives an unrelated context, is not seen.
+// A workflow's code between its steps runs at every replay. A write there would apply each time, and a read
+// could give another value each time. Either blocks the run.
+//
+// The Client finds out where it is called from by looking for certain frames on the caller's stack. That works
+// with any context, and costs the code that keeps the rules next to nothing. In another goroutine, only a context
+// from Tx.Context gives the caller away.
 
 // callTxFunc marks the stack of a goroutine that is inside a transaction's function.
 //
 //go:noinline
 func callTxFunc(fn func(*Tx) error, tx *Tx) error { return fn(tx) }
 
-// txFrame is the address in callTxFunc to which the function returns.
-var txFrame = func() uintptr {
+// callWorkflowCode marks the stack of a goroutine that runs a workflow's main line, or one of its branches.
+//
+//go:noinline
+func callWorkflowCode(code func()) { code() }
+
+// callUnreplayed marks code that a workflow's goroutine calls, but that may use the Client: the function of a Call,
+// an observer or a payload codec.
+//
+//go:noinline
+func callUnreplayed(code func()) { code() }
+
+// These are the addresses in those three functions to which the user's code returns.
+var (
+	txFrame = func() uintptr {
+		var frame [1]uintptr
+		_ = callTxFunc(func(*Tx) error {
+			runtime.Callers(2, frame[:])
+			return nil
+		}, nil)
+		return frame[0]
+	}()
+	workflowFrame   = frameOf(callWorkflowCode)
+	unreplayedFrame = frameOf(callUnreplayed)
+)
+
+func frameOf(call func(func())) uintptr {
 	var frame [1]uintptr
-	_ = callTxFunc(func(*Tx) error {
-		runtime.Callers(2, frame[:])
-		return nil
-	}, nil)
+	call(func() { runtime.Callers(2, frame[:]) })
 	return frame[0]
-}()
+}
+
+// cluster returns the driver, for a request of the user's. Between a workflow's steps it panics, which blocks the run.
+// An error would not do: the code could drop it, or take another path that the mended code would not match.
+func (c *Client) cluster() *driver.Driver {
+	refuseBetweenSteps()
+	return c.driver
+}
+
+func refuseBetweenSteps() {
+	if worker.OnStack(workflowFrame) && !worker.OnStack(txFrame) && !worker.OnStack(unreplayedFrame) {
+		panic("the Client was used between a workflow's steps, where the request would be made again at every replay: " +
+			"read and write in a Commit, through its Tx, or else in a Call")
+	}
+}
+
+// clientUse is what a transaction's function has done through the Client in one attempt.
+type clientUse struct {
+	mu    sync.Mutex
+	wrote bool
+	// read has the first keys that it has read, up to maxNotedReads.
+	read []qualifiedKey
+}
+
+const maxNotedReads = 4096
+
+type qualifiedKey struct{ namespace, key string }
 
 // txKey finds the Tx that a context has come from.
 type txKey struct{}
 
-// strayWriters are the goroutines whose writes were refused because of their stacks. A stack does not say
+// clientUses has a *clientUse for each goroutine whose stack has given it away. A stack does not say
 // which Tx is on it, so each Tx looks for its goroutine here when its function has returned.
-var strayWriters struct {
-	count atomic.Int32 // lets a Tx skip the search, which is slow
-	ids   sync.Map
+var clientUses struct {
+	count       atomic.Int32 // lets a Tx skip the search, which is slow
+	byGoroutine sync.Map
 }
 
-// checkOutsideTx refuses a write that is made from inside a transaction's function.
-func checkOutsideTx(ctx context.Context) error {
+// enclosingUse is nil unless the caller is inside a transaction's function.
+func enclosingUse(ctx context.Context) *clientUse {
 	if tx, ok := ctx.Value(txKey{}).(*Tx); ok {
-		tx.strayWrite.Store(true)
-		return strayWriteError(tx.describe())
+		tx.use.CompareAndSwap(nil, new(clientUse))
+		return tx.use.Load()
 	}
 	if !worker.OnStack(txFrame) {
 		return nil
 	}
-	if _, known := strayWriters.ids.LoadOrStore(goroutineID(), true); !known {
-		strayWriters.count.Add(1)
+	use, known := clientUses.byGoroutine.LoadOrStore(goroutineID(), new(clientUse))
+	if !known {
+		clientUses.count.Add(1)
 	}
+	return use.(*clientUse)
+}
+
+// checkOutsideTx refuses a write that is made from inside a transaction's function.
+func checkOutsideTx(ctx context.Context) error {
+	refuseBetweenSteps()
+	use := enclosingUse(ctx)
+	if use == nil {
+		return nil
+	}
+	use.mu.Lock()
+	defer use.mu.Unlock()
+	use.wrote = true
 	return strayWriteError("a transaction or a Commit")
 }
 
-// noteStrayWrite must be called on the goroutine of the Tx's function, each time that has ended.
-func (tx *Tx) noteStrayWrite() {
-	if strayWriters.count.Load() == 0 {
+// noteRead remembers a key that is read through the Client from inside a transaction's function.
+func (c *Client) noteRead(ctx context.Context, key string) {
+	use := enclosingUse(ctx)
+	if use == nil {
 		return
 	}
-	if _, found := strayWriters.ids.LoadAndDelete(goroutineID()); found {
-		strayWriters.count.Add(-1)
-		tx.strayWrite.Store(true)
+	use.mu.Lock()
+	defer use.mu.Unlock()
+	if len(use.read) < maxNotedReads {
+		use.read = append(use.read, qualifiedKey{c.namespace, key})
 	}
+}
+
+// checkClientUse must be called on the goroutine of the Tx's function, each time that has ended.
+func (tx *Tx) checkClientUse() error {
+	err := tx.judge(tx.use.Load())
+	if clientUses.count.Load() == 0 {
+		return err
+	}
+	if use, found := clientUses.byGoroutine.LoadAndDelete(goroutineID()); found {
+		clientUses.count.Add(-1)
+		if err == nil {
+			err = tx.judge(use.(*clientUse))
+		}
+	}
+	return err
+}
+
+func (tx *Tx) judge(use *clientUse) error {
+	if use == nil {
+		return nil
+	}
+	use.mu.Lock()
+	defer use.mu.Unlock()
+	if use.wrote {
+		return strayWriteError(tx.describe())
+	}
+	for _, effect := range tx.effects {
+		if key := overwrittenBy(effect); tx.keys[key] == nil && slices.Contains(use.read, qualifiedKey{tx.client.namespace, key}) {
+			return invalidf("%s read the key %q through the Client and then overwrote it, which could undo another's write: "+
+				"read it with GetTx, so that the commit checks it", tx.describe(), key)
+		}
+	}
+	return nil
+}
+
+// overwrittenBy is the key whose value an effect replaces, or "" if there is none.
+func overwrittenBy(effect *api.Effect) string {
+	if put := effect.GetPut(); put != nil {
+		return put.Key
+	}
+	return effect.GetDelete().GetKey()
 }
 
 func strayWriteError(where string) error {

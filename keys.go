@@ -70,6 +70,7 @@ func (k Keys[T]) Lookup(ctx context.Context, c *Client, key string, options ...G
 	if err != nil {
 		return Entry[T]{Key: key}, err
 	}
+	c.noteRead(ctx, k.prefix+key)
 	kv, err := c.readKey(ctx, k.prefix+key, consistencyOf(opts.Stale))
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
@@ -214,7 +215,7 @@ func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) it
 		if opts.After != "" {
 			scan.After = k.prefix + opts.After
 		}
-		for kv, err := range c.driver.Keys(ctx, c.namespace, consistencyOf(opts.Stale), scan) {
+		for kv, err := range c.cluster().Keys(ctx, c.namespace, consistencyOf(opts.Stale), scan) {
 			var entry Entry[T]
 			if err == nil {
 				entry, err = k.entry(c.sealer, kv)
@@ -261,7 +262,7 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 	if opts.Key != "" {
 		key, prefix = k.prefix+opts.Key, false
 	}
-	watch, err := c.driver.Watch(ctx, c.namespace, key, prefix, opts.Cursor)
+	watch, err := c.cluster().Watch(ctx, c.namespace, key, prefix, opts.Cursor)
 	if err != nil {
 		return nil, publicError(err)
 	}

@@ -62,7 +62,7 @@ func limitInfoOf(l *api.Limit) LimitInfo {
 
 // Limits yields the namespace's limits, by name and key. An error is the last thing yielded.
 func (c *Client) Limits(ctx context.Context) iter.Seq2[LimitInfo, error] {
-	return converted(c.driver.Limits(ctx, c.namespace), limitInfoOf)
+	return converted(c.cluster().Limits(ctx, c.namespace), limitInfoOf)
 }
 
 // LimitUsage counts the work under one limit, or for a limit on each key that of one Key.
@@ -89,7 +89,7 @@ func (c *Client) LimitUsage(ctx context.Context, filters ...LimitUsageFilter) it
 		return failing[LimitUsage](err)
 	}
 	list := &api.ListUsage{Queue: filter.Queue, Workflow: filter.Workflow, Held: filter.Held, Limit: api.MaxPage}
-	return converted(c.driver.Usages(ctx, c.namespace, list), func(u *api.Usage) LimitUsage {
+	return converted(c.cluster().Usages(ctx, c.namespace, list), func(u *api.Usage) LimitUsage {
 		return LimitUsage{
 			LimitInfo: limitInfoOf(u.Limit), Active: u.Active, Held: u.Held,
 			AtConcurrency: u.Cause == api.Usage_CAUSE_CONCURRENCY, AtRate: u.Cause == api.Usage_CAUSE_RATE,

@@ -2,9 +2,11 @@ package keelson_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -218,4 +220,95 @@ func TestConsumersStopWhileTheClusterIsDown(t *testing.T) {
 	stop()
 	f.ok(received(f, returned))
 	f.ok(received(f, returned))
+}
+
+func TestTheClientIsRefusedBetweenAWorkflowsSteps(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	jobs := keelson.NewQueue[int]("jobs")
+	f.ok(errorOf(jobs.Push(f.ctx, f.client, 1)))
+	add := func(*keelson.Run) error { return errorOf(accounts.Add(f.ctx, f.client, "stray", 1)) }
+	strays := map[string]func(*keelson.Run) error{
+		"a write": add,
+		"a read":  func(*keelson.Run) error { return errorOf(accounts.Lookup(f.ctx, f.client, "a")) },
+		"a scan": func(*keelson.Run) error {
+			return errorOf(gathered(accounts.Scan(f.ctx, f.client), func(keelson.Entry[int64]) int { return 0 }))
+		},
+		"a count": func(*keelson.Run) error { return errorOf(jobs.Describe(f.ctx, f.client)) },
+		"a pop":   func(*keelson.Run) error { return errorOf(jobs.Pop(f.ctx, f.client)) },
+		"a transaction": func(*keelson.Run) error {
+			return f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return errorOf(accounts.AddTx(tx, "stray", 1)) })
+		},
+		"a branch": func(run *keelson.Run) error { return keelson.Parallel(run, "both", add, add) },
+		"a compensation": func(run *keelson.Run) error {
+			run.Compensate(add)
+			return errors.New("no luck")
+		},
+		"a deferred write": func(run *keelson.Run) error {
+			defer func() { _ = add(run) }() // This also runs when the run leaves memory for its sleep.
+			return keelson.Sleep(run, "nap", 300*time.Millisecond)
+		},
+	}
+	flow := serve(f, "careless", func(run *keelson.Run, name string) (bool, error) {
+		if err := run.Call("first", func(context.Context, string) error { return nil }); err != nil {
+			return false, err
+		}
+		return true, strays[name](run)
+	})
+	for name := range strays {
+		f.ok(errorOf(flow.Start(f.ctx, f.client, name, name)))
+		if why := f.trouble(name); !errors.Is(why, keelson.ErrPanic) || !strings.Contains(why.Error(), "between a workflow's steps") {
+			t.Errorf("with %s the run is blocked by: %v", name, why)
+		}
+	}
+	f.gives([]string(nil))(gathered(accounts.Scan(f.ctx, f.client), func(e keelson.Entry[int64]) string { return e.Key }))
+	f.gives(keelson.QueueInfo{Ready: 1})(jobs.Describe(f.ctx, f.client))
+}
+
+func TestAnObserverMayUseTheClient(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Observe: func(keelson.StepEvent) {
+		_, _ = accounts.Add(f.ctx, f.client, "seen", 1)
+	}})
+	flow := keelson.NewWorkflow[int, bool]("flow")
+	flow.Handle(worker, func(run *keelson.Run, _ int) (bool, error) { return !run.Now().IsZero(), nil })
+	f.background(worker.Run)
+	f.ok(errorOf(flow.Start(f.ctx, f.client, "r", 0)))
+	f.ok(f.trouble("r"))
+}
+
+func TestATransactionCannotOverwriteAKeyThatItReadThroughTheClient(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(accounts.Put(f.ctx, f.client, "{a}", 1))
+	increment := func(ctx context.Context, tx *keelson.Tx, target string) error {
+		balance, err := accounts.Get(ctx, f.client, "{a}")
+		return errors.Join(err, accounts.PutTx(tx, target, balance+1))
+	}
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return increment(f.ctx, tx, "{a}") }), keelson.ErrInvalid)
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return increment(tx.Context(), tx, "{a}") }), keelson.ErrInvalid)
+	f.gives(int64(1))(accounts.Get(f.ctx, f.client, "{a}"))
+
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return increment(f.ctx, tx, "{a}copy") }))
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { // A swap has a condition of its own.
+		seen, err := accounts.Lookup(f.ctx, f.client, "{a}")
+		return errors.Join(err, errorOf(accounts.SwapTx(tx, "{a}", seen.Version, seen.Value+1)))
+	}))
+}
+
+func TestAStringInARunIsNeverStoredAsSomeOtherValueInJSON(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	flow := serve(f, "echo", func(run *keelson.Run, input string) (string, error) {
+		return keelson.Call(run, "echo", func(context.Context, string) (string, error) { return input, nil })
+	})
+	for i, text := range []string{"", "123", " -1.5e3\n", "true", "null", `{"a":[1]}`, `"quoted"`, "12 Main Street", "{truck-7}"} {
+		id := strconv.Itoa(i)
+		f.gives(text)(flow.Execute(f.ctx, f.client, id, text))
+		history, err := f.client.RunHistory(f.ctx, id)
+		f.ok(err)
+		for _, stored := range [][]byte{history.Input, history.Steps[0].Result} {
+			var asJSON any // This is how TypeScript reads it by default. There, no bytes are undefined.
+			if err := json.Unmarshal(stored, &asJSON); len(stored) == 0 || err == nil && asJSON != text {
+				t.Errorf("%q is stored as %q", text, stored)
+			}
+		}
+	}
 }

@@ -94,6 +94,6 @@ func observer(s sealer, observe func(StepEvent)) func(worker.Observation) {
 			event.Place = worker.PlaceName(o.Place)
 			event.Recorded = timeOf(o.Event.GetTimeMs())
 		}
-		observe(event)
+		callUnreplayed(func() { observe(event) })
 	}
 }

@@ -156,7 +156,7 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
 		CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
 	}
-	return converted(c.driver.Runs(ctx, c.namespace, list), c.sealer.runInfoOf)
+	return converted(c.cluster().Runs(ctx, c.namespace, list), c.sealer.runInfoOf)
 }
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its

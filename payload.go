@@ -47,6 +47,31 @@ const (
 // The zero value has no codec. Plain bytes never begin with sealedPrefix, so that tells the two apart.
 type sealer struct{ codec PayloadCodec }
 
+func sealerOf(codec PayloadCodec) sealer {
+	if codec == nil {
+		return sealer{}
+	}
+	return sealer{unreplayedCodec{codec}}
+}
+
+// unreplayedCodec lets a codec use a Client, as to fetch its keys, although it is also called between a workflow's steps.
+type unreplayedCodec struct{ codec PayloadCodec }
+
+func (u unreplayedCodec) Encode(plain []byte) (encoded []byte, err error) {
+	callUnreplayed(func() { encoded, err = u.codec.Encode(plain) })
+	return encoded, err
+}
+
+func (u unreplayedCodec) Decode(encoded []byte) (plain []byte, err error) {
+	callUnreplayed(func() { plain, err = u.codec.Decode(encoded) })
+	return plain, err
+}
+
+func (u unreplayedCodec) Digest(plain []byte) (digest []byte) {
+	callUnreplayed(func() { digest = u.codec.Digest(plain) })
+	return digest
+}
+
 func isSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(sealedPrefix)) }
 
 func codecError(err error) error { return fmt.Errorf("%w: %w (%w)", ErrCodec, err, ErrNotApplied) }

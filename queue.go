@@ -111,19 +111,19 @@ func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (jo
 	if err != nil {
 		return job, err
 	}
-	jobs, err := q.pop(ctx, c, opts, 1)
+	jobs, err := q.pop(ctx, c, opts, 1, api.MaxDuration)
 	if err == nil {
 		err = job.fill(c.sealer, jobs[0])
 	}
 	return job, err
 }
 
-func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int) ([]*api.Job, error) {
+func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int, wait time.Duration) ([]*api.Job, error) {
 	if err := checkOutsideTx(ctx); err != nil {
 		return nil, err
 	}
 	pop := &api.Pop{Queue: q.name, Limit: uint32(limit), LeaseMs: api.Millis(opts.Lease), Route: opts.Route}
-	jobs, err := c.driver.Pop(ctx, c.namespace, pop, api.MaxDuration)
+	jobs, err := c.driver.Pop(ctx, c.namespace, pop, wait)
 	return jobs, publicError(err)
 }
 
@@ -133,11 +133,11 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 	if opts.Route == "" {
 		return job, invalidf("PopFrom needs a route: use Pop to take a job from anywhere")
 	}
-	result, err := c.write(ctx, q.popFrom(opts, nil))
+	jobs, err := q.pop(ctx, c, opts, 1, 0)
 	if err != nil {
 		return job, err
 	}
-	return answerOf[Job[T]](c.sealer, result)
+	return answerOf[Job[T]](c.sealer, &api.Result{Kind: &api.Result_Pop{Pop: &api.PopResult{Jobs: jobs}}})
 }
 
 // PopTx is [Queue.PopFrom] in a transaction. The route may be left out, and is then that of the
@@ -223,7 +223,7 @@ type QueueInfo struct {
 
 // Describe adds up the counts of all partitions.
 func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
-	info, err := c.driver.DescribeQueue(ctx, c.namespace, q.name)
+	info, err := c.cluster().DescribeQueue(ctx, c.namespace, q.name)
 	return QueueInfo{
 		Ready: info.GetReady(), Waiting: info.GetWaiting(), Leased: info.GetLeased(), Dead: info.GetDead(), Held: info.GetHeld(),
 		Dropped: info.GetDropped(),
@@ -234,7 +234,7 @@ func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 // not a T comes with an error, and the loop may go on. Any other error is the last thing yielded.
 func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], error] {
 	return func(yield func(Job[T], error) bool) {
-		for raw, err := range c.driver.DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
+		for raw, err := range c.cluster().DeadLetters(ctx, c.namespace, &api.ListDead{Queue: q.name}) {
 			var job Job[T]
 			if err == nil {
 				err = job.fill(c.sealer, raw)

@@ -17,7 +17,8 @@ import (
 // That code is run again from the top whenever the run moves to a worker, and each step that has
 // been recorded then returns its record. So between steps it must depend only on the input and on
 // what steps have returned: use [Run.Now], [Run.Rand] and [Parallel] in place of the clock, random
-// numbers and goroutines, and do not let a map's order decide anything.
+// numbers and goroutines, and do not let a map's order decide anything. A request through a
+// [Client] between steps would be made again at every replay, so it blocks the run.
 //
 // When a run leaves the worker's memory, the step that it is in ends its goroutine. Deferred
 // functions run then, and a step in one does nothing, nor does it during a panic. So undo with
@@ -146,7 +147,7 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
 		arms[i] = Run{branch: arm, worker: run.worker}
-		errs[i] = branches[i](&arms[i])
+		callWorkflowCode(func() { errs[i] = branches[i](&arms[i]) })
 	})
 	if join.Failure != nil { // No branch has run.
 		return decodeFailure(join.Failure)

@@ -14,7 +14,7 @@ func (wf Workflow[In, Out]) Schedule(ctx context.Context, c *Client, name, cron 
 	if cron == "" {
 		return invalidf("the schedule %q has no cron expression: to remove it, use Unschedule", name)
 	}
-	data, err := encode(input)
+	data, err := encodeForRun(input)
 	schedule := &api.Schedule{Name: name, Cron: cron, Workflow: wf.name, Input: data}
 	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Schedule{Schedule: schedule}}, err: err})
 }
@@ -28,7 +28,7 @@ type ScheduleInfo struct {
 
 // Schedules yields all schedules in name order. An error is the last thing yielded.
 func (c *Client) Schedules(ctx context.Context) iter.Seq2[ScheduleInfo, error] {
-	entries := c.driver.Schedules(ctx, c.namespace, &api.ListSchedules{})
+	entries := c.cluster().Schedules(ctx, c.namespace, &api.ListSchedules{})
 	return converted(entries, func(entry *api.ListSchedulesResult_Entry) ScheduleInfo {
 		s := entry.Schedule
 		return ScheduleInfo{Name: s.GetName(), Cron: s.GetCron(), Workflow: s.GetWorkflow(), NextAt: timeOf(entry.NextAtMs)}

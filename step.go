@@ -105,7 +105,9 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 // For a step without a result there is [Run.Call].
 func Call[T any](run *Run, name string, fn func(ctx context.Context, key string) (T, error), options ...StepOptions) (T, error) {
 	return outcomeOf[T](run, run.branch.Call(name, policyOf(options), func(ctx context.Context, key string) worker.Attempt {
-		result, err := encodeResult(fn(ctx, key))
+		var result []byte
+		var err error
+		callUnreplayed(func() { result, err = encodeResult(fn(ctx, key)) })
 		return run.attemptOf(name, result, err)
 	}))
 }
@@ -126,7 +128,7 @@ func encodeResult[T any](value T, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encode(value)
+	return encodeForRun(value)
 }
 
 // attemptOf panics at an error that only other code can mend, which blocks the run. Recorded as the step's outcome, it would

@@ -105,7 +105,7 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 		read.From = &api.Read_Offset{Offset: *opts.Offset}
 	}
 	return func(yield func(Record[T], error) bool) {
-		for page, err := range c.driver.Records(ctx, c.namespace, consistencyOf(opts.Stale), read, follow) {
+		for page, err := range c.cluster().Records(ctx, c.namespace, consistencyOf(opts.Stale), read, follow) {
 			if err != nil {
 				yield(Record[T]{}, publicError(err))
 				return

@@ -31,14 +31,15 @@ const hint = api.Consistency_CONSISTENCY_HINT
 //
 // A write that fails, such as a swap whose key has changed, fails the whole transaction, whatever the
 // function does with the error. To choose between writes, read first. A write through the Client from
-// inside the function is refused, and fails the transaction too.
+// inside the function is refused, and fails the transaction too. So does overwriting a key that the function
+// has read only through the Client, since the commit could not check that read.
 type Tx struct {
 	client *Client
 	ctx    context.Context
 	// step is the name of the workflow step, or "" for a transaction.
 	step string
-	// strayWrite is set once the function has tried to write through the Client. See guard.go.
-	strayWrite atomic.Bool
+	// use is set once the function has used the Client under Context. See guard.go.
+	use atomic.Pointer[clientUse]
 	// stepSlot is where a step's command will be sent.
 	stepSlot uint32
 
@@ -148,7 +149,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	defer func() {
 		tx.running = false
 		if !returned {
-			tx.noteStrayWrite()
+			_ = tx.checkClientUse() // to forget the goroutine
 		}
 		if !returned || tx.err != nil {
 			tx.turn.Pass()
@@ -156,9 +157,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	}()
 	failure := callTxFunc(fn, tx)
 	returned = true
-	if tx.noteStrayWrite(); tx.strayWrite.Load() {
-		tx.err = strayWriteError(tx.describe())
-	}
+	tx.err = cmp.Or(tx.checkClientUse(), tx.err)
 	if tx.err != nil {
 		return nil, tx.err
 	}

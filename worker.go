@@ -48,7 +48,7 @@ type Worker struct {
 // [Worker.Replay] needs no client.
 func NewWorker(client *Client, options ...WorkerOptions) *Worker {
 	opts, err := optionsOf(options)
-	s := sealer{opts.ReplayCodec}
+	s := sealerOf(opts.ReplayCodec)
 	if client != nil {
 		s = client.sealer
 	}

@@ -40,13 +40,14 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)
-	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
+	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) (finish *api.Finish) {
 		run := &Run{branch: main, worker: w}
 		in, err := decodePlain[In](run.open(input))
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
-		return run.finish(encodeResult(fn(run, in)))
+		callWorkflowCode(func() { finish = run.finish(encodeResult(fn(run, in))) })
+		return finish
 	})
 }
 
@@ -82,7 +83,7 @@ func (r *Run) finish(result []byte, err error) *api.Finish {
 // and an empty history. The run keeps its id and its unread signals, drops its compensations without
 // doing them, and gets new idempotency keys.
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
-	data, err := encode(input)
+	data, err := encodeForRun(input)
 	if err != nil {
 		return err
 	}
@@ -178,7 +179,7 @@ func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) w
 	if opts.IdempotencyKey != "" {
 		return write{err: invalidf("only a start that is a request of its own can have an idempotency key")}
 	}
-	data, err := encode(input)
+	data, err := encodeForRun(input)
 	start := &api.Start{
 		RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey,
 		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded),
@@ -231,7 +232,7 @@ func (c *Client) awaitRun(ctx context.Context, id, uid string) (*api.RunInfo, er
 			return nil, err
 		}
 	}
-	info, err := c.driver.AwaitRun(ctx, c.namespace, id, uid)
+	info, err := c.cluster().AwaitRun(ctx, c.namespace, id, uid)
 	return info, publicError(err)
 }
 

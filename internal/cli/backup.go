@@ -84,16 +84,22 @@ func (g *globals) restoreCommand() *cobra.Command {
 			case restoration.Repeated:
 				return s.print(restoration, "an earlier restore of this backup founded %s\nTo go back to the backup again, first empty every node's folder.", summary(restoration.Layout))
 			}
+			s.cmd.PrintErrln(restoreWarning)
 			return s.print(restoration, "restored the state of %s to %s", stamp(restoration.Layout.BackedUpMs), summary(restoration.Layout))
 		})
 	cmd.Long = `Found a new cluster from a backup, on running, empty nodes. It takes the place of "keelson cluster init".
 
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
-is verified before anything is sent. If the command is interrupted, run it again.`
+is verified before anything is sent. If the command is interrupted, run it again.
+
+` + restoreWarning
 	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default: as before, given enough nodes)")
 	return cmd
 }
+
+const restoreWarning = `All that happened after the backup is gone. Tokens that were revoked since then work again, stream offsets
+are given out again, and a run that began since then repeats its outside calls if you start it again.`
 
 func (s *session) backupJob(dir string) (backup.Job, error) {
 	addrs := driver.ParseAddrs(s.addr)

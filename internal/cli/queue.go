@@ -106,13 +106,23 @@ func (g *globals) queueList() *cobra.Command {
 	cmd := g.listVerb("ls [PREFIX]", cobra.MaximumNArgs(1), "List the queues that have jobs", "  keelson queue ls",
 		func(s *session, args []string, limit int) error {
 			queues := s.Queues(s.ctx, s.namespace, &api.ListQueues{Prefix: optional(args, 0), Limit: pageFor(limit)})
-			return printList(s, queues, limit, []any{"QUEUE", "READY", "WAITING", "HELD", "LEASED", "DEAD", "OLDEST READY"},
-				func(q *api.ListQueuesResult_Entry) []any {
-					return []any{q.Queue, q.Jobs.Ready, q.Jobs.Waiting, q.Jobs.Held, q.Jobs.Leased, q.Jobs.Dead, stamp(q.OldestPushedAtMs)}
-				})
+			return printList(s, queues, limit, []any{"QUEUE", "READY", "WAITING", "HELD", "LEASED", "DEAD", "OLDEST READY"}, queueCells)
 		})
 	cmd.Aliases = []string{"list"}
 	return cmd
+}
+
+// queueCells is one row of "queue ls". Just after a split both halves count the other's jobs, so the counts are only upper bounds.
+func queueCells(q *api.ListQueuesResult_Entry) []any {
+	cells := []any{q.Queue}
+	for _, count := range []uint64{q.Jobs.Ready, q.Jobs.Waiting, q.Jobs.Held, q.Jobs.Leased, q.Jobs.Dead} {
+		if q.Jobs.Overcounted && count > 0 {
+			cells = append(cells, fmt.Sprint("at most ", count))
+		} else {
+			cells = append(cells, count)
+		}
+	}
+	return append(cells, stamp(q.OldestPushedAtMs))
 }
 
 func (g *globals) queueInfo() *cobra.Command {

@@ -152,6 +152,11 @@ func (g *globals) workflowFork() *cobra.Command {
 			fork.RunId, fork.NewRunId = args[0], args[1]
 			return s.perform(&api.Effect{Kind: &api.Effect_Fork{Fork: &fork}})
 		})
+	cmd.Long = `Start a new run with a stopped run's history up to a step.
+
+The fork has new idempotency keys, so it makes its calls from that step on for real, even those that the source has
+made, or was making when it stopped. Its code sees the new id throughout, so a name that the code makes from the run's id is
+not the name that the copied steps used. If it copies a call, a child or a write, a paused source is terminated.`
 	cmd.Flags().Uint32Var(&fork.FromStep, "from-step", 0, "the first step to run again, as history numbers it")
 	_ = cmd.MarkFlagRequired("from-step") // fails only for an unknown flag
 	return cmd

@@ -191,7 +191,7 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
 		raiseTo(&answerer.index, a.index)
 	}
-	if len(reply.GetStep().GetEvent().GetEffects()) > 0 {
+	if tellsOfSteps(reply) {
 		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
@@ -235,4 +235,13 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 func (c *call) withdraw(lane *lane) {
 	lane.endAttempt(c.wire.Tag, answer{})
 	<-c.ended
+}
+
+// tellsOfSteps is true of a reply from which the caller may conclude that a step's effects have applied: the step's
+// own outcome, its run's history, or the news that the run has ended.
+func tellsOfSteps(reply *api.Reply) bool {
+	if results := reply.GetResults(); len(results) > 0 {
+		return slices.ContainsFunc(results[0].GetClaim().GetRuns(), func(run *api.Activation) bool { return len(run.History) > 0 })
+	}
+	return len(reply.GetStep().GetEvent().GetEffects()) > 0 || reply.GetHistory() != nil || reply.GetRun().GetStatus().Ended()
 }

@@ -372,3 +372,34 @@ func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
+	t.Parallel()
+	claim := &api.ClaimResult{Runs: []*api.Activation{{History: []*api.Event{{Name: "reserve"}}}}}
+	news := []*api.Reply{
+		{Kind: &api.Reply_Run{Run: &api.RunInfo{Status: api.RunStatus_RUN_STATUS_COMPLETED}}},
+		{Kind: &api.Reply_History{History: &api.HistoryResult{}}},
+		{Results: []*api.Result{{Kind: &api.Result_Claim{Claim: claim}}}},
+	}
+	var told *api.Reply
+	var asked api.Consistency
+	p := &tap{onAnswer: func(r *request, a *api.Answer) bool {
+		if r.query.GetGet() != nil {
+			asked = r.query.Consistency
+		} else {
+			a.Reply = api.Encode(told)
+		}
+		return true
+	}}
+	c := connect(t, p, startServing(t).Addrs...)
+	for _, reply := range news {
+		p.locked(func() { told = reply })
+		must(c.Do(c.ctx, increment("b")))(t)
+		c.get("a", api.Consistency_CONSISTENCY_STALE)
+		p.locked(func() {
+			if asked != api.Consistency_CONSISTENCY_LINEARIZABLE {
+				t.Errorf("after %v the read was %v", reply, asked)
+			}
+		})
+	}
+}

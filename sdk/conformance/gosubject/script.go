@@ -141,6 +141,13 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 			_, err := numbers.AddTx(tx, step.Key, 1)
 			return err
 		})
+	case "between":
+		if w.Edition == 0 {
+			_, _ = numbers.Add(context.Background(), w.client, step.Key, 1)
+			return "", nil
+		}
+		step.Op = "stray"
+		return w.take(run, step)
 	case "meddle":
 		return "", w.meddle(run, step)
 	case "large":

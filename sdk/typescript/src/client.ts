@@ -9,6 +9,7 @@ import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driv
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
 import { parseAddr, type Credentials } from "./driver/link.js";
 import { Popper } from "./driver/pop.js";
+import { enclosing } from "./enclosing.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
@@ -89,11 +90,10 @@ export class Client {
   /** Sets and shows the limits of queues and workflows. */
   readonly limits: Limits = new Limits(this);
   /** @internal */
-  readonly driver: Driver;
-  /** @internal */
   readonly popper: Popper;
   /** @internal */
   readonly sealer: Sealer;
+  readonly #driver: Driver;
   readonly #trace: ConnectOptions["trace"];
   readonly #closing = new AbortController();
   readonly #services = new Set<Promise<void>>();
@@ -101,14 +101,20 @@ export class Client {
   /** @internal */
   constructor(driver: Driver, trace: ConnectOptions["trace"], sealer: Sealer) {
     this.sealer = sealer;
-    this.driver = driver;
+    this.#driver = driver;
     this.popper = new Popper(driver);
     this.#trace = trace;
   }
 
+  /** @internal Every request of the user's begins by taking this, so here one is refused if it comes from between a workflow's steps. */
+  get driver(): Driver {
+    enclosing.getStore()?.check("read");
+    return this.#driver;
+  }
+
   /** The namespace of all names that this client uses. */
   get namespace(): string {
-    return this.driver.namespace;
+    return this.#driver.namespace;
   }
 
   /**
@@ -141,7 +147,7 @@ export class Client {
   async close(): Promise<void> {
     this.#closing.abort(new Error("the client is closed"));
     await Promise.all(this.#services);
-    this.driver.connection.close();
+    this.#driver.connection.close();
   }
 
   /** Is `close`, for `await using`. */
@@ -188,6 +194,7 @@ export class Client {
 
   /** @internal */
   async readKey(key: string, _withVersion: boolean, options?: ReadOptions): Promise<KeyValue> {
+    enclosing.getStore()?.noteRead?.(this.namespace, key);
     const kind = { case: "get", value: { key } } as const;
     return partOf(await this.driver.ask({ consistency: consistencyOf(options), kind }, options?.signal), "key");
   }

@@ -57,16 +57,27 @@ export const json: Codec<any> = {
   decode(data) {
     if (data.length === 0) return undefined;
     const written = decoder.decode(data);
-    if (/^-?\d{16,20}$/.test(written) && String(Number(written)) !== written) {
-      throw new Error(`a number cannot hold ${written}: use the codec "text", and BigInt`);
-    }
+    let value: unknown;
     try {
-      return JSON.parse(written);
+      value = JSON.parse(written);
     } catch (cause) {
       throw new Error(`${messageOf(cause)}: for a plain string use the codec "text", and for bytes "bytes"`, { cause });
     }
+    refuseRounding(written);
+    return value;
   },
 };
+
+/** Throws if valid JSON has, at any depth, a whole number that would not be written back with the same digits. */
+function refuseRounding(written: string): void {
+  if (!/\d{16}/.test(written)) return;
+  // Without the escapes, each quote begins or ends a string, whose digits are of no concern.
+  for (const [token] of written.replace(/\\./g, "").matchAll(/"[^"]*"|[-\d][-+.\deE]*/g)) {
+    if (/^-?\d{16,}$/.test(token) && String(Number(token)) !== token) {
+      throw new Error(`a number cannot hold ${token}: have it written as a string, or decode it to a BigInt with a codec of your own`);
+    }
+  }
+}
 
 /** What a T is once it has been through JSON: a Date is a string, and an object has no methods. */
 export type Stored<T> = unknown extends T

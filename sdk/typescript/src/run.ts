@@ -78,7 +78,7 @@ export interface Child<Out> {
  * That code is run again from the top whenever the run moves to a worker, and each step that has been recorded then gives its
  * record. So between steps it must depend only on the input and on what steps have given, and await nothing but steps: use `now`,
  * `random`, `sleep` and `parallel` in place of `Date`, `Math.random`, timers and `Promise.all`. Steps at the same time in any other
- * way make the run panic.
+ * way block the run. So does a request through a client between steps, which would be made again at every replay.
  *
  * When a run leaves the worker's memory, the step that it is in never settles. So no `catch` or `finally` sees that happen. A step
  * that fails throws a `Failure`.

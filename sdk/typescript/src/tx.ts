@@ -1,10 +1,10 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { create } from "@bufbuild/protobuf";
 import { Backoff, drained, ignore, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { UNCOMMITTED, Turn } from "./driver/turn.js";
+import { enclosing } from "./enclosing.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
 import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
 import type { Condition, Effect } from "./gen/api/command_pb.js";
@@ -38,8 +38,8 @@ export interface StepOfTx {
   slot: number;
 }
 
-/** The Tx whose function has led to the code that is running. */
-const enclosing = new AsyncLocalStorage<Tx>();
+/** Bounds how many of its reads through the client a Tx remembers. */
+const MAX_NOTED_READS = 4096;
 
 /** @internal What one execution of a Tx's function came to. After a throw, the conditions are the reads that led to it. */
 export interface Draft<T> {
@@ -60,6 +60,7 @@ export interface Draft<T> {
  *
  * A write that fails, such as a swap whose key has changed, fails the whole Tx, even if the function catches the error or never awaits
  * it. To choose between writes, read first. A write through the client from inside the function is refused, and fails the Tx too.
+ * So does overwriting a key that the function has read only through the client, since the commit could not check that read.
  */
 export class Tx {
   readonly #client: Client;
@@ -82,6 +83,8 @@ export class Tx {
   #failed?: { thrown: unknown };
   /** The refusal of a write that the function has made through the client. */
   #stray?: KeelsonError;
+  /** The keys that the function has read through the client. */
+  #unchecked?: Set<string>;
   #last: Promise<unknown> = Promise.resolve();
   /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */
   #stage: "running" | "finishing" | "too late" | "over" = "running";
@@ -108,13 +111,35 @@ export class Tx {
    * @internal Refuses a write through the client from inside a Tx's function. The function runs once for each attempt, so such a write
    * would apply each time, and even if the Tx fails.
    */
-  static checkOutside(): void {
-    const tx = enclosing.getStore();
-    if (!tx || tx.#stage === "over") return;
-    const where = tx.#step ? `the step "${tx.#step.name}"` : "a transaction";
-    throw (tx.#stray ??= invalid(
-      `a write through the client was made inside ${where}, where it would apply again at each attempt: pass the Tx or its outbox`,
+  check(request: "read" | "write"): void {
+    if (request === "read" || this.#stage === "over") return;
+    throw (this.#stray ??= invalid(
+      `a write through the client was made inside ${this.#where}, where it would apply again at each attempt: pass the Tx or its outbox`,
     ));
+  }
+
+  /** @internal */
+  noteRead(namespace: string, key: string): void {
+    if (namespace === this.#client.namespace && (this.#unchecked ??= new Set()).size < MAX_NOTED_READS) this.#unchecked.add(key);
+  }
+
+  /** @internal Throws if the caller may not write through the client. */
+  static checkOutside(): void {
+    enclosing.getStore()?.check("write");
+  }
+
+  get #where(): string {
+    return this.#step ? `the step "${this.#step.name}"` : "a transaction";
+  }
+
+  #findBlindOverwrite(): KeelsonError | undefined {
+    for (const { kind } of this.#effects) {
+      if ((kind.case !== "put" && kind.case !== "delete") || !this.#unchecked?.has(kind.value.key) || this.#keys.has(kind.value.key))
+        continue;
+      const problem = `${this.#where} read the key "${kind.value.key}" through the client and then overwrote it`;
+      return invalid(`${problem}, which could undo another's write: read it through the Tx, so that the commit checks it`);
+    }
+    return undefined;
   }
 
   /** @internal */
@@ -151,6 +176,7 @@ export class Tx {
     if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: invalid(USED_LATE) };
     this.#stage = "over";
     if (this.#failed && "value" in outcome) outcome = this.#failed;
+    this.#stray ??= this.#findBlindOverwrite();
     if (this.#stray ?? this.#broken) {
       this.#turn?.pass();
       return { outcome: { thrown: this.#stray ?? this.#broken }, conditions: [], effects: [], sent: [] };

@@ -3,6 +3,7 @@ import { hostname } from "node:os";
 import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
+import { unreplayed } from "./enclosing.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { kindName, placeName } from "./engine/history.js";
@@ -97,7 +98,7 @@ export async function runWorker(
   await client.serve(options.signal, async (signal) => {
     const stop = childOf(signal);
     let failure: unknown;
-    const observe = options.observe && observer(options.observe, client.sealer);
+    const observe = options.observe && observer((event) => unreplayed(() => options.observe!(event)), client.sealer);
     await servePartitions({ ...config, observe, stopping: stop.signal }, (error) => stop.abort((failure ??= error)));
     if (failure) throw failure;
   });

@@ -9,7 +9,7 @@ import { keys, workflow, type Tx } from "keelson";
 import { Halt, ignore, Room } from "../src/async.js";
 import type { Call } from "../src/driver/frames.js";
 import { Link, parseAddr } from "../src/driver/link.js";
-import { serve } from "./fixture.js";
+import { open, serve } from "./fixture.js";
 
 /** A way to the cluster that can stop reading what the client sends, while it keeps pinging. */
 async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
@@ -46,6 +46,16 @@ describe("a connection", () => {
     const entering = [room.enter(5), room.enter(6, stop), room.enter(5)];
     stop.abort("enough");
     assert.deepEqual(await Promise.all(entering), [true, false, true]);
+  });
+
+  test("makes one stale read linearizable once it has heard that a run has ended", async (t) => {
+    const names = keys<number>("");
+    const writer = workflow("writer", (run) => run.commit("write", (tx) => names.put(tx, "k", 1)));
+    const client = await open(t, { namespace: (await serve(t, [writer])).namespace });
+    await writer.execute(client, "r");
+    const attempts = t.mock.method(client.driver.connection, "attempt");
+    assert.deepEqual([await names.get(client, "k", { stale: true }), await names.get(client, "k", { stale: true })], [1, 1]);
+    assert.deepEqual([...new Set(attempts.mock.calls.map((call) => call.arguments[0].kind))], ["query", "stale query"]);
   });
 
   test("ends the reads of an attempt that has timed out", async (t) => {

@@ -93,6 +93,25 @@ describe("a client", { concurrency: true }, () => {
     assert.equal(await counts.get(client, "n"), 2 ** 60);
   });
 
+  test("rounds no whole number inside an object", async (t) => {
+    const client = await open(t);
+    const [raw, parsed] = [keys("", text), keys<unknown>("")];
+    await raw.put(client, "k", '{"note":"\\"","ids":[1,9007199254740993]}');
+    await assert.rejects(parsed.get(client, "k"), /cannot hold 9007199254740993/);
+    const harmless = { id: 'a"9007199254740993', ratio: 0.12345678901234568, big: 2 ** 60, huge: 1e30 };
+    await parsed.put(client, "k", harmless);
+    assert.deepEqual(await parsed.get(client, "k"), harmless);
+  });
+
+  test("lets no transaction overwrite a key that it has read through the client", async (t) => {
+    const client = await open(t);
+    await counts.put(client, "{a}", 1);
+    const increment = (target: string) => client.transact(async (tx) => counts.put(tx, target, (await counts.get(client, "{a}"))! + 1));
+    await assert.rejects(increment("{a}"), { code: "invalid", message: /through the client and then overwrote it/ });
+    await increment("{a}copy");
+    assert.equal(await counts.get(client, "{a}"), 1);
+  });
+
   test("stores no value that JSON would empty", async (t) => {
     const client = await open(t);
     for (const lost of [new Map([[1, 2]]), new Set([1]), Infinity, Uint8Array.of(1), Promise.resolve(1)]) {

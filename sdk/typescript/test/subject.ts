@@ -42,6 +42,8 @@ interface Request
 }
 
 const texts = keys("", text);
+/** What runs in this scope is not seen to come from a workflow. */
+const elsewhere = new AsyncResource("elsewhere");
 const numbers = counters("");
 const records = streams("", text);
 const jobs = queue("jobs", text);
@@ -328,12 +330,14 @@ class Worker {
           name,
           async (tx) => void (await numbers.add(this.request.edition ? tx : this.#client, step.key, 1).catch(String)),
         );
+      case "between":
+        if (this.request.edition) return run.commit(name, async (tx) => void (await numbers.add(tx, step.key, 1)));
+        return void (await numbers.add(this.#client, step.key, 1).catch(String));
       case "meddle": {
         // Its first attempt spoils its own read, and its second has the run canceled.
         let attempts = 0;
-        const anotherClient = AsyncResource.bind(() =>
-          attempts++ === 0 ? numbers.add(this.#client, step.key, 1) : this.#client.runs.cancel(run.id),
-        );
+        const anotherClient = () =>
+          elsewhere.runInAsyncScope(() => (attempts++ === 0 ? numbers.add(this.#client, step.key, 1) : this.#client.runs.cancel(run.id)));
         return run.commit(name, async (tx) => {
           await numbers.put(tx, step.key, ((await numbers.get(tx, step.key)) ?? 0) + 1);
           await anotherClient();

@@ -22,6 +22,35 @@ const counts = counters("");
 const go = signal("go");
 
 describe("a workflow", { concurrency: true }, () => {
+  test("is blocked if it uses the client between its steps", async (t) => {
+    const add = () => counts.add(client, "stray", 1);
+    const strays: Record<string, (run: Run<string>) => Promise<unknown>> = {
+      write: add,
+      read: () => counts.get(client, "calls"),
+      transaction: () => client.transact((tx) => counts.add(tx, "stray", 1)),
+      caught: () => add().catch(() => {}),
+      branch: (run) => run.parallel("both", [add, add]),
+      async compensation(run) {
+        run.compensate(add);
+        throw new Error("no luck");
+      },
+    };
+    const careless = workflow("careless", async (run, name: string) => {
+      await run.call("first", ({ idempotencyKey }) => counts.add(client, "calls", 1, { idempotencyKey }));
+      await strays[name]!(run);
+    });
+    const observed: Promise<unknown>[] = [];
+    const client: Client = await serve(t, [careless], { observe: () => void observed.push(counts.get(client, "calls").catch(String)) });
+    for (const name of Object.keys(strays)) {
+      await careless.start(client, name, name);
+      const { failure } = await until(client, name, (run) => run.failure ?? run.endedAt);
+      assert.match(String(failure?.message), /between a workflow's steps/, name);
+    }
+    assert.doesNotMatch(String(await Promise.all(observed)), /between a workflow's steps/);
+    assert.equal(await counts.get(client, "calls"), Object.keys(strays).length);
+    assert.equal(await counts.lookup(client, "stray"), undefined);
+  });
+
   test("cannot catch its suspension", async (t) => {
     const seen: string[] = [];
     const greedy = workflow("greedy", async (run) => {

@@ -5,6 +5,7 @@ import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
 import type { Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { RunStatus } from "../gen/api/runs_pb.js";
 import type { Connection } from "./connection.js";
 import { isCommand, type Call } from "./frames.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
@@ -224,11 +225,19 @@ export class Driver {
   #learn({ call, lane }: Request, reply: Reply, partition: number, index: bigint): void {
     const answerer = this.#laneOf(partition);
     if (index > answerer.index) answerer.index = index;
-    if (reply.kind.case === "step" && reply.kind.value.event?.effects.length) this.#effectsHeard++;
+    if (tellsOfSteps(reply)) this.#effectsHeard++;
     // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
     if (reply.error?.code === Code.UNAVAILABLE) this.connection.note(lane.partition, false);
     else if (reply.error?.code !== Code.OVERLOADED && call.kind !== "stale query") this.connection.note(lane.partition, true);
   }
+}
+
+/** Whether the caller may conclude from a reply that a step's effects have applied: it has the step's outcome, its run's history, or the run's end. */
+function tellsOfSteps({ kind, results }: Reply): boolean {
+  const first = results[0]?.kind;
+  if (first) return first.case === "claim" && first.value.runs.some((run) => run.history.length > 0);
+  if (kind.case === "step") return !!kind.value.event?.effects.length;
+  return kind.case === "history" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
 }
 
 function isLonePop({ effects, conditions, step, idempotencyKey }: Command): boolean {

@@ -2,6 +2,7 @@ import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import type { Turn } from "../driver/turn.js";
+import { unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
@@ -64,7 +65,7 @@ export class Attempt extends Halt {
 
   override abort(reason: Error): void {
     super.abort(reason);
-    this.#controller?.abort(reason);
+    unreplayed(() => this.#controller?.abort(reason)); // Its listeners are part of the step's code.
   }
 
   /** Calls `code` at once. A promise cannot be stopped, so at the time-out it is only told to stop, and no longer waited for. */
@@ -85,7 +86,7 @@ export class Attempt extends Halt {
       const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      code(attempt).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      unreplayed(() => code(attempt)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

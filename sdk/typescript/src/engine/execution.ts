@@ -1,5 +1,7 @@
 import { inspect } from "node:util";
 import { Bell, never } from "../async.js";
+import { enclosing } from "../enclosing.js";
+import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
@@ -91,10 +93,20 @@ export class Execution {
       if (this.stopped) return;
       this.lease?.config.observe?.(activation.first ? "acknowledged" : history.unmatched > 0 ? "replayed" : "found", activation);
       const main = new Branch(this, "");
-      await this.finish(main, await handler(main, activation.input));
+      await this.finish(main, await enclosing.run(this, handler, main, activation.input));
     } catch (bug) {
       await this.panic(bug);
     }
+  }
+
+  /** Refuses a request through the client from between the steps. It blocks the run too, since the code could catch the error. */
+  check(): never {
+    const error = invalid(
+      "the client was used between a workflow's steps, where the request would be made again at every replay: " +
+        "read and write in run.commit, through its Tx, or else in run.call",
+    );
+    void this.panic(error);
+    throw error;
   }
 
   /** Ends the run, whose code has come to an end. */

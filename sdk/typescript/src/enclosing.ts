@@ -1,0 +1,17 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+
+/** @internal User code that runs more than once, and so may not use the client as it likes: a Tx's function, or a workflow's code between its steps. */
+export interface Enclosure {
+  /** Throws if the code may not make such a request through the client. */
+  check(request: "read" | "write"): void;
+  /** Hears of a key that the code has read through the client. */
+  noteRead?(namespace: string, key: string): void;
+}
+
+/** @internal Follows that code through its promises and callbacks. */
+export const enclosing = new AsyncLocalStorage<Enclosure | undefined>();
+
+/** @internal Calls code that a workflow leads to, but that no replay runs: a step's code, or an observer. */
+export function unreplayed<T>(code: () => T): T {
+  return enclosing.run(undefined, code);
+}
