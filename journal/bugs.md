@@ -837,3 +837,39 @@ most. It kept no credit beyond 256 KiB, which is less than one such entry, and t
 
 **Test.** `TestASaturatedLeaderRebuildsTwoReplicasAtOnce`, in virtual time, with 50 MiB of state. Before, the snapshots took 13.1 s, and the replicas were not rebuilt after 100 s. With the new pace
 they were after 16.4 s, and with more files as well after 6.5 s.
+
+## A search for wrong answers that we had admitted
+
+We read this journal, the limits in the docs and the code's comments for every known way to get a wrong answer, or to lose data, without an error.
+
+**Bugs, now fixed.**
+
+| what was admitted | now | test |
+|---|---|---|
+| A write through the client between a workflow's steps applied at every replay, and a read there could differ each time. | Either blocks the run. | `TestTheClientIsRefusedBetweenAWorkflowsSteps`, the story `mistakes` |
+| A transaction that read a key through the client, and put it through its `Tx`, could undo another's write. | It is refused. | `TestATransactionCannotOverwriteAKeyThatItReadThroughTheClient` |
+| The Go string `123`, as a run's input or a result, was a number in TypeScript, and an empty one was `undefined`. | Go stores such a string as JSON there. Keys, records and jobs are as they were, since TypeScript demands a codec for those. | `TestAStringInARunIsNeverStoredAsSomeOtherValueInJSON` |
+| TypeScript rounded a whole number beyond 2^53 inside an object. | It is an error. | "rounds no whole number inside an object" |
+| `PopFrom` returned a job whose lease had run out on its way. | It extends the lease first, as `Pop` does. | `TestPopFromReturnsNoJobWhoseLeaseRanOutOnItsWay` |
+| A stale read could miss a step that its client knew of from the run's end or history, or from a claim. Only a step's own answer had been [covered](#a-stale-read-could-miss-the-clients-own-step). | Those also send the next stale read in each partition to its leader. | `TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps` |
+| `keelson queue ls` showed counts that a split had made too high. | It says "at most". | `TestTheListOfQueuesSaysWhenItsCountsMayBeTooHigh` |
+
+**Fixed before.** Keys that moved with a deploy, and errors that matched by their text ([worker.md](worker.md)). Histories that visits, popped jobs or parallel waits overfilled. Counts of runs after a split,
+which say that they may be too high. A late copy of an empty pop that leased a job ([duplicate-detection.md](duplicate-detection.md)). Timers and retention that ended early after an outage.
+
+**An operator's choice.** `cluster vouch`, `recover` and `refuse --force` can lose writes, and need `--force`. `token revoke` names the nodes that have not heard. A restore revives tokens and reuses offsets, and a fork repeats calls
+and has another id than its copied steps had. Those two commands said nothing of it. Now a restore warns, and a fork's help does.
+
+**What no check can close.**
+
+- A node that is put back together with all that it could know: [the proof](two-histories.md#what-no-rule-can-close) also covers a virtual machine's snapshot, and a folder that was left with its witness.
+  Likewise a damaged last write in a group of one after a reboot, and clocks of which most are wrong.
+- A worker or a job's holder that is frozen just after it has checked its lease, a lease from a transaction's pop that is over when it arrives, and a cancel that crosses a call. All are messages on their way, and are fenced.
+- A call that is under way while it is renamed without a version. No record of it exists yet, and making one would cost every call a commit.
+- Code between steps that reads a clock or other outside state, unless its steps then differ from the history.
+- In Go, a request from a goroutine that a step or a workflow has started, under an unrelated context. Only profiler labels pass to a new goroutine. Setting one for each attempt takes 3 allocations, and replaces
+  the user's own. One label for all attempts would be free, but would refuse for ever a background goroutine that some step happened to start.
+
+**Bounds and rules that are stated, and stay.** Idempotency keys and signals' keys are forgotten after their retention, and the oldest undelivered messages are deleted and counted. A schedule makes up for one missed start.
+Go's JSON leaves out a struct's unexported fields, and refusing those would refuse every type with a mutex or a cache. An error without a code matches nothing after a step, from the first time on.
+Metrics may miss an entry at an election or count twice after a split, and a trace may lack a wait.

@@ -66,6 +66,7 @@ Go stored a string as it is, and TypeScript as JSON. JSON everywhere would put q
 would hand garbage to code that expects an object, and still take the text `123` for a number. So a reader that expects a string takes either form, and a TypeScript
 handle for strings does not compile without a codec. The input of a workflow whose code is in TypeScript, and a step's result, have inferred types and no such check. If Go writes `abc` there,
 TypeScript fails with the advice to use `text`. If Go writes `123`, TypeScript still gets a number.
+That [has since been mended](bugs.md#a-search-for-wrong-answers-that-we-had-admitted), and so have requests between a workflow's steps.
 
 ## Lists need no cursor for each partition
 

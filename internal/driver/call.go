@@ -191,7 +191,7 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
 		raiseTo(&answerer.index, a.index)
 	}
-	if tellsOfSteps(reply) {
+	if !d.opts.Shared && tellsOfSteps(reply) {
 		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.

@@ -37,6 +37,9 @@ type Options struct {
 	Client trust.Client
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
+	// Shared is for a Driver that works for many clients, each of which says for itself what its stale reads must reflect.
+	// What one of them has heard of a run then does not send the others' stale reads to the leader.
+	Shared bool
 	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
 	ReplyRoom func(context.Context) ReplyRoom
 }

@@ -142,7 +142,8 @@ func (m *Member) Close() {
 // connect makes a client of the node's own gateway.
 func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 	return driver.Connect(m.life, driver.Options{
-		Addrs: []string{m.cfg.Addr},
+		Addrs:  []string{m.cfg.Addr},
+		Shared: true,
 		Dial: func(context.Context, string) (*transport.Conn, error) {
 			near, far := transport.Pipe()
 			go m.Gateway.Serve(context.Background(), far, client)

@@ -27,6 +27,10 @@ func (l *Load) newActor() *actor {
 	return &actor{l, rand.New(rand.NewPCG(l.seed, id)), int(id), session, l.sessions[session]}
 }
 
+// awaiter is the client with which to wait for a run. A client that has seen a run end makes its next stale
+// reads at the leaders, so with the actor's own client the followers would hardly be tested.
+func (a *actor) awaiter() *keelson.Client { return a.awaiters[a.id%len(a.awaiters)] }
+
 // newActorAlone is an actor with a session to itself, which it must provide.
 func (l *Load) newActorAlone() *actor {
 	a := l.newActor()

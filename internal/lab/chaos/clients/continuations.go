@@ -56,7 +56,7 @@ func (a *actor) auditTour(ctx context.Context, t tour) error {
 	if _, err := a.awaitEnd(ctx, t.Token); err != nil {
 		return err
 	}
-	effects, err := rounds.Await(ctx, a.client, t.Token)
+	effects, err := rounds.Await(ctx, a.awaiter(), t.Token)
 	if err != nil {
 		return fmt.Errorf("run %s: %w", t.Token, err)
 	}

@@ -36,6 +36,7 @@ type Load struct {
 	web      *http.Client
 	gateways atomic.Pointer[[]string] // for plain HTTP
 	sessions []*keelson.Client        // two begin at each node
+	awaiters []*keelson.Client        // one begins at each node
 	finishes []Finish
 
 	seed           uint64
@@ -64,13 +65,17 @@ func Start(ctx context.Context, c *cluster.Cluster, seed uint64, workloads ...Wo
 	l, addrs := &Load{reach: reach, web: reach.HTTP(webSessions), seed: seed}, c.Addrs()
 	l.UseNodes(addrs)
 	l.ctx, l.end = context.WithCancelCause(ctx)
-	for _, addr := range slices.Concat(addrs, addrs) {
+	for _, addr := range slices.Concat(addrs, addrs, addrs) {
 		session, err := keelson.Connect(ctx, c.Credentials.Options(addr+","+strings.Join(addrs, ","), ""))
 		if err != nil {
 			l.Close()
 			return nil, err
 		}
-		l.sessions = append(l.sessions, session)
+		if len(l.sessions) < 2*len(addrs) {
+			l.sessions = append(l.sessions, session)
+		} else {
+			l.awaiters = append(l.awaiters, session)
+		}
 	}
 	for _, start := range workloads {
 		finish, err := start(l.ctx, l)
@@ -131,7 +136,7 @@ func (l *Load) Close() {
 	l.end(nil)
 	l.writers.Wait()
 	l.readers.Wait()
-	for _, session := range l.sessions {
+	for _, session := range slices.Concat(l.sessions, l.awaiters) {
 		_ = session.Close()
 	}
 }

@@ -95,7 +95,7 @@ func (a *actor) auditDelivery(ctx context.Context, d delivery) error {
 	if _, err := a.awaitEnd(ctx, d.id()); err != nil {
 		return err
 	}
-	letters, err := courier.Await(ctx, a.client, d.id())
+	letters, err := courier.Await(ctx, a.awaiter(), d.id())
 	if err != nil {
 		return fmt.Errorf("run %s: %w", d.id(), err)
 	}

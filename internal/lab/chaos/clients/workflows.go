@@ -69,7 +69,7 @@ func (a *actor) runErrand(t *trip) bool {
 	a.meddle(t)
 	ctx, cancel := context.WithTimeout(a.ctx, 2*time.Second)
 	defer cancel()
-	_, _ = errand.Await(ctx, a.client, t.id) // only to keep pace with the workers: the audit judges
+	_, _ = errand.Await(ctx, a.awaiter(), t.id) // only to keep pace with the workers: the audit judges
 	return true
 }
 
