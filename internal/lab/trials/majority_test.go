@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -103,7 +104,10 @@ func TestAfterARecoveryThatLosesWritesNothingWaitsForEver(tt *testing.T) {
 	var open []keelson.RunInfo
 	defer func() {
 		for _, run := range open[:min(len(open), 10)] {
-			t.Logf("one of %d runs that have not ended: %+v", len(open), run)
+			ctx, cancel := context.WithTimeout(context.Background(), chance) // The trial's own has ended.
+			h, err := client.RunHistory(ctx, run.ID)
+			cancel()
+			t.Logf("one of %d runs that have not ended: %+v\nits history: %+v (error: %v)", len(open), run, h, err)
 		}
 	}()
 	t.await("every run has ended", func() bool {

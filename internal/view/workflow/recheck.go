@@ -114,14 +114,17 @@ func sendProbe(tx *state.Tx, slot uint32, probe *pb.Probe) {
 }
 
 // passProbe turns a probe around at the site, or ends its way at home.
-func passProbe(tx *state.Tx, probe *pb.Probe) {
+func passProbe(tx *state.Tx, probe *pb.Probe, execute Executor) {
 	id := probe.Step.Hold.RunId
 	if probe.Returning {
 		load(tx, id).giveUpOn(probe)
-	} else if _, visiting := tx.Get(visitKey(tx, probe.Step, probe.Site)); !visiting { // a visit ends with an outcome
-		probe.Returning = true
-		sendProbe(tx, api.NameSlot(tx.Namespace, id), probe)
+		return
 	}
+	// No outcome may come after the probe, so a visit ends here. The probe must return even then: the visit may be
+	// that of another holder than the one which home knows, and home would not close the step for its outcome.
+	cutVisitShort(tx, visitKey(tx, probe.Step, probe.Site), execute)
+	probe.Returning = true
+	sendProbe(tx, api.NameSlot(tx.Namespace, id), probe)
 }
 
 // giveUpOn closes a remote step whose probe has come back before any outcome.

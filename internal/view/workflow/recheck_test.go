@@ -26,23 +26,33 @@ func (c *cluster) copyOf(p int) *store.Store {
 func (c *cluster) survivor(p int) (recoverFrom func()) {
 	s := c.copyOf(p)
 	return func() {
-		c.term++
-		part := c.partitions[p]
-		part.store, part.machine = s, view.New(s)
-		part.machine.Leap(1<<40, 0)
+		c.recoverFrom(p, s)
 		c.hearOfRecovery()
 	}
 }
 
+// recoverFrom puts a copy in a partition's place. No partition has heard of that yet.
+func (c *cluster) recoverFrom(p int, s *store.Store) {
+	c.term++
+	part := c.partitions[p]
+	part.store, part.machine = s, view.New(s)
+	part.machine.Leap(1<<40, 0)
+}
+
 func (c *cluster) hearOfRecovery() {
-	for p, part := range c.partitions {
-		c.apply(p, new(viewpb.Entry))
-		version := part.machine.Config().LayoutVersion + 1
-		c.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: version, Recovered: version, Partition: part.config.Partition, Settings: part.config.Settings}})
+	for p := range c.partitions {
+		c.tellOfRecovery(p)
 	}
 	for range 10 {
 		c.pass(1)
 	}
+}
+
+func (c *cluster) tellOfRecovery(p int) {
+	c.apply(p, new(viewpb.Entry))
+	part := c.partitions[p]
+	version := part.machine.Config().LayoutVersion + 1
+	c.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: version, Recovered: version, Partition: part.config.Partition, Settings: part.config.Settings}})
 }
 
 func (c *cluster) wantPausedOver(id, words string) {
@@ -122,6 +132,73 @@ func TestARunIsPausedByTheOutcomeOfAStepThatItHasLost(t *testing.T) {
 	recoverHome()
 	c.settle()
 	c.wantPausedOver(h.id(), "has had its effects")
+}
+
+// visitAgain ends a run's visit without a success, and has a new holder begin another at the same place.
+func visitAgain(c *cluster, w *worker, h *held) *held {
+	c.pass(2 * second)
+	c.settle()
+	c.ok(h.handBack())
+	h = w.take()
+	h.step("0", openAt(site))
+	c.settle()
+	return h
+}
+
+// In the next two tests the site's visit is not of the holder that home knows, so home ignores its outcome.
+func TestAStepIsClosedThoughItsSiteHasTheVisitOfALaterHolder(t *testing.T) {
+	for _, ending := range []string{"runs out", "is attempted"} {
+		t.Run("the visit "+ending, func(t *testing.T) {
+			c, w, h, key := visiting(t)
+			recoverHome := c.survivor(home)
+			h = visitAgain(c, w, h)
+			recoverHome()
+			c.settle()
+			if ending == "is attempted" {
+				h.try("0", atSite(swap(key, "2", "3")))
+			}
+			c.pass(2 * second)
+			c.settle()
+			c.pass(longLease + 1)
+			c.wantPausedOver(h.id(), "had its effects")
+			c.control(h.id(), resume)
+			c.worker(home, longLease).take().finish("")
+			c.wantStatus(h.id(), completed)
+		})
+	}
+}
+
+func TestAStepIsTriedAgainThoughItsSiteHasTheVisitOfAnEarlierHolder(t *testing.T) {
+	c, w, h, key := visiting(t)
+	recoverSite, before := c.survivor(site), c.at
+	h = visitAgain(c, w, h)
+	c.at = before // Each partition has its own clock, and by the heir's the first visit has time left.
+	recoverSite()
+	c.settle()
+	c.pass(2 * second)
+	c.settle()
+	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+	h.step("0", swap(key, "2", "3"))
+	c.settle()
+	c.wantHistory(h.id(), "0:swap")
+}
+
+func TestAVisitTakesThePlaceOfOneWhoseEndWasLost(t *testing.T) {
+	c, w, h := story(t)
+	h.step("0", openAt(site))
+	c.settle()
+	s := c.copyOf(site)
+	c.pass(2 * second)
+	c.settle()
+	c.ok(h.handBack())
+	h = w.take()
+	h.step("0", openAt(site))
+	c.recoverFrom(site, s)
+	c.carry(home, site) // in the heir's first entry, and so before the first visit runs out
+	h.step("0", atSite(commit("swap", add(in(site, "n")))))
+	c.hearOfRecovery()
+	c.settle()
+	c.wantHistory(h.id(), "0:swap")
 }
 
 func TestARecoveredPartitionsNewMessagesAreNoDuplicatesAndItsOldHoldsAreVoid(t *testing.T) {

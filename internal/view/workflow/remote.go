@@ -39,7 +39,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	case *pb.Message_Notice:
 		sendNotice(tx, takeNotice(tx, kind.Notice, message.Origin)...)
 	case *pb.Message_Probe:
-		passProbe(tx, kind.Probe)
+		passProbe(tx, kind.Probe, execute)
 	}
 }
 

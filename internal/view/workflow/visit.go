@@ -28,8 +28,14 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin,
 		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs),
 	}
-	tx.Create(key, visit)
-	tx.Reschedule(state.Deadlines, key, 0, visit.UntilMs)
+	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
+	earlier := state.Borrow[pb.Visit](tx)
+	if tx.Load(key, earlier) {
+		tx.Save(key, visit)
+	} else {
+		tx.Create(key, visit)
+	}
+	tx.Reschedule(state.Deadlines, key, earlier.UntilMs, visit.UntilMs)
 }
 
 // attemptInVisit is an attempt at a step that is open here.
@@ -58,8 +64,22 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 func visitDue(tx *state.Tx, key state.Key, at int64, execute Executor) {
 	var visit pb.Visit
 	if tx.Load(key, &visit) && visit.UntilMs == at {
-		tx.Delete(key)
-		refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
-		sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
+		refuseVisit(tx, key, &visit, execute)
 	}
+}
+
+// cutVisitShort ends a step's visit before its time, if it has one.
+func cutVisitShort(tx *state.Tx, key state.Key, execute Executor) {
+	var visit pb.Visit
+	if tx.Load(key, &visit) {
+		tx.Reschedule(state.Deadlines, key, visit.UntilMs, 0)
+		refuseVisit(tx, key, &visit, execute)
+	}
+}
+
+// refuseVisit ends a visit in which nothing was applied, so that the step is tried again.
+func refuseVisit(tx *state.Tx, key state.Key, visit *pb.Visit, execute Executor) {
+	tx.Delete(key)
+	refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
+	sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
 }
