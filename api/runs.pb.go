@@ -747,8 +747,8 @@ type Signal struct {
 	RunId   string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	// Makes the signal safe to repeat. It is a duplicate if one with this key is waiting to be read, or has
-	// been read by a run of this id. One that became a dead letter does not count.
+	// Makes the signal safe to repeat. It is a duplicate if one with this name and key is waiting to be read,
+	// or has been read by a run of this id. One that became a dead letter does not count.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Keep the signal for a run that has not started, instead of answering NOT_FOUND.
 	BeforeStart bool `protobuf:"varint,5,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`

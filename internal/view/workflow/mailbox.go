@@ -73,7 +73,7 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 	}
 	m.Unread++
 	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
-	r.rememberKey(m.Keys, s.Key)
+	r.rememberKey(m.Keys, s.Name, s.Key)
 	return number
 }
 
@@ -140,7 +140,7 @@ func (r *run) giveUpOnFirstSignal() {
 	}
 	s := r.loadSignal(r.SignalsWithStart, start.Signal, number)
 	r.removeSignal(s)
-	r.forgetKey(s.Key)
+	r.forgetKey(s.name, s.Key)
 	r.UndeliveredSignals++
 	unreadToDeadLetter(r.tx, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.Status}, s.name, s.Arrival)
 }

@@ -41,7 +41,7 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 
 // signal saves the run if it accepts the signal, and otherwise changes nothing.
 func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
-	if r.isDuplicate(s.Key) {
+	if r.isDuplicate(s.Name, s.Key) {
 		return new(api.SignalResult), nil
 	}
 	if err := r.checkSignal(s); err != nil {
@@ -101,7 +101,7 @@ func (r *run) endWait(s *api.Signal) (read bool) {
 func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, read bool) {
 	event = r.winningEvent(o, signal)
 	if read = event.Failure == nil; read {
-		r.rememberKey(r.SignalKeys, signal.Key)
+		r.rememberKey(r.SignalKeys, o.Step.Signal, signal.Key)
 		event.SignalKey = signal.Key
 		if o.Relative {
 			event.DeadlineMs = max(o.Step.WakeAtMs, o.Doubt.GetLogMs())
@@ -119,7 +119,7 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %s of run %q does not follow a wait that the signal %q has ended",
 			placeName(step.Place), r.id, step.Name)
 	}
-	r.forgetKey(wait.SignalKey)
+	r.forgetKey(wait.Name, wait.SignalKey)
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: wait.Name, Key: wait.SignalKey, Payload: wait.Result}
 	undeliveredSignal(r.tx, signal, api.Undelivered_REASON_UNDECODABLE, step.Failure.Message) // as it is, since a codec may have encoded it
@@ -139,7 +139,7 @@ func (r *run) keyTapes() [3]*pb.Tape {
 	return [...]*pb.Tape{r.SignalKeys, r.Signals.GetKeys(), r.SignalsWithStart.GetKeys()}
 }
 
-func (r *run) isDuplicate(key string) bool {
+func (r *run) isDuplicate(name, key string) bool {
 	if key == "" {
 		return false
 	}
@@ -147,7 +147,7 @@ func (r *run) isDuplicate(key string) bool {
 		if tape == nil || tapeSize(tape) == 0 { // The usual signal is its run's first, and is not even hashed.
 			continue
 		}
-		sum := hash(nil, key)
+		sum := hashKey(name, key)
 		for piece := range r.piecesBackward(tape) {
 			if indexOfKey(piece, sum) >= 0 {
 				return true
@@ -166,19 +166,19 @@ func indexOfKey(piece, key []byte) int {
 	return -1
 }
 
-func (r *run) rememberKey(tape *pb.Tape, key string) {
+func (r *run) rememberKey(tape *pb.Tape, name, key string) {
 	if key == "" {
 		return
 	}
-	r.extendTape(tape, hash(nil, key))
+	r.extendTape(tape, hashKey(name, key))
 	if tapeSize(tape) > maxSignalKeyBytes {
 		r.dropOldestChunk(tape)
 	}
 }
 
-// forgetKey lets a signal with this key be accepted again.
-func (r *run) forgetKey(key string) {
-	sum := hash(nil, key)
+// forgetKey lets a signal with this name and key be accepted again.
+func (r *run) forgetKey(name, key string) {
+	sum := hashKey(name, key)
 	for _, tape := range r.keyTapes() {
 		if key == "" || tape == nil {
 			continue
@@ -191,6 +191,12 @@ func (r *run) forgetKey(key string) {
 			return slices.Concat(piece[:at], make([]byte, hashBytes), piece[at+hashBytes:])
 		})
 	}
+}
+
+// hashKey includes the signal's name. Senders often use one id, such as an order's, as the key of several kinds of
+// signal, and the second kind would otherwise be dropped as a duplicate of the first.
+func hashKey(name, key string) []byte {
+	return hash([]byte(name), key)
 }
 
 func hash(origin []byte, name string) []byte {

@@ -4,7 +4,7 @@ import type { NewRun } from "./workflow.js";
 
 /** Make a signal safe to repeat, to send early, or to send with a start. */
 export interface SignalOptions extends WriteOptions {
-  /** Makes the signal a duplicate if one with the same key waits to be read, or has been read by a run with this id. */
+  /** Makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id. */
   key?: string;
   /** Keeps the signal for a run that has not started. Without it, that is `"not_found"`. */
   beforeStart?: boolean;

@@ -297,8 +297,8 @@ export type Signal = Message<"keelson.v1.Signal"> & {
   payload: Uint8Array;
 
   /**
-   * Makes the signal safe to repeat. It is a duplicate if one with this key is waiting to be read, or has
-   * been read by a run of this id. One that became a dead letter does not count.
+   * Makes the signal safe to repeat. It is a duplicate if one with this name and key is waiting to be read,
+   * or has been read by a run of this id. One that became a dead letter does not count.
    *
    * @generated from field: string key = 4;
    */
