@@ -59,6 +59,11 @@ func encode[T any](value T) ([]byte, error) {
 	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
 		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
+	if mayLoseFields(reflect.TypeOf(value)) {
+		if lost := lostField(reflect.ValueOf(value)); lost != "" {
+			return nil, invalidf("a %T would be stored without its unexported field %s: export that, or tag it `json:\"-\"`", value, lost)
+		}
+	}
 	return data, nil
 }
 

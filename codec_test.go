@@ -6,7 +6,11 @@ import (
 	"math"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 func TestShortcutsAgreeWithJSON(t *testing.T) {
@@ -78,6 +82,39 @@ func TestEveryStringComesBackAsItWas(t *testing.T) {
 	for _, text := range []string{"", "plain", "123", `"`, `""`, `"quoted"`, `"a" and "b"`, `"\"twice\""`, "\"\xff\""} {
 		if data, err := encode(text); err != nil || decodeText(data) != text {
 			t.Errorf("%q was stored as %q, and read as %q: %v", text, data, decodeText(data), err)
+		}
+	}
+}
+
+func TestAnUnexportedFieldThatHoldsSomethingIsRefused(t *testing.T) {
+	type loan struct {
+		Title string
+		fine  int
+	}
+	type shelf struct {
+		Loans map[string][]*loan
+		Next  *shelf
+	}
+	type deliberate struct {
+		loan
+		Due   time.Time
+		Where *api.Place
+		mu    *sync.Mutex
+		cache string `json:"-"`
+	}
+	shelved := func(fine int) shelf {
+		return shelf{Next: &shelf{Loans: map[string][]*loan{"ada": {nil, {"Emma", fine}}}}}
+	}
+	for _, value := range []any{loan{"Emma", 3}, &loan{fine: 3}, shelved(3), deliberate{loan: loan{fine: 3}}} {
+		if _, err := encode(value); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "loan.fine") {
+			t.Errorf("%+v was stored with the error %v", value, err)
+		}
+	}
+	place := &api.Place{Number: 1}
+	place.ProtoReflect().SetUnknown([]byte{0x78, 1})
+	for _, value := range []any{nil, loan{Title: "Emma"}, shelved(0), deliberate{loan{}, time.Now(), place, new(sync.Mutex), "kept nowhere"}} {
+		if _, err := encode(value); err != nil {
+			t.Errorf("%+v was refused: %v", value, err)
 		}
 	}
 }

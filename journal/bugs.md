@@ -849,6 +849,7 @@ We read this journal, the limits in the docs and the code's comments for every k
 | A write through the client between a workflow's steps applied at every replay, and a read there could differ each time. | Either blocks the run. | `TestTheClientIsRefusedBetweenAWorkflowsSteps`, the story `mistakes` |
 | A transaction that read a key through the client, and put it through its `Tx`, could undo another's write. | It is refused. | `TestATransactionCannotOverwriteAKeyThatItReadThroughTheClient` |
 | The Go string `123`, as a run's input or a result, was a number in TypeScript, and an empty one was `undefined`. | Go stores such a string as JSON there. Keys, records and jobs are as they were, since TypeScript demands a codec for those. | `TestAStringInARunIsNeverStoredAsSomeOtherValueInJSON` |
+| A Go struct with some exported fields lost the others. | It is refused if one of those holds something, unless that is a lock or is tagged `json:"-"`. A struct behind an interface inside the value is not looked at. | `TestAnUnexportedFieldThatHoldsSomethingIsRefused` |
 | TypeScript rounded a whole number beyond 2^53 inside an object. | It is an error. | "rounds no whole number inside an object" |
 | `PopFrom` returned a job whose lease had run out on its way. | It extends the lease first, as `Pop` does. | `TestPopFromReturnsNoJobWhoseLeaseRanOutOnItsWay` |
 | A stale read could miss a step that its client knew of from the run's end or history, or from a claim. Only a step's own answer had been [covered](#a-stale-read-could-miss-the-clients-own-step). | Those also send the next stale read in each partition to its leader. | `TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps` |
@@ -871,5 +872,5 @@ and has another id than its copied steps had. Those two commands said nothing of
   the user's own. One label for all attempts would be free, but would refuse for ever a background goroutine that some step happened to start.
 
 **Bounds and rules that are stated, and stay.** Idempotency keys and signals' keys are forgotten after their retention, and the oldest undelivered messages are deleted and counted. A schedule makes up for one missed start.
-Go's JSON leaves out a struct's unexported fields, and refusing those would refuse every type with a mutex or a cache. An error without a code matches nothing after a step, from the first time on.
+An error without a code matches nothing after a step, from the first time on.
 Metrics may miss an entry at an election or count twice after a split, and a trace may lack a wait.

@@ -134,4 +134,4 @@ types went, since they covered a corner of what the command line and `api` do fo
 changed to say what they are about (`RunHistory`, `LimitUsage`, `DeadLetters`, `ScheduleInfo`, `Codec`), and counts in options are all `int`.
 `StepEvent` and its phases are more than an application needs, but the benchmark and the fault tests watch workers through them, as a user's metrics would.
 
-Left as it is: a struct with some fields exported still loses the others, as anywhere in Go.
+Left as it is: a struct with some fields exported still loses the others, as anywhere in Go. That is [now an error](bugs.md#a-search-for-wrong-answers-that-we-had-admitted) too.
