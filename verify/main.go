@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -103,7 +104,7 @@ func judge(dirs []string, outside map[string]int) error {
 
 func workerCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "worker FOLDER NAMESPACE", Hidden: true, Args: cobra.ExactArgs(2),
+		Use: "worker FOLDER NAMESPACE VERSION", Hidden: true, Args: cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGTERM)
 			defer stop()
@@ -111,7 +112,11 @@ func workerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return load.Work(ctx, load.Target{Nodes: strings.Split(os.Getenv("KEELSON_ADDR"), ","), Namespace: args[1]}, log)
+			version, err := strconv.ParseUint(args[2], 10, 32)
+			if err != nil {
+				return err
+			}
+			return load.Work(ctx, load.Target{Nodes: strings.Split(os.Getenv("KEELSON_ADDR"), ","), Namespace: args[1]}, uint32(version), log)
 		},
 	}
 }

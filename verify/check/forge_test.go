@@ -63,7 +63,8 @@ func (s *story) history() *history {
 }
 
 func forgeries() []forgery {
-	return slices.Concat(writeForgeries, keyForgeries, streamForgeries, queueForgeries, runForgeries, clusterForgeries)
+	return slices.Concat(writeForgeries, keyForgeries, streamForgeries, queueForgeries, runForgeries, clusterForgeries,
+		signalForgeries, idForgeries, deployForgeries, popForgeries)
 }
 
 func TestEachLieBreaksItsCheckAndTheTruthDoesNot(t *testing.T) {

@@ -23,6 +23,8 @@ var mainPromises = []func(*history, *finding){
 	ackedWritesAreKept, keysAreLinearizable, streamsHaveOneOrder, recordedStepsNeverRunAgain, effectsMatchHistories, aJobHasOneHolder, anAckIsFinal,
 }
 
+var deploys = []string{record.KillWorker, record.RestartWorker}
+
 var promises = []promise{
 	promised("1a", "An acknowledged write is kept.", ackedWritesAreKept),
 	promised("1b", "It is kept through power cuts.", ackedWritesAreKept, noJobIsLost).through(record.PowerLoss),
@@ -57,12 +59,16 @@ var promises = []promise{
 	promised("4j", "A schedule starts one run at each time, none early, and none once it is removed.", schedulesStartEachTimeOnce),
 	promised("4k", "An ended run is kept for its retention.", runsAreKeptForTheirRetention),
 	promised("4l", "Parallel branches, and runs that continue as new, apply each step once.", branchesAndGenerationsRunOnce),
+	promised("4m", "Through deploys and rollbacks, a call has one key, no other has it, and it is recorded once.", callsKeepTheirKeysThroughDeploys).through(deploys...),
+	promised("4n", "Through them every run completes, and a version applies to it wholly or not at all.", versionsApplyWholeOrNotAtAll).through(deploys...),
+	promised("4o", "No run needs an operator: none stays paused unless a client asked for that.", noRunNeedsAnOperator),
 	promised("5a", "A job has at most one live lease, and its fencing tokens rise.", aJobHasOneHolder),
 	promised("5b", "An acknowledged job never returns, and an ended lease cannot ack.", anAckIsFinal),
 	promised("5c", "A job stays until it is acknowledged.", noJobIsLost),
 	promised("5d", "A delayed job is not handed out early.", delaysAreKept),
 	promised("5e", "Jobs with one order key go one at a time, in order.", orderKeysAreKept),
 	promised("5f", "A job that has used up its attempts is a dead letter, and is leased no more.", jobsEndAsDeadLetters),
+	promised("5g", "An abandoned pop makes no dead letter of a job that nobody saw.", abandonedPopsCostNoAttempt),
 	promised("6a", "An old or empty disk neither votes nor answers while the only peer that knows better is down.", oldDisksDoNotAnswer),
 	promised("6b", "The main promises hold when a node returns with an old disk.", mainPromises...).through(record.Rewind),
 	promised("6c", "They hold when it returns with an empty one.", mainPromises...).through(record.Wipe),
@@ -79,4 +85,9 @@ var promises = []promise{
 	promised("9b", "Once every node has confirmed a revocation, none accepts the token.", revokedTokensAreRefused),
 	promised("10a", "A backup is of one instant, and has all that was acknowledged before it began.", aBackupIsOfOneInstant),
 	promised("10b", "A restored cluster finishes its runs exactly once, with the same keys for outside calls.", aRestoredClusterGoesOn),
+	promised("11a", "An accepted signal is read by exactly one run, or is listed as undelivered.", signalsAreReadOnceOrListed),
+	promised("11b", "A signal with a start reaches a run.", signalsWithAStartReachARun),
+	promised("11c", "A repeated signal is told truly whether it is a duplicate or too late.", repeatedSignalsAreToldTheTruth),
+	promised("11d", "A start never gives the run or result of another input, unless it asked for that.", startsGiveOnlyTheirOwnResults),
+	promised("11e", "A start replaces a run, or is refused, only as its policies say, and once under its key.", idsPassOnAsPoliciesSay),
 }

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"keelson.dev/keelson/verify/record"
 )
@@ -25,6 +26,8 @@ type Report struct {
 	outcomes map[record.Outcome]int
 	faults   map[string]int
 	tallies  []tally
+	// suspended is how long the machine stood still, in all.
+	suspended time.Duration
 }
 
 // tally is what is known of one promise. Its faults are those of the records in which it was judged.
@@ -63,6 +66,9 @@ func (r *Report) add(dir string, h *history) {
 		for _, op := range where(ops, func(op *record.Op) bool { return op.Client != "" }) {
 			r.outcomes[op.Outcome]++
 		}
+	}
+	for _, gap := range h.ops[record.Suspended] {
+		r.suspended += gap.Span
 	}
 	faults := map[string]int{}
 	for _, fault := range acked(h.ops[record.Fault]) {
@@ -124,6 +130,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Requests: %d succeeded, %d not applied, %d with an unknown outcome. Events in workers and group members: %d.\n\n",
 		r.outcomes[record.OK], r.outcomes[record.NotApplied], r.outcomes[record.Unknown], r.outcomes[""])
 	fmt.Fprintf(w, "Faults: %s. From outside: %s.\n\n", counts(r.faults), counts(r.outside))
+	if r.suspended > 0 {
+		fmt.Fprintf(w, "The wall clock jumped ahead by %v in all, which is counted as time for which the machine was suspended.\n\n", r.suspended)
+	}
 	fmt.Fprintf(w, "|     | verdict     | operations | faults | promise |\n|---|---|--:|--:|---|\n")
 	for i, p := range promises {
 		t := r.tallies[i]

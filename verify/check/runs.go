@@ -79,7 +79,7 @@ func callsHaveOneKeyEach(h *history, f *finding) {
 }
 
 func runsStartOnceAndEndRightly(h *history, f *finding) {
-	all := runs(h, record.Order, record.Gated, record.Rounds)
+	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale)
 	if len(all) == 0 {
 		return
 	}
@@ -227,7 +227,8 @@ func runsAreKeptForTheirRetention(h *history, f *finding) {
 	}
 }
 
-// A tick's run is named after its time. Ticks may be left out only around a time when writes to the schedule's route were slow or failed.
+// A tick's run is named after its time. Ticks may be left out only around a time when writes to the schedule's route were slow or failed,
+// or when the machine was suspended, which is an outage that no request need have seen.
 func schedulesStartEachTimeOnce(h *history, f *finding) {
 	executed, ticks := first(h.ops[record.Executed], name), map[time.Duration]bool{}
 	removed := acked(h.ops[record.Unschedule])
@@ -247,10 +248,11 @@ func schedulesStartEachTimeOnce(h *history, f *finding) {
 	}
 	beats := h.of(record.Heartbeat, record.Put)
 	for due := slices.Min(times); due < slices.Max(times); due += time.Second {
-		around := where(beats, (&record.Op{Start: due - 2*time.Second, End: due + time.Second}).Overlaps)
+		window := &record.Op{Start: due - 2*time.Second, End: due + time.Second}
+		around := where(beats, window.Overlaps)
 		troubled := slices.ContainsFunc(around, func(beat *record.Op) bool {
 			return beat.End-beat.Start > 200*time.Millisecond || beat.Outcome != record.OK
-		})
+		}) || slices.ContainsFunc(h.ops[record.Suspended], func(gap *record.Op) bool { return gap.Span > 200*time.Millisecond && gap.Overlaps(window) })
 		if around != nil && !troubled && !ticks[due] {
 			f.breach("no run was started at %d, though its partition was serving", due)
 		}

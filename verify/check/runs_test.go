@@ -130,6 +130,12 @@ var runForgeries = []forgery{
 		s.then(record.Op{Kind: record.Describe, Name: "r", Code: "not_found"})
 	}},
 	{"a schedule skips a time", schedulesStartEachTimeOnce, ticks(1, 3)},
+	{"a schedule skips a time long after a suspension", schedulesStartEachTimeOnce, func(s *story) {
+		skipping := &story{lying: true}
+		ticks(1, 3)(skipping)
+		end := either(s, 2500*time.Millisecond, -time.Second)
+		s.ops = append(skipping.ops, &record.Op{Kind: record.Suspended, Start: end - time.Second, End: end, Span: time.Second})
+	}},
 	{"a schedule repeats a time", schedulesStartEachTimeOnce, ticks(1, 2, 2, 3)},
 	{"a schedule is early", schedulesStartEachTimeOnce, ticks(1, 2, 3, 4)},
 }

@@ -40,7 +40,7 @@ func (l *Load) Audit() {
 		return errors.Join(all...)
 	})
 	l.readers.stop()
-	l.log.Expect("everything can be read", func() error { return errors.Join(l.readHistories(), l.readData()) })
+	l.log.Expect("everything can be read", func() error { return errors.Join(l.readHistories(), l.readData(), l.repeatSignals()) })
 }
 
 func (l *Load) eventually(what string, try func(context.Context) error) {
@@ -63,7 +63,8 @@ func (l *Load) audit(op record.Op, send func(context.Context, *record.Op) error)
 	return nil
 }
 
-// runsGoOn names a run that has not ended. It resumes those whose resume was lost to a fault.
+// runsGoOn names a run that has not ended. It resumes those that are paused, since a client's resume may have
+// been lost to a fault, and records each so that the check can tell whether that is why.
 func (l *Load) runsGoOn(ctx context.Context) (live error) {
 	sdk := l.auditor.sdk
 	if info, err := orders.Describe(ctx, sdk); err != nil {
@@ -78,6 +79,7 @@ func (l *Load) runsGoOn(ctx context.Context) (live error) {
 			live = fmt.Errorf("%+v", run)
 		}
 		if run.Status == keelson.RunPaused {
+			l.log.Note(record.Op{Kind: record.Paused, Name: run.ID, Value: fmt.Sprint(run.Err)})
 			l.auditor.control(run.ID, "resume")
 		}
 	}
@@ -126,6 +128,9 @@ func (l *Load) readHistories() error {
 			return errors.Join(err, readers.Wait())
 		}
 		readers.Go(func() error { return l.audit(record.Op{Kind: record.History, Name: run.ID}, l.auditor.history) })
+		if run.Workflow == record.Cart || run.Workflow == record.Echo {
+			readers.Go(func() error { return l.readSuccession(run) })
+		}
 	}
 	return readers.Wait()
 }
@@ -135,15 +140,22 @@ func (a *actor) history(ctx context.Context, op *record.Op) error {
 	if err != nil {
 		return err
 	}
-	op.Key, op.Value = history.Run.Workflow, string(history.Run.Status)
+	op.Key, op.Value, op.Items = history.Run.Workflow, string(history.Run.Status), stepsOf(history)
+	return nil
+}
+
+func stepsOf(history *keelson.History) (items []record.Item) {
 	for _, step := range history.Steps {
 		item := record.Item{Name: step.Name, Value: string(step.Result)}
 		if step.Err != nil {
 			item.Error = step.Err.Error()
 		}
-		op.Items = append(op.Items, item)
+		if step.Kind == keelson.StepSetAside {
+			item.Name = record.SetAside
+		}
+		items = append(items, item)
 	}
-	return nil
+	return items
 }
 
 func (l *Load) readData() error {
@@ -156,7 +168,8 @@ func (l *Load) readData() error {
 	a := l.auditor
 	read(record.Scan, a.door.send, record.Registers, record.Entries, record.Deleted, record.Stray)
 	read(record.Get, a.door.send, record.Guard)
-	read(record.Dead, a.deadLetters, record.DoomedQueue)
+	read(record.Dead, a.deadLetters, append(l.unseen.all(), record.DoomedQueue)...)
+	read(record.Undelivered, a.undelivered, "")
 	read(record.Get, a.door.send, counters...)
 	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, []string{record.Ticks, record.Receipts})...)
 	read(record.Balance, a.transact, banks...)

@@ -25,6 +25,8 @@ type httpDoor struct {
 	client   *http.Client
 	pickNode func() string
 	session  string
+	// hangUpAfter, if set, closes the connection without the node having been told of any such deadline.
+	hangUpAfter time.Duration
 }
 
 type object = map[string]any
@@ -34,7 +36,7 @@ type reply struct {
 	Key                                                keyField
 	Value, Data, Payload                               []byte
 	Version, Number, Offset, FirstOffset, FencingToken int64Field
-	Lease, Cursor, After, Secret                       string
+	Lease, Cursor, After, Secret, UID                  string
 	More, Created, Accepted                            bool
 	Keys, Records, Jobs, Changes                       []reply
 	Unconfirmed                                        []json.RawMessage
@@ -154,7 +156,7 @@ func (d *httpDoor) scan(ctx context.Context, op *record.Op) error {
 // call fails with a *keelson.Error, so that both doors' errors are judged alike.
 func (d *httpDoor) call(ctx context.Context, op *record.Op, method string, body object) (r reply, err error) {
 	deadline, _ := ctx.Deadline()
-	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(httpGrace))
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(d.hangUpAfter, time.Until(deadline)+httpGrace))
 	defer cancel()
 	op.Node = d.pickNode()
 	text, _ := json.Marshal(body) // plain data, which cannot fail
@@ -195,7 +197,9 @@ func (d *httpDoor) setHeaders(h http.Header, op *record.Op, timeout time.Duratio
 	switch op.Kind {
 	case record.StaleGet:
 		h.Set("Keelson-Stale", "true")
-	case record.Add:
-		h.Set("Idempotency-Key", op.Key)
+	case record.Add, record.Launch:
+		if op.Key != "" {
+			h.Set("Idempotency-Key", op.Key)
+		}
 	}
 }

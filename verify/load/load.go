@@ -82,6 +82,9 @@ type Load struct {
 	auditor          *actor
 	// behind has a function for each reader, which says why it has not caught up, or nil.
 	behind []func(context.Context) error
+	// signals are those sent to carts, and unseen the fragile queues whose jobs no pop has brought.
+	signals notebook[record.Op]
+	unseen  notebook[string]
 }
 
 // Connect makes a Load that does nothing yet.
@@ -105,7 +108,9 @@ func Connect(ctx context.Context, target Target, log *record.Log, seed uint64) (
 
 // Start sets up every experiment, and leaves it running.
 func (l *Load) Start(ctx context.Context) error {
-	for _, start := range []func(context.Context) error{l.startKeys, l.startStreams, l.startQueues, l.startReceipts, l.startRuns} {
+	for _, start := range []func(context.Context) error{
+		l.startKeys, l.startStreams, l.startQueues, l.startReceipts, l.startRuns, l.startCarts, l.startEchoes, l.startSales, l.startFragileJobs,
+	} {
 		if err := start(ctx); err != nil {
 			return err
 		}
@@ -165,6 +170,8 @@ func (l *Load) newActor(overHTTP bool) *actor {
 	}
 	return a
 }
+
+func (a *actor) prefersHTTP() bool { return a.door == door(a.web) }
 
 // unique makes a value that nobody else writes, so that whoever reads it knows where it came from.
 func (a *actor) unique() string {

@@ -81,11 +81,11 @@ func (a *actor) control(id, action string) {
 	a.try(record.Op{Kind: record.Control, Name: id, Value: action}, a.patience(), func(ctx context.Context, _ *record.Op) error {
 		switch action {
 		case "cancel":
-			return a.sdk.CancelRun(ctx, id, "meddling")
+			return a.sdk.CancelRun(ctx, id, record.Meddling)
 		case "terminate":
-			return a.sdk.TerminateRun(ctx, id, "meddling")
+			return a.sdk.TerminateRun(ctx, id, record.Meddling)
 		case "pause":
-			return a.sdk.PauseRun(ctx, id, "meddling")
+			return a.sdk.PauseRun(ctx, id, record.Meddling)
 		}
 		return a.sdk.ResumeRun(ctx, id)
 	})

@@ -29,8 +29,8 @@ var (
 	sent    = names(record.Sent, 4)
 )
 
-// Work is a worker, until ctx ends.
-func Work(ctx context.Context, target Target, log *record.Log) error {
+// Work is a worker, until ctx ends. The version is that of its code for sales.
+func Work(ctx context.Context, target Target, version uint32, log *record.Log) error {
 	// A deadline of its own keeps it trying through the longest fault.
 	patient, cancel := context.WithTimeout(ctx, time.Hour)
 	defer cancel()
@@ -39,7 +39,7 @@ func Work(ctx context.Context, target Target, log *record.Log) error {
 		return err
 	}
 	defer client.Close()
-	w := worker{log: log, name: fmt.Sprint("worker", os.Getpid())}
+	w := worker{log: log, name: fmt.Sprint("worker", os.Getpid()), version: version}
 	engine := keelson.NewWorker(client, keelson.WorkerOptions{Observe: w.observe})
 	order.HandleQueue(engine, orders, w.order)
 	child.Handle(engine, func(run *keelson.Run, _ string) (string, error) { return w.commit(run, record.Last, "") })
@@ -47,16 +47,23 @@ func Work(ctx context.Context, target Target, log *record.Log) error {
 	rounds.Handle(engine, w.round)
 	tick.Handle(engine, w.tick)
 	brief.Handle(engine, func(*keelson.Run, string) (string, error) { return "", nil })
+	cart.Handle(engine, fillACart)
+	echo.Handle(engine, echoTheInput)
+	sale.Handle(engine, w.sale, keelson.HandleOptions{Version: version})
 	return engine.Run(ctx)
 }
 
 type worker struct {
-	log  *record.Log
-	name string
+	log     *record.Log
+	name    string
+	version uint32
 }
 
 func (w worker) observe(e keelson.StepEvent) {
 	op := record.Op{Kind: record.Recorded, Client: w.name, Name: e.RunID, Key: e.Name}
+	if e.Workflow == record.Sale { // two of its steps have one name
+		op.Key += "@" + e.Place
+	}
 	switch {
 	case e.Kind != keelson.StepCommit && e.Kind != keelson.StepCall:
 	case e.Phase == keelson.StepStarting:

@@ -2,20 +2,22 @@ package record
 
 // The faults that a check asks about by name. Package rig has all that it can make.
 const (
-	Isolate   = "isolate"    // Node reaches no other, and clients still reach it
-	Wipe      = "wipe"       // Node returns with an empty disk
-	Rewind    = "rewind"     // Node returns with an old disk
-	Trap      = "trap"       // either of these, while the only peer that knows better is down
-	Corrupt   = "corrupt"    // Node returns with some bytes of a file changed
-	Resize    = "resize"     // partitions get five replicas, and then three again
-	Retire    = "retire"     // Node is removed, and joins as a new one
-	Replace   = "replace"    // Node is down until its replicas are made anew
-	Split     = "split"      // a partition is split
-	Move      = "move"       // Node is drained, and filled again
-	Backup    = "backup"     // one is taken, into the folder Value
-	Restore   = "restore"    // the one in the folder Value is restored to other nodes
-	PowerLoss = "power-loss" // from outside: a machine loses its unsynced writes
-	WrongTime = "wrong-time" // from outside: a machine's clock is set
+	Isolate       = "isolate"        // Node reaches no other, and clients still reach it
+	Wipe          = "wipe"           // Node returns with an empty disk
+	Rewind        = "rewind"         // Node returns with an old disk
+	Trap          = "trap"           // either of these, while the only peer that knows better is down
+	Corrupt       = "corrupt"        // Node returns with some bytes of a file changed
+	Resize        = "resize"         // partitions get five replicas, and then three again
+	Retire        = "retire"         // Node is removed, and joins as a new one
+	Replace       = "replace"        // Node is down until its replicas are made anew
+	Split         = "split"          // a partition is split
+	Move          = "move"           // Node is drained, and filled again
+	Backup        = "backup"         // one is taken, into the folder Value
+	Restore       = "restore"        // the one in the folder Value is restored to other nodes
+	KillWorker    = "kill-worker"    // one is killed, and returns with another version
+	RestartWorker = "restart-worker" // likewise, but it is stopped in good order
+	PowerLoss     = "power-loss"     // from outside: a machine loses its unsynced writes
+	WrongTime     = "wrong-time"     // from outside: a machine's clock is set
 )
 
 // RestoredDir is the folder, within a record's, that has the record of the restored cluster.

@@ -11,35 +11,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Go's monotonic readings count from the start of a process, so each one is tied to the machine's.
-var origin, originSinceBoot = tieClocks()
-
-func tieClocks() (time.Time, time.Duration) {
-	for {
-		var sinceBoot unix.Timespec
-		before := time.Now()
-		if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &sinceBoot); err != nil {
-			panic(err)
-		}
-		if time.Since(before) < 20*time.Microsecond {
-			return before, time.Duration(sinceBoot.Nano())
-		}
-	}
-}
-
-// At converts to the record's clock, which all processes of a machine share.
-func At(t time.Time) time.Duration { return originSinceBoot + t.Sub(origin) }
-
-// Now reads the record's clock.
-func Now() time.Duration { return At(time.Now()) }
-
 // Log is one process's part of a record. It buffers nothing, since the process may be killed.
-type Log struct{ file *os.File }
+type Log struct {
+	file  *os.File
+	clock *clockNotes
+	// notesWritten is guarded by the lock of clock.
+	notesWritten int
+}
 
 // Create adds a file to the record in dir.
 func Create(dir string) (*Log, error) {
@@ -47,11 +27,16 @@ func Create(dir string) (*Log, error) {
 		return nil, err
 	}
 	file, err := os.CreateTemp(dir, "*.jsonl")
-	return &Log{file}, err
+	return &Log{file: file, clock: &wallClock}, err
 }
 
 // Add may be called from any goroutine. It ends the process if it fails: a record with holes proves nothing.
 func (l *Log) Add(op Op) {
+	l.clock.takeFrom(&l.notesWritten, l.write)
+	l.write(op)
+}
+
+func (l *Log) write(op Op) {
 	if err := json.NewEncoder(l.file).Encode(op); err != nil {
 		log.Fatal(err)
 	}
@@ -75,7 +60,7 @@ func (l *Log) Expect(what string, do func() error) bool {
 	return op.Outcome == OK
 }
 
-// Load reads the record in dir, in the order in which its operations began.
+// Load reads the record in dir, in the order in which its operations began. Its times count suspensions.
 func Load(dir string) ([]*Op, error) {
 	names, err := filepath.Glob(filepath.Join(dir, "*.jsonl"))
 	if err != nil {
@@ -87,7 +72,10 @@ func Load(dir string) ([]*Op, error) {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	slices.SortStableFunc(ops, func(a, b *Op) int { return cmp.Compare(a.Start, b.Start) })
+	byStart := func(a, b *Op) int { return cmp.Compare(a.Start, b.Start) }
+	slices.SortStableFunc(ops, byStart)
+	ops = countSuspensions(ops)
+	slices.SortStableFunc(ops, byStart)
 	return ops, nil
 }
 

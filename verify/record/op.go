@@ -45,11 +45,27 @@ const (
 	Revoke     Kind = "revoke"     // token Name → Number of nodes that did not confirm
 )
 
+// What clients do with run ids that are used more than once, and with pops that they abandon.
+const (
+	Launch      Kind = "launch"      // run Name, Workflow, input Value, IfRunning, IfEnded, idempotency key Key → UID, Number 1 if this began it
+	Await       Kind = "await"       // run Name, UID → Result, which is the error's text if it failed, or "terminated"
+	Execute     Kind = "execute"     // both of these in one call of the SDK → Result
+	Send        Kind = "send"        // a signal to the run Name, with Value as payload and key, and a start if Workflow is set → Number 1 if it was accepted
+	Holder      Kind = "holder"      // run Name, UID, which Number later runs have replaced → input Value, status Result, steps Items
+	Undelivered Kind = "undelivered" // → Items: the run, payload and reason of each signal to a cart that is listed
+	Paused      Kind = "paused"      // the audit found the run Name paused, for the reason Value
+	Offer       Kind = "offer"       // a push of Value to the queue Name, with one attempt
+	Poll        Kind = "poll"        // a pop from the queue Name that soon gives up → Value, lease Key
+	HangUp      Kind = "hang-up"     // a pop from the queue Name, whose connection is closed while it waits
+	Reach       Kind = "reach"       // a read on the route of the queue Name, by the way that its pops take
+)
+
 // What workers do, each for the step Key of the run Name.
 const (
 	Leased   Kind = "leased"   // the worker checked its lease in order to start the step's code
 	Executed Kind = "executed" // the code ran, and made Value or was given it as its idempotency key
 	Recorded Kind = "recorded" // the worker knew that the step has a record
+	Called   Kind = "called"   // code of the version Number made the call whose purpose is Key, with the idempotency key Value
 )
 
 // What happens around them.
@@ -58,6 +74,9 @@ const (
 	Fault  Kind = "fault"  // Name, on Node
 	Probe  Kind = "probe"  // a read beside an old disk → Number, which must be at least the one in Items
 	Expect Kind = "expect" // something that must succeed once faults have ended, as Name says
+
+	Suspended Kind = "suspended" // the machine stood still for Span
+	clock     Kind = "clock"     // the wall clock read the Unix nanosecond Number; Load returns none of these
 )
 
 // Outcome is what the caller was told.
@@ -89,6 +108,8 @@ type Op struct {
 	Number int64         `json:",omitempty"`
 	Span   time.Duration `json:",omitempty"`
 	Items  []Item        `json:",omitempty"`
+
+	Workflow, IfRunning, IfEnded, UID, Result string `json:",omitempty"`
 }
 
 // Item is a key with its version, a record with its offset, or a step with its result.
@@ -107,6 +128,10 @@ func (op *Op) Overlaps(other *Op) bool { return op.Start <= other.End && other.S
 
 // String has Start and End as in the record's files, so that they can be searched for.
 func (op *Op) String() string {
-	return fmt.Sprintf("[%s %s name=%q key=%q value=%q number=%d via=%q %d..%d %s %s]",
-		op.Client, op.Kind, op.Name, op.Key, op.Value, op.Number, op.Node, op.Start, op.End, op.Outcome, op.Error)
+	run := ""
+	if op.Workflow != "" || op.UID != "" {
+		run = fmt.Sprintf(" workflow=%q policies=%q,%q uid=%q result=%q", op.Workflow, op.IfRunning, op.IfEnded, op.UID, op.Result)
+	}
+	return fmt.Sprintf("[%s %s name=%q key=%q value=%q number=%d%s via=%q %d..%d %s %s]",
+		op.Client, op.Kind, op.Name, op.Key, op.Value, op.Number, run, op.Node, op.Start, op.End, op.Outcome, op.Error)
 }

@@ -28,11 +28,12 @@ const (
 	Schedule = "tick"
 
 	PlainQueue   = "plain"
-	OrderedQueue = "ordered" // its keys are order keys
-	NarrowQueue  = "narrow"  // QueueConcurrency at once, and one for each fairness key
-	ReceiptQueue = "receipt" // its jobs are acked in a transaction
-	DoomedQueue  = "doomed"  // its jobs are never acked, and have Attempts
-	SlowQueue    = "slow"    // QueueRate a second
+	OrderedQueue = "ordered"  // its keys are order keys
+	NarrowQueue  = "narrow"   // QueueConcurrency at once, and one for each fairness key
+	ReceiptQueue = "receipt"  // its jobs are acked in a transaction
+	DoomedQueue  = "doomed"   // its jobs are never acked, and have Attempts
+	SlowQueue    = "slow"     // QueueRate a second
+	Fragile      = "fragile-" // queues with one job each, whose pops are abandoned
 
 	Order  = "order" // a workflow with every kind of step
 	Child  = "child"
@@ -40,6 +41,9 @@ const (
 	Rounds = "rounds" // counts in parallel branches, and continues as new until it has done Generations
 	Tick   = "tick"   // started each second
 	Brief  = "brief"  // started once ended runs are kept only for MaxAge
+	Cart   = "cart"   // reads a few signals and ends; its ids begin with this, and are used again
+	Echo   = "echo"   // ends with its input; likewise
+	Sale   = "sale"   // makes calls, which differ from version to version
 )
 
 // The inputs of an order, which say how it ends.
@@ -62,6 +66,41 @@ const (
 	Enter  = "enter"  // Gated counts itself in, and returns the count
 )
 
+// The steps of a cart that read a signal, and that set it aside.
+const (
+	Added    = "added"
+	SetAside = "set_aside"
+)
+
+// The purposes of a sale's calls. Each is also its step's name, except that Warn has the name Notify.
+const (
+	Pay    = "pay"
+	Notify = "notify"
+	Pack   = "pack"
+	Label  = "label"
+	Settle = "settle"
+	Insure = "insure" // since version 1
+	Weigh  = "weigh"  // since version 1
+	Warn   = "warn"   // since version 2
+	Fax    = "fax"    // until version 2
+
+	NewestVersion = 2
+)
+
+// Purposes lists them.
+var Purposes = []string{Pay, Notify, Pack, Label, Settle, Insure, Weigh, Warn, Fax}
+
+// The policies for a run id that is taken, as HTTP names them. The default is "".
+const (
+	PolicyUseExisting     = "USE_EXISTING"
+	PolicyFail            = "FAIL"
+	PolicyReplace         = "REPLACE"
+	PolicyReplaceIfFailed = "REPLACE_IF_FAILED"
+)
+
+// Meddling is the reason that clients give when they cancel, terminate or pause a run.
+const Meddling = "meddling"
+
 // The times and limits that the load asks for.
 const (
 	MaxAge           = 3 * time.Second
@@ -83,6 +122,12 @@ const (
 	ToReadOther = "read another namespace"
 	Forged      = "read with a changed token"
 )
+
+// Listed makes a list in JSON of one plain word.
+func Listed(word string) string { return `["` + word + `"]` }
+
+// IsListed tells a payload that a cart can decode from one that it cannot.
+func IsListed(payload string) bool { return strings.HasPrefix(payload, "[") }
 
 // StepOf names the step that made a result.
 func StepOf(result string) string {

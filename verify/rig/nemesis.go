@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -25,7 +26,7 @@ type fault func(h *hand, op *record.Op) error
 type hand struct {
 	*Cluster
 	*rand.Rand
-	workers []*process
+	workers Workers
 }
 
 var (
@@ -37,7 +38,7 @@ var (
 	networkFaults = map[string]fault{
 		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients,
 	}
-	workerFaults   = map[string]fault{"kill-worker": killWorker, "restart-worker": restartWorker, "pause-worker": pauseWorker}
+	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, "pause-worker": pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
 )
 
@@ -59,16 +60,28 @@ func NeedProxies(faults []string) bool {
 }
 
 // Workers are some processes of this program.
-type Workers []*process
+type Workers []*worker
 
-// StartWorkers runs this program with the given arguments, a few times.
+// worker is a process whose last argument is the version of its code.
+type worker struct {
+	process
+	version int
+}
+
+func (w *worker) setVersion(version int) {
+	w.version, w.words[len(w.words)-1] = version, strconv.Itoa(version)
+}
+
+// StartWorkers runs this program with the given arguments, once for each version.
 func (c *Cluster) StartWorkers(args ...string) (workers Workers, err error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	for i := range 3 {
-		w := &process{words: append([]string{self}, args...), env: c.Env(), log: c.Log, output: filepath.Join(c.Dir, fmt.Sprintf("worker%d.log", i+1))}
+	for i := range record.NewestVersion + 1 {
+		w := &worker{process: process{env: c.Env(), log: c.Log, output: filepath.Join(c.Dir, fmt.Sprintf("worker%d.log", i+1))}}
+		w.words = slices.Concat([]string{self}, args, []string{""})
+		w.setVersion(i)
 		workers = append(workers, w)
 		if err := w.start(); err != nil {
 			return workers, err
@@ -95,6 +108,12 @@ func (c *Cluster) Harm(ctx context.Context, workers Workers, names []string, see
 	}
 	hands.Wait()
 	<-ctx.Done()
+	// Runs that have taken the newest version's path rightly wait for it. Older workers stay beside it.
+	if w := workers[0]; !slices.ContainsFunc(workers, func(w *worker) bool { return w.version == record.NewestVersion }) {
+		w.stop(syscall.SIGTERM)
+		w.setVersion(record.NewestVersion)
+		c.Log.Expect("the newest version is deployed", w.start)
+	}
 }
 
 // deal goes through a shuffled deck, so that a short run has every kind of fault.
@@ -121,14 +140,21 @@ func (h *hand) linger(least, most time.Duration) {
 	time.Sleep(least + time.Duration(h.Int64N(int64(most-least))))
 }
 
-func (h *hand) worker() *process { return h.workers[h.IntN(len(h.workers))] }
+func (h *hand) worker() *worker { return h.workers[h.IntN(len(h.workers))] }
 
-func killWorker(h *hand, _ *record.Op) error    { return h.bounce(syscall.SIGKILL, nil, h.worker()) }
-func restartWorker(h *hand, _ *record.Op) error { return h.bounce(syscall.SIGTERM, nil, h.worker()) }
+func killWorker(h *hand, _ *record.Op) error    { return h.deploy(syscall.SIGKILL) }
+func restartWorker(h *hand, _ *record.Op) error { return h.deploy(syscall.SIGTERM) }
+
+// deploy stops a worker, and starts it with any other version. So versions roll forward and back, and at times no worker has the newest.
+func (h *hand) deploy(sig syscall.Signal) error {
+	w := h.worker()
+	w.setVersion((w.version + 1 + h.IntN(record.NewestVersion)) % (record.NewestVersion + 1))
+	return h.bounce(sig, nil, &w.process)
+}
 
 // pauseWorker often outlasts the worker's leases.
 func pauseWorker(h *hand, _ *record.Op) error {
-	h.freeze(h.worker(), 7*time.Second)
+	h.freeze(&h.worker().process, 7*time.Second)
 	return nil
 }
 

@@ -1,0 +1,152 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/verify/record"
+)
+
+var (
+	cart = keelson.NewWorkflow[string, string](record.Cart)
+	// A cart reads its signals as lists. They are sent as plain text, so that some can be garbled.
+	itemAsRead = keelson.NewSignal[[]string](record.Added)
+	itemAsSent = keelson.NewSignal[string](record.Added)
+)
+
+// fillACart reads a few signals, and lingers before it ends, so that many arrive too late for it.
+// If it continues as new, its input has what it has read, since the history of that is then gone.
+func fillACart(run *keelson.Run, readBefore string) (string, error) {
+	var read []string
+	for range 2 {
+		item, err := itemAsRead.Wait(run, 150*time.Millisecond)
+		if errors.Is(err, keelson.ErrTimeout) {
+			break
+		} else if err != nil {
+			return "", err
+		}
+		read = append(read, record.Listed(item[0]))
+	}
+	if err := keelson.Sleep(run, record.Nap, 40*time.Millisecond); err != nil {
+		return "", err
+	}
+	switch {
+	case len(read) == 2 && readBefore == "":
+		return "", cart.ContinueAsNew(strings.Join(read, " "))
+	case len(read) == 1:
+		return "", errors.New("a cart with one item fails")
+	}
+	return "", nil
+}
+
+// notebook is a list that many actors add to, for the audit.
+type notebook[T any] struct {
+	mu    sync.Mutex
+	lines []T
+}
+
+func (n *notebook[T]) add(line T) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lines = append(n.lines, line)
+}
+
+func (n *notebook[T]) all() []T {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.lines)
+}
+
+// sharedID is the same for all actors during a second, so that their requests race.
+func sharedID(prefix string) string { return fmt.Sprint(prefix, "-", int64(record.Now()/time.Second)) }
+
+func (l *Load) startCarts(context.Context) error {
+	// These ids have one run each, which takes plain signals.
+	l.repeat(l.writers, 2, 60*time.Millisecond, func(a *actor) {
+		id := sharedID(record.Cart + "-single")
+		a.launch(record.Op{Name: id, Workflow: record.Cart})
+		l.addAnItem(a, id, false)
+	})
+	// These have one run after another, which nobody stops.
+	l.repeat(l.writers, 4, 80*time.Millisecond, func(a *actor) { l.addAnItem(a, sharedID(record.Cart+"-open"), a.IntN(4) > 0) })
+	l.repeat(l.writers, 4, 80*time.Millisecond, func(a *actor) {
+		switch id := sharedID(record.Cart + "-harmed"); a.IntN(12) {
+		case 0:
+			a.control(id, a.pick([]string{"cancel", "terminate"}))
+		case 1:
+			a.launch(record.Op{Name: id, Workflow: record.Cart, IfRunning: record.PolicyReplace, IfEnded: record.PolicyReplace})
+		default:
+			l.addAnItem(a, id, a.IntN(2) == 0)
+		}
+	})
+	return nil
+}
+
+// addAnItem sends a signal, and often repeats it. The audit repeats it once more, when every run has ended.
+func (l *Load) addAnItem(a *actor, id string, withStart bool) {
+	send := record.Op{Kind: record.Send, Name: id, Value: record.Listed(a.unique())}
+	if a.IntN(10) == 0 {
+		send.Value = a.unique()
+	}
+	l.signals.add(send)
+	if withStart {
+		send.Workflow = record.Cart
+	}
+	for a.try(send, a.patience(), a.sendAnItem); a.IntN(3) == 0; a.try(send, a.patience(), a.sendAnItem) {
+		time.Sleep(a.upTo(300 * time.Millisecond))
+	}
+}
+
+func (a *actor) sendAnItem(ctx context.Context, op *record.Op) error {
+	if a.prefersHTTP() {
+		body := object{"runId": op.Name, "name": record.Added, "payload": []byte(op.Value), "key": op.Value}
+		if op.Workflow != "" {
+			body["start"] = object{"workflow": op.Workflow}
+		}
+		r, err := a.web.call(ctx, op, "Workflows/Signal", body)
+		op.Number = oneIf(r.Accepted)
+		return err
+	}
+	opts := keelson.SignalOptions{Key: op.Value}
+	if op.Workflow != "" {
+		opts.Start = cart.NewRun("")
+	}
+	accepted, err := itemAsSent.Send(ctx, a.sdk, op.Name, op.Value, opts)
+	op.Number = oneIf(accepted)
+	return err
+}
+
+// repeatSignals asks what became of each signal. The answer may be a refusal.
+func (l *Load) repeatSignals() error {
+	var senders errgroup.Group
+	senders.SetLimit(32)
+	for _, send := range l.signals.all() {
+		senders.Go(func() error {
+			if op := l.auditor.try(send, readPatience, l.auditor.sendAnItem); op.Outcome != record.OK && op.Code != "run_ended" && op.Code != "not_found" {
+				return fmt.Errorf("%v", &op)
+			}
+			return nil
+		})
+	}
+	return senders.Wait()
+}
+
+func (a *actor) undelivered(ctx context.Context, op *record.Op) error {
+	for job, err := range keelson.Undelivered.DeadLetters(ctx, a.sdk) {
+		if err != nil {
+			return err
+		}
+		if about := job.Undelivered; about.Signal == record.Added {
+			op.Items = append(op.Items, record.Item{Name: about.Target, Value: string(job.Payload), Error: string(about.Reason)})
+		}
+	}
+	return nil
+}
