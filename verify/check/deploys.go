@@ -51,10 +51,19 @@ func versionsApplyWholeOrNotAtAll(h *history, f *finding) {
 	}
 }
 
+// Every change in the load's code is behind a version, so a run that is blocked, however briefly, is Keelson's doing.
+func noRunIsBlocked(h *history, f *finding) {
+	for ; h != nil; h = h.restored {
+		f.judged += len(acked(h.ops[record.History]))
+		for _, blocked := range h.ops[record.Blocked] {
+			f.breach("%v", blocked)
+		}
+	}
+}
+
 // The audit resumes what it finds paused, so that all work can end. That must hide nothing: a client
 // must have asked for that pause, and have had no resume acknowledged that surely came after it.
 func noRunNeedsAnOperator(h *history, f *finding) {
-	f.judged += len(acked(h.ops[record.History]))
 	controls := groupBy(where(possible(h.ops[record.Control]), func(op *record.Op) bool { return op.Client != record.Auditor }), name)
 	unexplained := func(found *record.Op, resumesCount bool) bool {
 		return !strings.Contains(found.Value, record.Meddling) || !slices.ContainsFunc(controls[found.Name], func(pause *record.Op) bool {

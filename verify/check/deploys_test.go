@@ -45,6 +45,10 @@ var deployForgeries = []forgery{
 	{"a deploy fails a run", versionsApplyWholeOrNotAtAll, func(s *story) {
 		s.sold(either(s, "completed", "failed"), inEverySaleAnd(record.Fax)...)
 	}},
+	{"a replay does not match", noRunIsBlocked, func(s *story) {
+		s.step(either(s, record.Recorded, record.Blocked), "r", record.Pay, "")
+		s.ended("r", "completed")
+	}},
 	{"the cluster pauses a run", noRunNeedsAnOperator, func(s *story) {
 		s.control("pause", record.Unknown)
 		s.then(record.Op{Kind: record.Paused, Name: "r", Value: either(s, record.Meddling, "the history does not match")})

@@ -61,7 +61,7 @@ var promises = []promise{
 	promised("4l", "Parallel branches, and runs that continue as new, apply each step once.", branchesAndGenerationsRunOnce),
 	promised("4m", "Through deploys and rollbacks, a call has one key, no other has it, and it is recorded once.", callsKeepTheirKeysThroughDeploys).through(deploys...),
 	promised("4n", "Through them every run completes, and a version applies to it wholly or not at all.", versionsApplyWholeOrNotAtAll).through(deploys...),
-	promised("4o", "No run needs an operator: none stays paused unless a client asked for that.", noRunNeedsAnOperator),
+	promised("4o", "No run needs an operator: none is blocked, or stays paused unless a client asked for that.", noRunIsBlocked, noRunNeedsAnOperator),
 	promised("5a", "A job has at most one live lease, and its fencing tokens rise.", aJobHasOneHolder),
 	promised("5b", "An acknowledged job never returns, and an ended lease cannot ack.", anAckIsFinal),
 	promised("5c", "A job stays until it is acknowledged.", noJobIsLost),

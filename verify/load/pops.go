@@ -51,8 +51,10 @@ func (l *Load) abandonPops(a *actor) {
 		a.try(record.Op{Kind: record.Offer, Name: e.queue, Value: e.queue}, 2*time.Second, e.push)
 	})
 	seen := false
-	for end := time.Now().Add(1500 * time.Millisecond); !seen && time.Now().Before(end); e.reach() {
-		seen = e.pop()
+	for end := time.Now().Add(1500 * time.Millisecond); !seen && time.Now().Before(end); {
+		if seen = e.pop(); !e.reach() {
+			break
+		}
 	}
 	pusher.Wait()
 	if !seen {
@@ -79,14 +81,14 @@ func (e *episode) push(ctx context.Context, op *record.Op) (err error) {
 	return err
 }
 
-func (e *episode) reach() {
+func (e *episode) reach() bool {
 	send := sdkDoor{e.sdk}.send
 	if web := e.web; e.prefersHTTP() {
 		send = web.send
 	}
-	e.try(record.Op{Kind: record.Reach, Name: e.queue}, time.Second, func(ctx context.Context, op *record.Op) error {
+	return e.try(record.Op{Kind: record.Reach, Name: e.queue}, time.Second, func(ctx context.Context, op *record.Op) error {
 		return send(ctx, &record.Op{Kind: record.Get, Name: "{" + op.Name + "}"})
-	})
+	}).Outcome == record.OK
 }
 
 func (e *episode) popRequest(wait time.Duration) object {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	}
 	defer client.Close()
 	w := worker{log: log, name: fmt.Sprint("worker", os.Getpid()), version: version}
-	engine := keelson.NewWorker(client, keelson.WorkerOptions{Observe: w.observe})
+	engine := keelson.NewWorker(client, keelson.WorkerOptions{Observe: w.observe, Logger: slog.New(blockNoter{slog.NewTextHandler(os.Stderr, nil), w})})
 	order.HandleQueue(engine, orders, w.order)
 	child.Handle(engine, func(run *keelson.Run, _ string) (string, error) { return w.commit(run, record.Last, "") })
 	gated.Handle(engine, passTheGate)
@@ -72,6 +73,28 @@ func (w worker) observe(e keelson.StepEvent) {
 	case e.Phase == keelson.StepAcknowledged || e.Phase == keelson.StepFound:
 		w.log.Note(op)
 	}
+}
+
+// blockNoter records each error that a worker logs, as it does when it blocks a run. Another worker may
+// continue that run at once, so only the log shows it.
+type blockNoter struct {
+	slog.Handler
+	worker worker
+}
+
+func (b blockNoter) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return blockNoter{b.Handler.WithAttrs(attrs), b.worker}
+}
+
+func (b blockNoter) Handle(ctx context.Context, line slog.Record) error {
+	if line.Level >= slog.LevelError {
+		text := line.Message
+		for attr := range line.Attrs {
+			text += " " + attr.String()
+		}
+		b.worker.log.Note(record.Op{Kind: record.Blocked, Client: b.worker.name, Value: text})
+	}
+	return b.Handler.Handle(ctx, line)
 }
 
 func (w worker) executed(run *keelson.Run, step, value string) {

@@ -65,6 +65,7 @@ const (
 	Leased   Kind = "leased"   // the worker checked its lease in order to start the step's code
 	Executed Kind = "executed" // the code ran, and made Value or was given it as its idempotency key
 	Recorded Kind = "recorded" // the worker knew that the step has a record
+	Blocked  Kind = "blocked"  // the worker logged the error Value, such as that its code does not match a history
 	Called   Kind = "called"   // code of the version Number made the call whose purpose is Key, with the idempotency key Value
 )
 
