@@ -81,6 +81,11 @@ func deadUnseen(excuse func(pop, read *record.Op)) func(*story) {
 
 var popForgeries = []forgery{
 	{"a job dies unseen", abandonedPopsCostNoAttempt, deadUnseen(func(pop, _ *record.Op) { pop.Outcome, pop.Value = record.OK, "job" })},
+	{"a job dies though the node knew of the hang-up", abandonedPopsCostNoAttempt, func(s *story) {
+		s.then(record.Op{Kind: record.HangUp, Name: record.Fragile})
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Halve, record.Split)})
+		deadUnseen(func(_, _ *record.Op) {})(s)
+	}},
 	{"a job dies though every answer came", abandonedPopsCostNoAttempt, deadUnseen(func(pop, _ *record.Op) { pop.Code = "no_answer" })},
 	{"a job dies though its partition answers", abandonedPopsCostNoAttempt, deadUnseen(func(_, read *record.Op) { read.Outcome = record.NotApplied })},
 	{"a job dies though its partition answers at once", abandonedPopsCostNoAttempt, deadUnseen(func(_, read *record.Op) { read.End += 5 * time.Second })},

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -144,9 +145,17 @@ func (a *actor) history(ctx context.Context, op *record.Op) error {
 	return nil
 }
 
+// textOf undoes what docs/protocol.md says of an input or a result: a text that is empty, or is JSON itself, is stored as JSON.
+func textOf(stored []byte) (text string) {
+	if json.Unmarshal(stored, &text) != nil {
+		return string(stored)
+	}
+	return text
+}
+
 func stepsOf(history *keelson.History) (items []record.Item) {
 	for _, step := range history.Steps {
-		item := record.Item{Name: step.Name, Value: string(step.Result)}
+		item := record.Item{Name: step.Name, Value: textOf(step.Result)}
 		if step.Err != nil {
 			item.Error = step.Err.Error()
 		}

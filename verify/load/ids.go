@@ -101,7 +101,7 @@ func (l *Load) readSuccession(latest keelson.RunInfo) error {
 		if err := l.audit(record.Op{Kind: record.Holder, Name: latest.ID, UID: uid, Number: age}, func(ctx context.Context, op *record.Op) error {
 			history, err := l.auditor.sdk.RunHistory(ctx, op.Name, keelson.RunOptions{UID: op.UID})
 			if err == nil {
-				op.Value, op.Result, op.Items, uid = string(history.Input), string(history.Run.Status), stepsOf(history), history.Run.PreviousUID
+				op.Value, op.Result, op.Items, uid = textOf(history.Input), string(history.Run.Status), stepsOf(history), history.Run.PreviousUID
 			}
 			return err
 		}); err != nil {

@@ -3,6 +3,10 @@ package record
 // The faults that a check asks about by name. Package rig has all that it can make.
 const (
 	Isolate       = "isolate"        // Node reaches no other, and clients still reach it
+	Halve         = "halve"          // the nodes are cut into two sides
+	OneWay        = "one-way"        // Node cannot send to the others, or cannot hear them
+	DropReplies   = "drop-replies"   // no node's answers reach clients
+	CutClients    = "cut-clients"    // clients do not reach some nodes
 	Wipe          = "wipe"           // Node returns with an empty disk
 	Rewind        = "rewind"         // Node returns with an old disk
 	Trap          = "trap"           // either of these, while the only peer that knows better is down
@@ -19,6 +23,9 @@ const (
 	PowerLoss     = "power-loss"     // from outside: a machine loses its unsynced writes
 	WrongTime     = "wrong-time"     // from outside: a machine's clock is set
 )
+
+// Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.
+var Cuts = []string{Isolate, Halve, OneWay, DropReplies, CutClients, Trap}
 
 // RestoredDir is the folder, within a record's, that has the record of the restored cluster.
 const RestoredDir = "restored"

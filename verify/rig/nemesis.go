@@ -36,7 +36,7 @@ var (
 		record.Trap: trap, Betray: betray,
 	}
 	networkFaults = map[string]fault{
-		record.Isolate: isolate, "halve": halve, "one-way": oneWay, "drop-replies": dropReplies, "cut-clients": cutClients,
+		record.Isolate: isolate, record.Halve: halve, record.OneWay: oneWay, record.DropReplies: dropReplies, record.CutClients: cutClients,
 	}
 	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, "pause-worker": pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
@@ -56,7 +56,7 @@ func Faults(local bool) (names []string) {
 
 // NeedProxies tells whether any of the faults is in the network.
 func NeedProxies(faults []string) bool {
-	return slices.ContainsFunc(faults, func(name string) bool { return networkFaults[name] != nil || name == record.Trap })
+	return slices.ContainsFunc(faults, func(name string) bool { return slices.Contains(record.Cuts, name) })
 }
 
 // Workers are some processes of this program.
