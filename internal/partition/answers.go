@@ -45,6 +45,10 @@ func (p *Partition) refuse(r *Request, err *api.Error) {
 var (
 	errNotLeader  = api.Errorf(api.Code_CODE_UNAVAILABLE, "the replica does not lead its partition")
 	errOverloaded = api.Errorf(api.Code_CODE_OVERLOADED, "the partition has more requests than it can queue: try again")
+	// errNoRoomForReply is for a command that was applied. Its next copy gets the stored reply.
+	errNoRoomForReply = &api.Error{
+		Code: api.Code_CODE_OVERLOADED, Message: "the partition has too many large replies to make at once: try again", OutcomeUnknown: true,
+	}
 )
 
 func errTooNew(needed, clusters uint32) *api.Error {

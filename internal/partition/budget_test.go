@@ -186,3 +186,53 @@ func TestALongOutboxOfLargeMessagesIsReadInShares(t *testing.T) {
 	want(t, "writes that arrived", p.site.reply(tag).GetKey().Version, messages)
 	want(t, "the outbox was read about once", p.home.p.ViewsWork()-before < 2*messages*api.MaxValueBytes, true)
 }
+
+func TestCopiesOfAClaimWhoseRunGrowsInTheirEntryGetOnlySoManyBytes(t *testing.T) {
+	const copies = 200
+	d := newDesk(t)
+	lease := d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}).GetRenew().Lease
+	d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "run", Workflow: "w"}}})
+	claim := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, Sources: []*api.Claim_Source{{Workflow: "w"}}}}})
+	first := d.send(claim)
+	d.commit()
+	hold := d.reply(first).Results[0].GetClaim().Runs[0].Hold
+
+	d.jam()
+	var tags []uint64
+	for range copies {
+		tags = append(tags, d.send(claim))
+	}
+	result := make([]byte, api.MaxValueBytes/2)
+	d.send(&api.Command{Step: &api.Step{Hold: hold, Place: new(api.Place), Name: "v", Kind: api.StepKind_STEP_KIND_VALUE, Result: result}})
+	d.commit()
+	var size int
+	for _, tag := range tags {
+		size += len(d.answers[tag].Reply)
+	}
+	t.Logf("the answers have %d MiB", size>>20)
+	want(t, "the answers are bounded", size < 3*state.PhaseWork, true)
+	refusal := d.refusal(tags[copies-1])
+	want(t, "the last copy may be sent again", refusal.GetCode().Retryable() && refusal.OutcomeUnknown, true)
+	again := d.send(claim)
+	d.commit()
+	want(t, "events that it then gets", len(d.reply(again).Results[0].GetClaim().Runs[0].History), 1)
+}
+
+func TestCostlyRenewalsKeepNoCommandOutForAsLongAsTheyLast(t *testing.T) {
+	d := newDesk(t)
+	workflows := make([]string, api.MaxOperations)
+	for i := range workflows {
+		workflows[i] = fmt.Sprintf("%0*d", api.MaxNameBytes, i)
+	}
+	for crew := range uint64(40) { // To open a lease is to look through these for its crew.
+		d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000, Workflows: workflows, Crew: 1 + crew}}})
+	}
+	d.jam()
+	var first uint64
+	for range 200 {
+		first = cmp.Or(first, d.send(only(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}})))
+	}
+	other := d.send(d.from(2, push()))
+	d.commit()
+	want(t, "entries that the push waited for", d.answers[other].Index-d.answers[first].Index, 1)
+}

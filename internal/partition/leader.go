@@ -187,12 +187,17 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.newPolls = append(l.newPolls, leftOut...)
 		b.polls = b.polls[:done]
 	}
+	workBefore := l.views.Work()
 	for i, r := range b.commands {
 		l.turns.settled(r.command)
 		if r.command.Abandoned {
 			l.favorNewest(r.command, applied.Woken)
 		}
-		if !l.holdBack(r, applied.Commands[i], applied.Awaited[i]) {
+		switch {
+		case l.holdBack(r, applied.Commands[i], applied.Awaited[i]):
+		case view.IsClaim(r.command) && l.views.Work()-workBefore > claimRepliesWork:
+			l.refuse(r, errNoRoomForReply)
+		default:
 			l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, applied.Commands[i]), Index: index})
 		}
 	}

@@ -1,6 +1,10 @@
 package partition
 
-import "time"
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/view/state"
+)
 
 const (
 	// An entry is closed once it has this many requests or bytes, so that applying it never holds
@@ -9,6 +13,9 @@ const (
 	entryBytes    = 1 << 20
 	// A request of up to lightBytes still goes into an entry that has its bytes.
 	lightBytes = 1 << 10
+	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
+	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
+	claimRepliesWork = 2 * state.PhaseWork
 	// entriesInFlight bounds the entries that are proposed and not applied.
 	entriesInFlight = 4
 

@@ -117,7 +117,7 @@ func (q *queue) noteCostly(requests []*Request, work []int) {
 func (q *queue) putBack(requests []*Request, costly lineName) {
 	back := map[lineName][]*Request{}
 	for _, r := range requests {
-		r.leftOut = true
+		r.leftOut, r.overtakes = true, r.line == renewalsLine && costly != renewalsLine
 		if r.line == costly {
 			q.added++
 			r.number = q.added
@@ -188,10 +188,11 @@ func (q *queue) deferCostly(taken []*Request) {
 
 // turn orders the requests of an entry. It is their number, with two exceptions, since an entry's budget may not
 // reach its last commands. A command that fills an entry by itself goes last, unless it has been left out before.
-// A renewal that has been left out goes first, or its lease could lapse.
+// A renewal that has been left out goes first, or its lease could lapse. It does not if renewals used up the budget
+// themselves, or a flood of costly ones would keep out all other commands.
 func (r *Request) turn() uint64 {
 	switch {
-	case r.leftOut && r.line == renewalsLine:
+	case r.overtakes:
 		return 0
 	case !r.leftOut && r.weight >= entryBytes && !r.isRelay:
 		return r.number + 1<<63

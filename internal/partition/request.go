@@ -46,6 +46,8 @@ type Request struct {
 	number uint64
 	// leftOut says that it was in an entry whose budget did not reach it.
 	leftOut bool
+	// overtakes is true of a renewal that other commands have left no budget for.
+	overtakes bool
 
 	// Where it is parked.
 	topic  state.Topic

@@ -90,10 +90,13 @@ func foundNoWork(reply *api.Reply) bool {
 	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0
 }
 
+// IsClaim tells whether CompleteReply may have anything to add for a command.
+func IsClaim(cmd *api.Command) bool { return len(cmd.Effects) == 1 && cmd.Effects[0].GetClaim() != nil }
+
 // CompleteReply adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
 func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
-	if len(cmd.Effects) != 1 || cmd.Effects[0].GetClaim() == nil {
+	if !IsClaim(cmd) {
 		return reply
 	}
 	var decoded api.Reply
