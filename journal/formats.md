@@ -33,7 +33,7 @@ We built only the last. The same walk gives the newest format that a command use
 ## To change a format
 
 1. Raise `format.Newest`.
-2. Put the change under `if tx.Format >= N`, and keep the old way for good. That goes for new rows, new fields in rows, their order, and the text of refusals. A field that an old build
+2. Put the change under `if tx.Format >= N`, and keep the old way for good. That goes for new rows, new fields in rows, their order, the text of refusals, and the rows that are only read, which count against an entry's budget. A field that an old build
    does not know is kept by it, but not in the same place, so even that changes the digest.
 3. List new fields of commands, and new values of their enums, in `format.Since`.
 4. Add any new kind of command to `internal/format/script_test.go`, and at the release run `make save-format`. Never run it for a format that has been released.

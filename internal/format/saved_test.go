@@ -33,7 +33,7 @@ import (
 // testdata has a folder for each format, made by `make save-format`, and never again once that is released:
 //
 //	data.zip     a node's folder after the script, and a backup from just before its end
-//	digests.txt  the digest of all writes after each entry of its logs
+//	digests.txt  the digest of all writes after each entry of its logs, and the entry's work
 //	facts.txt    what the cluster said of its data
 //	fields.txt   all that a command could hold
 var save = flag.Bool("save", false, "make the saved data of the newest format")
@@ -190,7 +190,7 @@ func TestEveryFieldOfACommandKnowsItsFormat(t *testing.T) {
 
 // replay applies a partition's whole history to an empty store, and shows it after each entry. That of the
 // child begins with its parent's.
-func replay(t *testing.T, dir string, id uint32, after func(index uint64, s *store.Store)) {
+func replay(t *testing.T, dir string, id uint32, after func(index uint64, s *store.Store, work int)) {
 	t.Helper()
 	open := func(id uint32) *raftlog.Survey {
 		paths, _ := filepath.Glob(filepath.Join(dir, "node", fmt.Sprint("partition-", id), "member-*", "log")) // it is well-formed
@@ -206,12 +206,14 @@ func replay(t *testing.T, dir string, id uint32, after func(index uint64, s *sto
 		for raw, err := range log.Entries(0, to) {
 			check(t, err)
 			e, err := replica.ReadEntry(raw)
+			var work int
 			if check(t, err); e.Kind == "proposal" || e.Data != nil {
-				_, err = views.Apply(partition.ViewTime(e.Stamp, e.Format), e.Stamp.Term, e.Data)
+				applied, err := views.Apply(partition.ViewTime(e.Stamp, e.Format), e.Stamp.Term, e.Data)
 				check(t, err)
+				work = applied.Work
 			}
 			if log == own || raw.GetIndex() == to {
-				after(raw.GetIndex(), s)
+				after(raw.GetIndex(), s, work)
 			}
 		}
 	}
@@ -224,20 +226,21 @@ func replay(t *testing.T, dir string, id uint32, after func(index uint64, s *sto
 func digests(t *testing.T, dir string) string {
 	var text strings.Builder
 	for id := range uint32(child + 1) {
-		replay(t, dir, id, func(index uint64, s *store.Store) {
-			fmt.Fprintf(&text, "partition %d entry %d %016x\n", id, index, s.Digest())
+		replay(t, dir, id, func(index uint64, s *store.Store, work int) {
+			fmt.Fprintf(&text, "partition %d entry %d %016x work %d\n", id, index, s.Digest(), work)
 		})
 	}
 	return text.String()
 }
 
-// Replicas of two builds compare digests of every write, in order, stored replies and their words included.
+// Replicas of two builds compare digests of every write, in order, stored replies and their words included. They must also
+// count the same work, or they would run out of budget at different commands. So one read more or less is a change of format too.
 func TestSavedLogsWriteTheSameRowsInTheSameOrder(t *testing.T) {
 	eachFormat(t, func(t *testing.T, f uint32, dir string) {
 		got, want := strings.Split(digests(t, dir), "\n"), strings.Split(savedText(t, f, "digests.txt"), "\n")
 		for i := range max(len(got), len(want)) {
 			if i >= min(len(got), len(want)) || got[i] != want[i] {
-				t.Fatalf("this build writes otherwise than format %d did, from %q on. `keelson debug log` shows that entry of %s",
+				t.Fatalf("this build writes, or counts work, otherwise than format %d did, from %q on. `keelson debug log` shows that entry of %s",
 					f, want[min(i, len(want)-1)], savedFile(f, "data.zip"))
 			}
 		}
@@ -256,7 +259,7 @@ func TestSavedSnapshotsHoldWhatTheLogsMake(t *testing.T) {
 				check(t, err)
 				got = append(got, fmt.Sprintf("%q %q", row.Key, row.Value))
 			}
-			replay(t, dir, id, func(index uint64, s *store.Store) {
+			replay(t, dir, id, func(index uint64, s *store.Store, _ int) {
 				if index == state.Applied.Index {
 					for key, value := range s.Scan([]byte{1}, []byte{0xFF}) {
 						want = append(want, fmt.Sprintf("%q %q", key, value))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -235,4 +236,33 @@ func TestCostlyRenewalsKeepNoCommandOutForAsLongAsTheyLast(t *testing.T) {
 	other := d.send(d.from(2, push()))
 	d.commit()
 	want(t, "entries that the push waited for", d.answers[other].Index-d.answers[first].Index, 1)
+}
+
+func TestAPopBehindManyJobsOfTheOtherHalfTakesManyEntriesAndHoldsUpNoOthers(t *testing.T) {
+	const middle, crowd = api.Slots / 2, 4 * state.YieldWork / (api.MaxNameBytes + api.RowWorkBytes)
+	routes := map[bool]string{}
+	for i := 0; len(routes) < 2; i++ {
+		routes[api.RouteSlot("test", fmt.Sprint(i)) < middle] = fmt.Sprint(i)
+	}
+	queue := strings.Repeat("q", api.MaxNameBytes)
+	pushTo := func(kept bool) *api.Effect {
+		return &api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: queue, Route: routes[kept]}}}
+	}
+	d := newDesk(t)
+	for range crowd / api.MaxOperations {
+		d.send(&api.Command{Effects: slices.Repeat([]*api.Effect{pushTo(false)}, api.MaxOperations)})
+		d.commit()
+	}
+	own := d.do(pushTo(true)).GetPush().JobId
+
+	d.p.SetLayout(&api.Layout{Version: 2, Settings: api.DefaultSettings(), Partitions: []*api.Partition{
+		{Id: 1, SlotEnd: middle}, {Id: 2, Parent: 1, Slot: middle, SlotEnd: api.Slots},
+	}})
+	d.now += time.Second
+	d.advance()
+	popped := d.send(d.from(2, only(&api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: queue}}})))
+	other := d.send(d.from(3, only(pushTo(true))))
+	d.pass(time.Second)
+	want(t, "job", d.reply(popped).Results[0].GetPop().Jobs[0].Id, own)
+	want(t, "the later push is answered first", d.reply(other) != nil && d.answers[other].Index < d.answers[popped].Index, true)
 }

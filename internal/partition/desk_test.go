@@ -38,7 +38,8 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1})
 	if err == nil {
-		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p"}, d, layout)
+		settle := func(o *replica.Offspring) error { return o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"}) }
+		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Deliver: settle}, d, layout)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -179,7 +179,11 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	done := len(applied.Commands)
 	if done < len(b.commands) {
 		l.queue.noteCostly(b.commands[:done], applied.CommandWork)
-		l.queue.putBack(b.commands[done:], b.commands[done-1].line)
+		last := done - 1
+		if applied.Unfinished {
+			last = done
+		}
+		l.queue.putBack(b.commands[done:], b.commands[last].line)
 		b.commands = b.commands[:done]
 	}
 	if done := len(applied.Polls); done < len(b.polls) {

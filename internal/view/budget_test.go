@@ -170,3 +170,17 @@ func TestAListOfSchedulesPassesOverOtherSlotsInSteps(t *testing.T) {
 		t.Errorf("call %d gave %v", calls, list)
 	}
 }
+
+// A command costs a few rows, whatever its number. If forgetting it cost a thousand, such commands would hold up all other chores.
+func TestForgettingASessionCostsNoMoreThanItsRepliesDid(t *testing.T) {
+	p := newPartition(t)
+	p.send(&api.Command{
+		Id:      &api.RequestId{Session: sessionID("sparse"), Number: 1000, FirstSentMs: p.at.Now},
+		Effects: []*api.Effect{effect(&api.Delete{Key: "k"})},
+	})
+	sent := p.log[len(p.log)-1].work
+	p.pass(2 * api.RetryWindow.Milliseconds())
+	if work := p.apply(new(viewpb.Entry)).work; work > 2*sent || len(p.rows()) > len(p.rows(state.Replies, state.Sessions)) {
+		t.Errorf("the command did %d bytes of work, forgetting it %d, and these rows are left: %q", sent, work, p.rows())
+	}
+}

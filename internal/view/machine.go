@@ -55,7 +55,7 @@ type Machine struct {
 type Applied struct {
 	// An encoded Reply for each of the entry's relayed batches, commands and polls. That of a poll
 	// is nil if it found no work. Commands and Polls end early if the entry's budget ran out. The rest
-	// were not applied and have left no trace, so the leader logs them again.
+	// have had no effect that a client could see, so the leader logs them again.
 	Relayed, Commands, Polls [][]byte
 	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
 	// another partition. Its reply then stays up to date until that topic is woken.
@@ -63,6 +63,9 @@ type Applied struct {
 	// CommandWork has the work that each command took.
 	CommandWork []int
 	Woken       []state.Topic
+	// Unfinished says that the first of the commands that were not applied has used up the budget itself. It has only come some
+	// way through rows of the other half of a split, and goes on from there when it is logged again.
+	Unfinished bool
 	// Behind says that it left deadlines that were due.
 	Behind bool
 	// Split says that the partition has given up some of its slots.
@@ -149,7 +152,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 			break
 		}
 		before := tx.Work()
-		out.Commands = append(out.Commands, m.command(command, false))
+		reply, unfinished := m.command(command, false)
+		if out.Unfinished = unfinished; unfinished {
+			break
+		}
+		out.Commands = append(out.Commands, reply)
 		out.CommandWork = append(out.CommandWork, tx.Work()-before)
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
@@ -165,7 +172,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		if tx.PhaseSpent() {
 			break
 		}
-		out.Polls = append(out.Polls, m.command(poll, true))
+		reply, unfinished := m.command(poll, true)
+		if unfinished {
+			break
+		}
+		out.Polls = append(out.Polls, reply)
 	}
 	m.sessions.Close(tx)
 	tx.Sweep(uncount)
@@ -183,20 +194,21 @@ func (m *Machine) Leap(by uint64, nowMs int64) {
 }
 
 // command applies one encoded command, and gives its encoded reply. That is nil for a poll that found no work.
-func (m *Machine) command(data []byte, poll bool) []byte {
+// A command that has found nothing only because its scan gave up is unfinished, and has no reply yet.
+func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool) {
 	tx := m.tx
 	tx.Enter("")
 	cmd, err := decodeCommand(tx, data)
 	if err != nil {
-		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded()
+		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
-		return err.Encoded()
+		return err.Encoded(), false
 	}
 	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
 	outer := m.beginItem(m.commandItem(cmd, poll))
 	repeated := true
-	reply := m.sessions.Once(tx, cmd, func() []byte {
+	reply = m.sessions.Once(tx, cmd, func() []byte {
 		repeated = false
 		var reply *api.Reply
 		err := m.unlessRefused(func() (err *api.Error) {
@@ -206,7 +218,8 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		if err != nil {
 			return err.Encoded()
 		}
-		if poll && foundNoWork(reply) {
+		unfinished = tx.GaveUp() && foundNoWork(reply)
+		if unfinished || poll && foundNoWork(reply) {
 			return nil
 		}
 		return api.Encode(reply)
@@ -221,7 +234,7 @@ func (m *Machine) command(data []byte, poll bool) []byte {
 		m.CompleteReply(cmd, reply)
 	}
 	m.endItem(outer)
-	return reply
+	return reply, unfinished
 }
 
 // decodeCommand decodes into borrowed memory, as far as the generated code allows.

@@ -85,9 +85,20 @@ func (m *Machine) HasUnseenBlocked(poll *api.Command) (unseen, some bool) {
 	return workflow.HasUnseenBlocked(m.tx, claim)
 }
 
+// foundNoWork is true of the reply to a lone pop, claim or redrive that has taken nothing.
 func foundNoWork(reply *api.Reply) bool {
-	result := reply.Results[0]
-	return len(result.GetPop().GetJobs())+len(result.GetClaim().GetRuns()) == 0
+	if len(reply.Results) != 1 {
+		return false
+	}
+	switch result := reply.Results[0].Kind.(type) {
+	case *api.Result_Pop:
+		return len(result.Pop.Jobs) == 0
+	case *api.Result_Claim:
+		return len(result.Claim.Runs) == 0
+	case *api.Result_Redrive:
+		return result.Redrive.Jobs == 0
+	}
+	return false
 }
 
 // IsClaim tells whether CompleteReply may have anything to add for a command.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -307,4 +310,238 @@ func TestEachHalfEndsUpCountingOnlyItsOwn(t *testing.T) {
 			t.Errorf("the half from %d has %d runs and queues, and counts %v and %d", h.slots.From, own, census.Workflows, len(census.Queues))
 		}
 	}
+}
+
+// routeIn gives a route of a half's slots.
+func routeIn(slots state.Slots) string {
+	for i := 0; ; i++ {
+		if slots.Has(api.NameSlot(api.DefaultNamespace, nameOf(i))) {
+			return nameOf(i)
+		}
+	}
+}
+
+var (
+	lowerRoute = routeIn(state.Slots{End: middle})
+	upperRoute = routeIn(state.Slots{From: middle, End: api.Slots})
+)
+
+func TestASweepOvertakesAWriterWhoAddsRowsInFrontOfIt(t *testing.T) {
+	for name, records := range map[string][][]byte{
+		"many rows":  make([][]byte, 1000),
+		"large rows": slices.Repeat([][]byte{make([]byte, api.MaxValueBytes)}, 2),
+	} {
+		h := wholePartition(t).split()[0]
+		const enough = 20
+		for entries := 0; h.machine.Sweeping(); entries++ {
+			if entries == enough {
+				t.Fatalf("%s: the sweep has not ended", name)
+			}
+			h.do(effect(&api.Append{Stream: lowerRoute, Records: records}))
+		}
+	}
+}
+
+// crowd is enough rows with the longest names for a scan over them to take four times state.YieldWork.
+const crowd = 4 * state.YieldWork / (api.MaxNameBytes + api.RowWorkBytes)
+
+var longName = strings.Repeat("n", api.MaxNameBytes)
+
+// fill applies so many effects, in commands as large as they may be.
+func (h *half) fill(n int, one func(i int) proto.Message) {
+	for i := 0; i < n; {
+		cmd := h.command(effect(one(i)))
+		for i++; i < n && len(cmd.Effects) < api.MaxOperations; i++ {
+			cmd.Effects = append(cmd.Effects, effect(one(i)))
+		}
+		if err := h.send(cmd).Error; err != nil {
+			h.t.Fatal(err)
+		}
+	}
+}
+
+// try logs a command once, and gives its one result unless the entry has left it unfinished.
+func (h *half) try(cmd *api.Command) (_ *api.Result, answered bool) {
+	if h.apply(&viewpb.Entry{Commands: [][]byte{api.Encode(cmd)}}).Unfinished {
+		return nil, false
+	}
+	return h.send(cmd).Results[0], true
+}
+
+func (h *half) ask(op proto.Message) *api.Reply {
+	q := query(op)
+	q.Namespace, q.Slot, q.SlotEnd = api.DefaultNamespace, h.slots.From, h.slots.End
+	reply, _ := h.machine.Query(q)
+	return reply
+}
+
+func (h *half) pass(ms int64) {
+	h.at.Now, h.at.Steady = h.at.Now+ms, h.at.Steady+ms
+	h.apply(new(viewpb.Entry))
+}
+
+// keepLower splits the partition, and goes on as its lower half.
+func (h *half) keepLower() {
+	h.apply(&viewpb.Entry{Split: &viewpb.Split{Partition: 2, Slot: middle, SlotEnd: api.Slots}})
+	h.slots.End = middle
+}
+
+// inSteps calls step until that is done, which must be long before the sweep could have helped. No call may do much work.
+func (h *half) inSteps(what string, step func() (done bool)) {
+	h.t.Helper()
+	for range 12 {
+		before := h.machine.Work()
+		done := step()
+		if work := h.machine.Work() - before; work > 2*state.YieldWork {
+			h.t.Fatalf("%s did %d bytes of work at once", what, work)
+		}
+		if done {
+			return
+		}
+	}
+	h.t.Fatalf("%s gets nowhere", what)
+}
+
+func TestJobsAreFoundInStepsBehindManyOfTheOtherHalf(t *testing.T) {
+	for _, dead := range []bool{false, true} {
+		h := wholePartition(t)
+		h.fill(crowd, func(int) proto.Message { return &api.Push{Queue: longName, Route: upperRoute, MaxAttempts: 1} })
+		own := h.do(effect(&api.Push{Queue: longName, Route: lowerRoute, MaxAttempts: 1})).GetPush().JobId
+		for dead && h.ask(&api.DescribeQueue{Queue: longName}).GetQueue().Dead <= crowd {
+			h.do(effect(&api.Pop{Queue: longName, Limit: api.MaxPage, LeaseMs: 1}))
+			h.pass(2)
+		}
+		h.keepLower()
+		if !dead {
+			h.inSteps("a list of queues", func() bool { return len(h.ask(new(api.ListQueues)).GetListQueues().Queues) == 1 })
+			pop := h.command(effect(&api.Pop{Queue: longName}))
+			h.inSteps("a pop", func() bool {
+				reply, answered := h.try(pop)
+				if answered && len(reply.GetPop().Jobs) != 1 {
+					t.Fatalf("the pop got %v", reply)
+				}
+				return answered
+			})
+			continue
+		}
+		list := new(api.ListDeadResult)
+		h.inSteps("a list of dead letters", func() bool {
+			list = h.ask(&api.ListDead{Queue: longName, After: list.After}).GetListDead()
+			return !list.More
+		})
+		if len(list.Jobs) != 1 || list.Jobs[0].Id != own {
+			t.Fatalf("the list ends with %v", list)
+		}
+		redrive := h.command(effect(&api.Redrive{Queue: longName}))
+		h.inSteps("a redrive", func() bool {
+			reply, answered := h.try(redrive)
+			if answered && reply.GetRedrive().Jobs != 1 {
+				t.Fatalf("the redrive got %v", reply)
+			}
+			return answered
+		})
+	}
+}
+
+func TestRunsAreFoundInStepsBehindManyOfTheOtherHalf(t *testing.T) {
+	for _, status := range []string{"ready", "blocked", "held"} {
+		h := wholePartition(t)
+		open := func() uint64 { return h.do(effect(&api.Renew{LeaseMs: 3_600_000})).GetRenew().Lease }
+		claimOf := func(lease uint64) *api.Effect {
+			return effect(&api.Claim{Lease: lease, Limit: api.MaxPage, Sources: []*api.Claim_Source{{Workflow: "w"}}})
+		}
+		h.fill(crowd, func(i int) proto.Message {
+			return &api.Start{RunId: fmt.Sprintf("a{%s}%0480d", upperRoute, i), Workflow: "w"}
+		})
+		h.do(effect(&api.Start{RunId: "b{" + lowerRoute + "}", Workflow: "w"}))
+		old, holds := open(), []*api.Hold(nil)
+		for status != "ready" && len(holds) <= crowd {
+			for _, run := range h.do(claimOf(old)).GetClaim().Runs {
+				holds = append(holds, run.Hold)
+			}
+		}
+		for i := 0; status == "blocked" && i < len(holds); i++ {
+			h.do(effect(&api.Yield{Hold: holds[i], Reason: &api.Yield_Blocked{Blocked: new(api.Failure)}}))
+		}
+		h.keepLower()
+		h.inSteps("a renewal", func() bool { return h.do(effect(&api.Renew{Lease: old, LeaseMs: 1000, DozeMs: 1000})) != nil })
+		h.inSteps("giving a lease up", func() bool { return h.do(effect(&api.Renew{Lease: old, GiveUp: true})) != nil })
+		lease := open()
+		h.inSteps("a claim of a run that is "+status, func() bool {
+			h.at.Now, h.at.Steady = h.at.Now+1, h.at.Steady+1
+			claim := h.command(claimOf(lease))
+			applied := h.apply(&viewpb.Entry{Polls: [][]byte{api.Encode(claim)}})
+			if len(applied.Polls) == 0 {
+				return false
+			}
+			if applied.Polls[0] == nil && status != "held" {
+				t.Fatalf("the claim is parked, though a run is %s", status)
+			}
+			return applied.Polls[0] != nil
+		})
+	}
+}
+
+func TestChoresPassOverTheOtherHalfsRowsInSteps(t *testing.T) {
+	h := wholePartition(t)
+	h.fill(crowd, func(i int) proto.Message { return &api.Put{Key: fmt.Sprintf("{%s}%0480d", upperRoute, i)} })
+	h.fill(crowd, func(i int) proto.Message {
+		return &api.Append{Stream: fmt.Sprintf("{%s}%0480d", upperRoute, i), Records: [][]byte{nil}}
+	})
+	h.keepLower()
+	settings := api.DefaultSettings()
+	settings.StreamRetentionMs = 1000
+	h.at.Now, h.at.Steady = h.at.Now+2*settings.WatchWindowMs, h.at.Steady+2*settings.WatchWindowMs
+	entry := &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 2, Partition: 1, Settings: settings}}
+	for ; h.machine.Sweeping(); entry = new(viewpb.Entry) {
+		if work := h.apply(entry).ItemWork; work > 2*state.YieldWork {
+			t.Fatalf("a chore did %d bytes of work", work)
+		}
+	}
+}
+
+// outbox takes the messages that a half has not yet sent.
+func (h *half) outbox() (messages []*viewpb.RelayMessage) {
+	entry := new(viewpb.Entry)
+	h.machine.Unsent(0, func(m *viewpb.RelayMessage) bool {
+		messages, entry.Delivered = append(messages, m), append(entry.Delivered, m.Number)
+		return true
+	})
+	h.apply(entry)
+	return messages
+}
+
+func TestLimitsReachTheirGatesAndAsksBehindManyOfTheOtherHalf(t *testing.T) {
+	h := wholePartition(t)
+	limit := &api.Limit{Scope: &api.LimitScope{Queue: longName, EachKey: true}, Concurrency: 1}
+	h.do(effect(limit))
+	var keys []string // The gates of all but the last are in the upper half.
+	for i := 0; len(keys) <= crowd; i++ {
+		if key := fmt.Sprintf("%06d", i); api.RouteSlot(api.DefaultNamespace, longName+key) < middle == (len(keys) == crowd) {
+			keys = append(keys, key)
+		}
+	}
+	h.fill(crowd, func(i int) proto.Message { return &api.Push{Queue: longName, Route: upperRoute, FairnessKey: keys[i]} })
+	h.fill(2, func(int) proto.Message { return &api.Push{Queue: longName, Route: lowerRoute, FairnessKey: keys[crowd]} })
+	asks := api.Encode(&viewpb.RelayBatch{SlotEnd: api.Slots, Messages: h.outbox()})
+	for len(h.apply(&viewpb.Entry{Relayed: [][]byte{asks}}).Relayed[0]) > 0 { // It is refused until all of it is applied.
+	}
+	h.outbox() // The grants are lost, so every job still asks.
+	h.keepLower()
+
+	// leadsTo wants an entry to make the half send itself so many messages, long before the sweep could have helped.
+	leadsTo := func(messages int, entry *viewpb.Entry) {
+		if work := h.apply(entry).ItemWork; work > 2*state.YieldWork {
+			t.Fatalf("an item did %d bytes of work", work)
+		}
+		for range 10 {
+			messages -= len(slices.DeleteFunc(h.outbox(), func(m *viewpb.RelayMessage) bool { return !h.slots.Has(m.Slot) }))
+		}
+		if messages != 0 {
+			t.Fatalf("after %.100v, %d messages are missing", entry, messages)
+		}
+	}
+	limit.Concurrency = 2
+	leadsTo(1, &viewpb.Entry{Commands: [][]byte{api.Encode(h.command(effect(limit)))}})
+	leadsTo(2, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 2, Partition: 1, Settings: api.DefaultSettings(), Recovered: 1}})
 }

@@ -40,19 +40,26 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 	}
 	log.ScheduledMs = 0
 	var old []state.Key
-	for change, value := range tx.Scan(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1)) {
+	take := func(change state.Key, value []byte) (more bool) {
 		var write viewpb.KeyWrite
 		state.Decode(value, &write)
 		if leaves := write.AgingMs + tx.Settings().WatchWindowMs + 1; leaves > tx.Aging() {
 			log.ScheduledMs = leaves + trimEveryMs
-			break
+			return false
 		}
 		if len(old) == state.StepRows || len(old) > 0 && tx.ShouldYield() {
 			log.ScheduledMs = tx.Aging()
-			break
+			return false
 		}
 		old = append(old, tx.Copy(change))
 		log.Trimmed = write.Version
+		return true
+	}
+	if foreign := tx.ScanAcross(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1), take); foreign != nil {
+		// The other half's changes are in the same order of age, so the next trim can go on from this one.
+		if value, _ := tx.Get(foreign); take(foreign, value) {
+			log.ScheduledMs = tx.Aging()
+		}
 	}
 	for _, change := range old {
 		tx.Delete(change)

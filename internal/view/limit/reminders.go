@@ -30,17 +30,16 @@ func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
 func remind(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	recovered := parts.Uint()
-	keys := tx.Keys(state.Key(parts), tx.BareKey(asks).End(), state.StepRows)
-	for _, key := range keys {
+	rows, next := tx.Batch(state.Key(parts), tx.BareKey(asks).End(), func(key state.Key) {
 		ask := new(viewpb.LimitMessage_Ask)
 		tx.Load(key, ask)
 		if ask.Recovered < recovered {
 			tx.Namespace = key.Namespace()
 			sendAsk(tx, ask)
 		}
+	})
+	if next != nil {
+		scheduleReminders(tx, recovered, next)
 	}
-	if len(keys) == state.StepRows {
-		scheduleReminders(tx, recovered, append(keys[len(keys)-1], 0))
-	}
-	return len(keys)
+	return rows
 }

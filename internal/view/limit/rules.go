@@ -63,7 +63,8 @@ func review(tx *state.Tx, row state.Key) (rows int) {
 	state.Decode(parts, after)
 	from := scopeKey(tx, Gates, after).End()
 	to := state.Key(after.AppendPrefix(tx.Key(Gates))).End()
-	for _, key := range tx.Keys(from, to, state.StepRows) {
+	keys, gaveUpAt := tx.Keys(from, to, state.StepRows)
+	for _, key := range keys {
 		if rows >= state.StepRows {
 			break
 		}
@@ -73,6 +74,8 @@ func review(tx *state.Tx, row state.Key) (rows int) {
 	}
 	if rows >= state.StepRows {
 		scheduleReview(tx, version, after)
+	} else if gaveUpAt != nil {
+		scheduleReview(tx, version, gateAt(tx, gaveUpAt).Scope)
 	}
 	return rows
 }

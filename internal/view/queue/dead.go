@@ -1,8 +1,6 @@
 package queue
 
 import (
-	"iter"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -16,18 +14,22 @@ func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadRes
 	after, _, _ := api.ParseJobID(q.After)
 	result := &api.ListDeadResult{After: q.After}
 	page := tx.Page(q.Limit)
-	for j := range deadAfter(tx, q.Queue, after) {
+	gaveUpAt := scanDead(tx, q.Queue, after, func(j *job) bool {
 		wanted := slots.Has(j.slot)
 		if !page.Consider(wanted, j.size()) {
-			result.More = true
-			return result
+			return false
 		}
 		result.After = api.JobID(j.number, j.Route)
 		if wanted {
 			result.Jobs = append(result.Jobs, j.toAPI(tx))
 		}
+		return true
+	})
+	if gaveUpAt != 0 {
+		result.More, result.After = true, api.JobID(gaveUpAt, "-") // Only its number is read.
+	} else {
+		result.More, result.After = page.End(result.After)
 	}
-	result.After = ""
 	return result
 }
 
@@ -44,13 +46,15 @@ func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error
 
 	var jobs []*job
 	var rest uint64
-	for j := range deadAfter(tx, redrive.Queue, 0) {
+	gaveUpAt := scanDead(tx, redrive.Queue, 0, func(j *job) bool {
 		if len(jobs) == api.PageLimit(redrive.Limit) {
 			rest = j.number
-			break
+			return false
 		}
 		jobs = append(jobs, j)
-	}
+		return true
+	})
+	rest = max(rest, gaveUpAt)
 	for _, j := range jobs {
 		j.redrive(tx, redrive.Discard)
 	}
@@ -75,21 +79,23 @@ func (j *job) redrive(tx *state.Tx, discard bool) {
 	j.save(tx)
 }
 
-// deadAfter yields a queue's dead letters above a number, under the rules of Tx.Scan.
-func deadAfter(tx *state.Tx, queue string, after uint64) iter.Seq[*job] {
-	return func(yield func(*job) bool) {
-		var counts viewpb.QueueCounts
-		tx.Load(countsKey(tx, queue), &counts)
-		if counts.Dead == 0 || after >= tx.Last() {
-			return
-		}
-		for key := range tx.Scan(deadKey(tx, queue, max(after+1, counts.DeadFrom)), deadKey(tx, queue, tx.Last()+1)) {
-			number := key.Parts()[len(queue)+1:]
-			if !yield(mustLoad(tx, number.Uint(), key.Slot())) {
-				return
-			}
-		}
+// scanDead visits a queue's dead letters above a number, under the rules of Tx.ScanAcross. If that gives up,
+// it returns the number that it has come to, and otherwise 0.
+func scanDead(tx *state.Tx, queue string, after uint64, visit func(*job) (more bool)) (gaveUpAt uint64) {
+	var counts viewpb.QueueCounts
+	tx.Load(countsKey(tx, queue), &counts)
+	if counts.Dead == 0 || after >= tx.Last() {
+		return 0
 	}
+	numberOf := func(key state.Key) uint64 {
+		number := key.Parts()[len(queue)+1:]
+		return number.Uint()
+	}
+	from, to := deadKey(tx, queue, max(after+1, counts.DeadFrom)), deadKey(tx, queue, tx.Last()+1)
+	if last := tx.ScanAcross(from, to, func(key state.Key, _ []byte) bool { return visit(mustLoad(tx, numberOf(key), key.Slot())) }); last != nil {
+		return numberOf(last)
+	}
+	return 0
 }
 
 func deadKey(tx *state.Tx, queue string, number uint64) state.Key {

@@ -121,7 +121,7 @@ func (j *job) count(tx *state.Tx, delta int64) {
 	case stateHeld:
 		counts.Held += delta
 	case stateDead:
-		if counts.Dead == 0 || j.number < counts.DeadFrom {
+		if delta > 0 && (counts.Dead == 0 || j.number < counts.DeadFrom) {
 			counts.DeadFrom = j.number
 		}
 		counts.Dead += delta

@@ -56,13 +56,14 @@ func TrimUndelivered(tx *state.Tx, at int64) (rows int) {
 	}
 	var doomed []*job
 	letters, bytes := counts.Dead, counts.DeadBytes
-	for j := range deadAfter(tx, api.UndeliveredQueue, 0) {
+	scanDead(tx, api.UndeliveredQueue, 0, func(j *job) bool {
 		if !overLimits(letters, bytes) || len(doomed) == state.StepRows {
-			break
+			return false
 		}
 		doomed = append(doomed, j)
 		letters, bytes = letters-1, bytes-int64(j.PayloadBytes)
-	}
+		return true
+	})
 	for _, j := range doomed {
 		j.redrive(tx, true)
 	}

@@ -9,11 +9,12 @@ import "keelson.dev/keelson/internal/view/state"
 const turnsSeen = 3
 
 // Oldest is the item that joined the line first. A turn is in the order of arrival, so only its first item can be that.
+// It misses items that stand behind very many of the other half of a split.
 func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 	var first uint64
 	for _, level := range l.load(tx, nil) {
 		for range min(turnsSeen, 1+level.count-level.unkeyed.count) {
-			rows, _ := l.front(tx, &level, 1, func(Item) bool { return true })
+			rows, _, _ := l.front(tx, &level, 1, func(Item) bool { return true })
 			if len(rows) == 0 {
 				break
 			}
@@ -48,10 +49,12 @@ func (l Line) Visit(tx *state.Tx, after uint64, limit int, accept func(Item) boo
 	}
 	level := h[0]
 	level.served = place{turn: max(after, level.served.turn) + 1}
-	rows, all := l.front(tx, &level, limit, accept)
+	rows, all, gaveUpAt := l.front(tx, &level, limit, accept)
 	switch {
 	case all || uint64(len(rows)) == level.count:
 		return level.unkeyed.lastTurn
+	case gaveUpAt != nil:
+		return ticketOf(gaveUpAt).place().turn
 	case len(rows) > 0:
 		return ticketOf(rows[len(rows)-1].key).place().turn
 	}

@@ -101,6 +101,7 @@ func Uncount(tx *state.Tx, base state.Table, row state.Key) {
 }
 
 // TakeWhile removes and returns the next items, up to limit or to the first that accept refuses.
+// After a split it may take too few, and Tx.GaveUp then says so. The next call goes on from where it stopped.
 // accept may Get, but must neither write nor Scan, nor keep the item.
 func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item {
 	h := l.load(tx, make(head, 0, usualLevels))
@@ -108,12 +109,15 @@ func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item 
 	var passed bool
 	for i := range h {
 		level := &h[i]
-		front, all := l.front(tx, level, limit-len(taken), accept)
+		front, all, gaveUpAt := l.front(tx, level, limit-len(taken), accept)
 		taken = slices.Grow(taken, len(front))
 		for _, row := range front {
 			level.served = ticketOf(row.key).place()
 			l.drop(tx, level, row.key, row.value)
 			taken = append(taken, row.item())
+		}
+		if gaveUpAt != nil {
+			level.served, passed = ticketOf(gaveUpAt).place(), true
 		}
 		if level.count > 0 && !all {
 			break
@@ -146,25 +150,24 @@ func (r row) item() Item {
 	return Item{Subject: r.value[bytes.IndexByte(r.value, 0)+1:], Slot: r.key.Slot()}
 }
 
-// front copies a level's first rows, and tells whether it came to the end of them.
-func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) (rows []row, all bool) {
+// front copies a level's first rows, and tells whether it came to the end of them. It may give up as Tx.ScanAcross does.
+func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) (rows []row, all bool, gaveUpAt state.Key) {
 	limit = min(limit, int(level.count))
 	if limit <= 0 {
-		return nil, false
+		return nil, false, nil
 	}
 	rows = make([]row, 0, limit)
 	prefix := l.key(tx, items).Bytes(byte(level.priority))
 	end := prefix.End()
-	for key, value := range tx.Scan(prefix.Uint(level.served.turn).Uint(level.served.arrival+1), end) {
-		if !accept(row{key, value}.item()) {
-			return rows, false
+	more := true
+	gaveUpAt = tx.ScanAcross(prefix.Uint(level.served.turn).Uint(level.served.arrival+1), end, func(key state.Key, value []byte) bool {
+		if more = accept(row{key, value}.item()); more {
+			rows = append(rows, row{tx.Copy(key), bytes.Clone(value)})
+			more = len(rows) < limit
 		}
-		rows = append(rows, row{tx.Copy(key), bytes.Clone(value)})
-		if len(rows) == limit {
-			return rows, false
-		}
-	}
-	return rows, true
+		return more
+	})
+	return rows, more && gaveUpAt == nil, gaveUpAt
 }
 
 func (l Line) drop(tx *state.Tx, level *level, key state.Key, value []byte) {

@@ -27,6 +27,9 @@ const (
 	aheadMs = int64(2 * time.Hour / time.Millisecond)
 	// maxDeletes bounds the replies that one command deletes. Later commands delete the rest.
 	maxDeletes = 8 * state.StepRows
+	// maxGuessesAtExpiry is low, since no command pays for an expiry. Sessions with one high number each would otherwise
+	// make chores far faster than entries handle them.
+	maxGuessesAtExpiry = 16
 )
 
 // Cache keeps the row of one session at hand, since a client's commands come several in a row. The store is
@@ -71,7 +74,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	tx.Insert(replyKey(tx, id.Session, id.Number), reply)
 
 	if id.DoneBelow > session.DoneBelow {
-		session.DoneBelow = deleteReplies(tx, id.Session, session, id.DoneBelow)
+		session.DoneBelow = deleteReplies(tx, id.Session, session, id.DoneBelow, maxDeletes)
 	}
 	session.Highest = max(session.Highest, id.Number)
 	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
@@ -119,10 +122,10 @@ func tooOld(tx *state.Tx, message string) []byte {
 }
 
 // deleteReplies deletes a session's replies below a number, and returns how far it came.
-func deleteReplies(tx *state.Tx, id []byte, session *viewpb.Session, to uint64) uint64 {
+func deleteReplies(tx *state.Tx, id []byte, session *viewpb.Session, to, maxGuesses uint64) uint64 {
 	from := session.DoneBelow
-	// Clients use every number, so the rows need not be looked for unless there could be very many.
-	if last := min(to-1, session.Highest); last < from || last-from < maxDeletes {
+	// Clients use every number, so the rows need not be looked for unless there could be more than maxGuesses.
+	if last := min(to-1, session.Highest); last < from || last-from < maxGuesses {
 		for number := max(from, 1); number <= last; number++ {
 			tx.Delete(replyKey(tx, id, number))
 		}
@@ -151,7 +154,7 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 	rows := 1
 	if session.KeepUntilMs <= tx.Now {
 		id := bytes.Clone(key.Parts())
-		session.DoneBelow = deleteReplies(tx, id, &session, maxNumber)
+		session.DoneBelow = deleteReplies(tx, id, &session, maxNumber, maxGuessesAtExpiry)
 		if session.DoneBelow == maxNumber {
 			tx.Delete(key)
 			return rows

@@ -12,7 +12,8 @@ import (
 //
 // The budget is in work, which a Tx counts by itself: each row that is read, written or deleted counts
 // for its size and api.RowWorkBytes more. The count depends only on the rows, and not on whether they are
-// in memory or on disk. So all replicas run out of budget at the same point.
+// in memory or on disk. So all replicas run out of budget at the same point. That makes even a read part of the
+// format: two builds that count differently would apply different commands of one entry.
 //
 // An item is what lies between two calls of Enter: a command, a message, a due row or a query. An entry has
 // several phases, such as its commands and each of its agendas, and each phase handles items of one kind.
@@ -42,6 +43,8 @@ type meter struct {
 	costliest int
 	// abortAt is the total beyond which the present item is undone.
 	abortAt int
+	// passed is the part of the present item's work that went into stepping over the other half of a split.
+	passed int
 	// atomic is true within Atomically, the only place where an item can be undone.
 	atomic bool
 }
@@ -53,7 +56,7 @@ func (m *meter) beginEntry() {
 
 func (m *meter) beginItem() {
 	m.costliest = max(m.costliest, m.item())
-	m.itemFrom, m.abortAt = m.total, m.total+MaxItemWork
+	m.itemFrom, m.abortAt, m.passed = m.total, m.total+MaxItemWork, 0
 }
 
 func (m *meter) item() int { return m.total - m.itemFrom }
@@ -74,13 +77,6 @@ func (m *meter) abort() {
 		m.abortAt = m.total + YieldWork // enough for the caller to report the failure
 		panic(fmt.Sprintf("state: one item has done %d bytes of work, and none may need over %d", m.item(), MaxItemWork))
 	}
-}
-
-// pass counts a row of the other half of a split that a scan has stepped over. The scan cannot help
-// that, so it never makes the item a bug.
-func (m *meter) pass(work int) {
-	m.total += work
-	m.abortAt += work
 }
 
 func checkRowSize(value []byte) {
@@ -117,18 +113,22 @@ func (tx *Tx) BeginPhase() { tx.meter.phaseFrom = tx.meter.total }
 // PhaseSpent tells whether the present phase must leave its remaining items to a later entry.
 func (tx *Tx) PhaseSpent() bool { return tx.meter.total-tx.meter.phaseFrom > PhaseWork }
 
-// Batch calls do for the first keys of [from, to): for at least one, and then until StepRows or ShouldYield says to
+// Batch calls do for the first keys of [from, to): for the first that it finds, and then until StepRows or ShouldYield says to
 // stop. do may write and scan. next is the key to go on from in a later entry, or nil if no rows are left.
 func (tx *Tx) Batch(from, to Key, do func(Key)) (rows int, next Key) {
 	var keys []Key
 	size := 0
-	for key, value := range tx.Scan(from, to) {
+	gaveUpAt := tx.ScanAcross(from, to, func(key Key, value []byte) bool {
 		if len(keys) == StepRows || size > YieldWork/4 {
 			next = bytes.Clone(key)
-			break
+			return false
 		}
 		keys = append(keys, tx.Copy(key))
 		size += len(value)
+		return true
+	})
+	if gaveUpAt != nil {
+		next = gaveUpAt
 	}
 	for i, key := range keys {
 		if i > 0 && tx.ShouldYield() {

@@ -85,7 +85,33 @@ func (tx *Tx) foreign(row Key) bool {
 	return tx.Sweeping() && row.Slot() != WholePartition && !tx.Owns(row.Slot())
 }
 
+// ScanAcross is Scan for a range with rows of several slots. After a split, any number of them may be foreign, so it gives up
+// once the present item has stepped over YieldWork of those. It then returns the key of the foreign row that it has
+// come to, and the caller must note that, so that a later entry goes on from there. Otherwise it returns nil.
+func (tx *Tx) ScanAcross(from, to Key, visit func(key Key, value []byte) (more bool)) (gaveUpAt Key) {
+	for key, value := range tx.store.Scan(from, to) {
+		tx.meter.countRow(len(key) + len(value))
+		if !tx.foreign(key) {
+			if !visit(key, value) {
+				break
+			}
+			continue
+		}
+		tx.meter.passed += api.RowWorkBytes + len(key) + len(value)
+		if tx.GaveUp() {
+			return bytes.Clone(key)
+		}
+	}
+	return nil
+}
+
+// GaveUp tells whether a ScanAcross of the present item has given up.
+func (tx *Tx) GaveUp() bool { return tx.meter.passed > YieldWork }
+
 // Sweep deletes the next foreign rows. Before each goes, uncount takes it out of any row that counts it.
+//
+// Entries can add rows in front of it, as at the end of a stream, and faster than its share would take it. So it
+// goes on beyond that share while it meets no foreign row, for as much work as the entry has done.
 func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 	if !tx.Sweeping() {
 		return
@@ -98,10 +124,16 @@ func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
 	}
 	var doomed []Key
 	var rows, size int
+	extra, _ := tx.EntryWork()
+	extra = min(extra, MaxItemWork/2)
+	tx.Enter("")
 	for key, value := range tx.store.Scan(from, to) {
-		if rows == sweepRows || size >= sweepBytes {
-			next = bytes.Clone(key)
-			break
+		if rows >= sweepRows || size >= sweepBytes {
+			if extra <= 0 || tx.foreign(key) {
+				next = bytes.Clone(key)
+				break
+			}
+			extra -= api.RowWorkBytes + len(key) + len(value)
 		}
 		rows++
 		size += len(value)

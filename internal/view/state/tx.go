@@ -230,16 +230,12 @@ func (tx *Tx) Delete(key Key) {
 }
 
 // Scan yields the rows of [from, to) in order. They are valid only during their step, in which
-// the caller may Get, but neither write nor Scan.
+// the caller may Get, but neither write nor Scan. For a range with rows of several slots, use ScanAcross.
 func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		for key, value := range tx.store.Scan(from, to) {
-			if tx.foreign(key) {
-				tx.meter.pass(api.RowWorkBytes + len(key) + len(value))
-				continue
-			}
 			tx.meter.countRow(len(key) + len(value))
-			if !yield(key, value) {
+			if !tx.foreign(key) && !yield(key, value) {
 				return
 			}
 		}
@@ -247,14 +243,13 @@ func (tx *Tx) Scan(from, to Key) iter.Seq2[Key, []byte] {
 }
 
 // Keys lists the keys of [from, to), up to limit, for a caller that goes on to write. They are valid until the next Enter.
-func (tx *Tx) Keys(from, to Key, limit int) (keys []Key) {
-	for key := range tx.Scan(from, to) {
+// It may give up as ScanAcross does.
+func (tx *Tx) Keys(from, to Key, limit int) (keys []Key, gaveUpAt Key) {
+	gaveUpAt = tx.ScanAcross(from, to, func(key Key, _ []byte) bool {
 		keys = append(keys, tx.Copy(key))
-		if len(keys) == limit {
-			break
-		}
-	}
-	return keys
+		return len(keys) < limit
+	})
+	return keys, gaveUpAt
 }
 
 // Row is a generated message.

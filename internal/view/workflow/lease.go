@@ -116,8 +116,11 @@ func endDoze(tx *state.Tx, number uint64) {
 }
 
 // holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
+// So it is also true of one that holds too many runs in the other half of a split to tell.
 func holdsRuns(tx *state.Tx, number uint64) bool {
-	return len(keysIn(tx, tx.Key(HeldRuns).Uint(number), 1)) > 0
+	held := tx.Key(HeldRuns).Uint(number)
+	keys, gaveUpAt := tx.Keys(held, held.End(), 1)
+	return len(keys) > 0 || gaveUpAt != nil
 }
 
 // fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
@@ -144,10 +147,10 @@ func workerIsThere(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
 	return claiming || lease.DozeMs == 0 || tx.Steady < lease.EndsMs
 }
 
-func leaseDue(tx *state.Tx, number uint64, at int64) (rows int) {
+func leaseDue(tx *state.Tx, number uint64, fromRun string, at int64) (rows int) {
 	key, lease := leaseKey(tx, number), new(pb.Lease)
 	if !tx.Load(key, lease) {
-		return releaseHeld(tx, number, expired)
+		return releaseHeld(tx, number, fromRun, expired)
 	}
 	if lease.ScheduledMs != at {
 		return 1
@@ -171,24 +174,26 @@ const (
 	expired leaseEnd = true
 )
 
-// agendaRow stands on the agenda while an ended lease has runs left. Its table tells Due how the lease ended.
-func (how leaseEnd) agendaRow(tx *state.Tx, number uint64) state.Key {
+// agendaRow stands on the agenda while an ended lease has runs left. Its table tells Due how the lease ended,
+// and it names the run to go on from.
+func (how leaseEnd) agendaRow(tx *state.Tx, number uint64, fromRun string) state.Key {
+	table := HeldRuns
 	if how == expired {
-		return leaseKey(tx, number)
+		table = Leases
 	}
-	return tx.Key(HeldRuns).Uint(number).Name("").In(state.WholePartition)
+	return tx.Key(table).Uint(number).Name(fromRun).In(state.WholePartition)
 }
 
 func endLease(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
 	tx.Delete(leaseKey(tx, number))
 	// The worker's own waiting claims must hear of it.
 	tx.Wake(state.WorkTopic(tx.Namespace))
-	return 1 + releaseHeld(tx, number, how)
+	return 1 + releaseHeld(tx, number, "", how)
 }
 
-func releaseHeld(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
+func releaseHeld(tx *state.Tx, number uint64, fromRun string, how leaseEnd) (rows int) {
 	held := tx.Key(HeldRuns).Uint(number)
-	rows, next := tx.Batch(held, held.End(), func(key state.Key) {
+	rows, next := tx.Batch(held.Prefix(fromRun), held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
 		r.unsettle()
 		if how == expired {
@@ -199,7 +204,7 @@ func releaseHeld(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
 		r.save()
 	})
 	if next != nil {
-		tx.Reschedule(state.LeaseEnds, how.agendaRow(tx, number), 0, tx.Now+1)
+		tx.Reschedule(state.LeaseEnds, how.agendaRow(tx, number, indexedRunID(next)), 0, tx.Now+1)
 	}
 	return rows
 }

@@ -66,9 +66,9 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Listed:
 		return removeListed(tx, row)
 	case Leases:
-		return leaseDue(tx, parts.Uint(), at)
+		return leaseDue(tx, parts.Uint(), parts.Name(), at)
 	case HeldRuns:
-		return releaseHeld(tx, parts.Uint(), givenUp)
+		return releaseHeld(tx, parts.Uint(), parts.Name(), givenUp)
 	case Visits:
 		visitDue(tx, row, at, execute)
 		return 1
@@ -87,7 +87,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	return load(tx, parts.Name()).due(at)
 }
 
-// keysIn is Tx.Keys for the keys that begin with prefix.
+// keysIn is Tx.Keys for the keys that begin with prefix, which must all be of one slot.
 func keysIn(tx *state.Tx, prefix state.Key, limit int) []state.Key {
-	return tx.Keys(prefix, prefix.End(), limit)
+	keys, _ := tx.Keys(prefix, prefix.End(), limit)
+	return keys
 }
