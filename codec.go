@@ -3,6 +3,7 @@ package keelson
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -214,10 +215,24 @@ func decodePlain[T any](data []byte) (value T, err error) {
 			err = json.Unmarshal(data, &value)
 		}
 	}
+	if err == nil && string(data) == "null" && !holdsNull(reflect.TypeFor[T]()) {
+		err = errors.New("null would be read as the zero value: use a pointer if it may be absent")
+	}
 	if err != nil {
 		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
 	}
 	return value, nil
+}
+
+// holdsNull tells whether a t that is decoded from the bytes "null" loses nothing.
+func holdsNull(t reflect.Type) bool {
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice:
+		return true
+	}
+	own := reflect.PointerTo(t)
+	return t == reflect.TypeFor[string]() || t.Size() == 0 ||
+		own.Implements(reflect.TypeFor[json.Unmarshaler]()) || own.Implements(reflect.TypeFor[CustomEncoding]())
 }
 
 // timeOf gives the zero time for 0.

@@ -28,7 +28,7 @@ func agreesWithJSON[T comparable](t *testing.T, values ...T) {
 	if _, err := decodePlain[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
 		t.Errorf("no bytes were read as a %T with the error %v, and only struct{} may be stored so", values[0], err)
 	}
-	for _, data := range []string{" ", "{}", `{"a":1}`, "null", "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
+	for _, data := range []string{" ", "{}", `{"a":1}`, "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
 		var want T
 		wantErr := json.Unmarshal([]byte(data), &want)
 		if got, err := decodePlain[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
@@ -116,5 +116,24 @@ func TestAnUnexportedFieldThatHoldsSomethingIsRefused(t *testing.T) {
 		if _, err := encode(value); err != nil {
 			t.Errorf("%+v was refused: %v", value, err)
 		}
+	}
+}
+
+// JSON would leave the zero value, so a null from TypeScript would read as 0, or as a refusal.
+func TestNullIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
+	readsNull[int64](t, false)
+	readsNull[bool](t, false)
+	readsNull[struct{ Approved bool }](t, false)
+	readsNull[*int](t, true)
+	readsNull[[]int](t, true)
+	readsNull[map[string]int](t, true)
+	readsNull[any](t, true)
+	readsNull[struct{}](t, true)
+	readsNull[json.RawMessage](t, true)
+}
+
+func readsNull[T any](t *testing.T, want bool) {
+	if _, err := decodePlain[T]([]byte("null")); (err == nil) != want {
+		t.Errorf("null was read as a %v with the error %v", reflect.TypeFor[T](), err)
 	}
 }

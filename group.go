@@ -37,6 +37,9 @@ type GroupOptions struct {
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
 // so a member leaves some to be handled again only if it dies, loses its lease, or cannot reach the
 // cluster within the second for which it tries to once ctx has ended.
+//
+// A group's name has no prefix, so handles share it. Consume fails with ErrInvalid if the group has a
+// stream that is not this handle's.
 func (st Streams[T]) Consume(
 	ctx context.Context, c *Client, group string, opts GroupOptions, handle func(context.Context, Record[T]) error,
 ) error {
@@ -44,17 +47,10 @@ func (st Streams[T]) Consume(
 	if opts.Lease < 0 {
 		return invalidf("the lease is %v, and must not be negative", opts.Lease)
 	}
-	if len(opts.Streams) == 0 {
-		known, err := st.DescribeGroup(ctx, c, group)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if len(known) == 0 && (err == nil || errors.Is(err, ErrNotFound)) {
-			err = invalidf("the group %q has no streams: name them in GroupOptions.Streams", group)
-		}
-		if err != nil {
-			return err
-		}
+	if err := st.checkGroup(ctx, c, group, opts); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	for {
 		m := &member[T]{streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle, readers: map[string]*reader{}}
@@ -62,6 +58,33 @@ func (st Streams[T]) Consume(
 			return err
 		}
 	}
+}
+
+// checkGroup comes before the join, which would add this member's streams to the group for good.
+func (st Streams[T]) checkGroup(ctx context.Context, c *Client, group string, opts GroupOptions) error {
+	var unprefixed Streams[T]
+	known, err := unprefixed.DescribeGroup(ctx, c, group)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	if len(known) == 0 && len(opts.Streams) == 0 {
+		return invalidf("the group %q has no streams: name them in GroupOptions.Streams", group)
+	}
+	for _, s := range known {
+		if err := st.checkPrefix(group, s.Stream); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkPrefix refuses another handle's stream. Its records would be decoded as this one's, and the consumer
+// that they were meant for would never see them.
+func (st Streams[T]) checkPrefix(group, stream string) error {
+	if !strings.HasPrefix(stream, st.prefix) {
+		return invalidf("the group %q has the stream %q, which lacks the prefix %q: use a group with another name", group, stream, st.prefix)
+	}
+	return nil
 }
 
 // member is one life in a group. It handles a record only within a lease that it counts from when
@@ -180,6 +203,9 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 }
 
 func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
+	if err := m.streams.checkPrefix(m.group, stream); err != nil {
+		return err
+	}
 	var unprefixed Streams[T]
 	for {
 		for record, err := range unprefixed.Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {

@@ -23,7 +23,7 @@ type Keys[T any] struct {
 // A key's route is its full name, or the part of that in braces.
 func NewKeys[T any](prefix string) Keys[T] { return Keys[T]{prefix: prefix} }
 
-// WithTTL returns a handle whose puts and swaps make the key expire after ttl.
+// WithTTL returns a handle whose puts and swaps make the key expire after ttl. With 0, they do not expire.
 func (k Keys[T]) WithTTL(ttl time.Duration) Keys[T] {
 	k.ttl = ttl
 	return k

@@ -246,21 +246,36 @@ func (q Queue[T]) DeadLetters(ctx context.Context, c *Client) iter.Seq2[Job[T], 
 	}
 }
 
-// Redrive makes a dead letter ready again, with fresh attempts, or all of them if jobID is empty.
-// It returns how many, also along with an error.
+// Redrive makes a dead letter ready again, with fresh attempts. It returns how many that was.
 func (q Queue[T]) Redrive(ctx context.Context, c *Client, jobID string) (int, error) {
-	if err := checkOutsideTx(ctx); err != nil {
-		return 0, err
+	if jobID == "" {
+		return 0, invalidf("the job's id is empty: to redrive all dead letters, use RedriveAll")
 	}
-	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID})
-	return int(result.Jobs), publicError(err)
+	return redrive(ctx, c, &api.Redrive{Queue: q.name, JobId: jobID})
 }
 
-// Discard deletes a dead letter for good, or all of them if jobID is empty. It returns how many, also along with an error.
+// RedriveAll is [Queue.Redrive] for every dead letter. It returns how many, also along with an error.
+func (q Queue[T]) RedriveAll(ctx context.Context, c *Client) (int, error) {
+	return redrive(ctx, c, &api.Redrive{Queue: q.name})
+}
+
+// Discard deletes a dead letter for good. It returns how many that was.
 func (q Queue[T]) Discard(ctx context.Context, c *Client, jobID string) (int, error) {
+	if jobID == "" {
+		return 0, invalidf("the job's id is empty: to delete all dead letters, use DiscardAll")
+	}
+	return redrive(ctx, c, &api.Redrive{Queue: q.name, JobId: jobID, Discard: true})
+}
+
+// DiscardAll is [Queue.Discard] for every dead letter. It returns how many, also along with an error.
+func (q Queue[T]) DiscardAll(ctx context.Context, c *Client) (int, error) {
+	return redrive(ctx, c, &api.Redrive{Queue: q.name, Discard: true})
+}
+
+func redrive(ctx context.Context, c *Client, request *api.Redrive) (int, error) {
 	if err := checkOutsideTx(ctx); err != nil {
 		return 0, err
 	}
-	result, err := c.driver.Redrive(ctx, c.namespace, &api.Redrive{Queue: q.name, JobId: jobID, Discard: true})
+	result, err := c.driver.Redrive(ctx, c.namespace, request)
 	return int(result.Jobs), publicError(err)
 }

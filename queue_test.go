@@ -45,6 +45,8 @@ func TestAJobsLifeFromPushThroughDeadLetterToAck(t *testing.T) {
 	f.fails(first.Extend(f.ctx, f.client, time.Hour), keelson.ErrLeaseLost)
 	f.ok(second.Release(f.ctx, f.client, nil))
 	f.gives([]string{id})(gathered(chores.DeadLetters(f.ctx, f.client), func(job keelson.Job[int]) string { return job.ID }))
+	f.fails(errorOf(chores.Discard(f.ctx, f.client, "")), keelson.ErrInvalid)
+	f.fails(errorOf(chores.Redrive(f.ctx, f.client, "")), keelson.ErrInvalid)
 	f.gives(1)(chores.Redrive(f.ctx, f.client, id))
 	f.ok(pop().Ack(f.ctx, f.client))
 	f.gives(keelson.QueueInfo{})(chores.Describe(f.ctx, f.client))

@@ -76,7 +76,7 @@ func (st Streams[T]) EndTx(tx *Tx, stream string) (uint64, error) {
 type ReadOptions struct {
 	// Offset fails with ErrTruncated if it is no longer kept. Set it with new(uint64(0)), or &offset.
 	Offset *uint64
-	// Since begins at the first record that is not older, in place of Offset.
+	// Since begins at the first record that is not older. Set this or Offset, and not both.
 	Since time.Time
 	// Stale is as in [GetOptions].
 	Stale bool
@@ -97,6 +97,9 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 	opts, err := optionsOf(options)
 	if err != nil {
 		return failing[Record[T]](err)
+	}
+	if !opts.Since.IsZero() && opts.Offset != nil {
+		return failing[Record[T]](invalidf("a read can begin at an offset or at a time, but both are given"))
 	}
 	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
 	if !opts.Since.IsZero() {

@@ -157,3 +157,33 @@ func TestAMemberThatLosesItsLeaseStopsAndJoinsAgain(t *testing.T) {
 	f.cluster.Restart(0)
 	f.gives("began")(received(f, events), nil)
 }
+
+func TestAConsumerGetsNoRecordsOfAnotherHandleWhoseGroupHasTheSameName(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	orders, refunds := keelson.NewStreams[int]("orders/"), keelson.NewStreams[int]("refunds/")
+	f.ok(errorOf(orders.Append(f.ctx, f.client, "a", []int{1})))
+	f.ok(errorOf(refunds.Append(f.ctx, f.client, "a", []int{2})))
+	errHandled, opts := errors.New("handled"), keelson.GroupOptions{Streams: []string{"a"}}
+	stopAtFirst := func(context.Context, keelson.Record[int]) error { return errHandled }
+	f.fails(orders.Consume(f.ctx, f.client, "billing", opts, stopAtFirst), errHandled)
+	f.fails(refunds.Consume(f.ctx, f.client, "billing", opts, stopAtFirst), keelson.ErrInvalid)
+	streams, err := orders.DescribeGroup(f.ctx, f.client, "billing")
+	f.gives(1)(len(streams), err)
+
+	// A stream can also be added while a member is at work. The member that adds it leaves at once.
+	f.fails(orders.Consume(f.ctx, f.client, "billing", opts, func(ctx context.Context, r keelson.Record[int]) error {
+		if r.Value != 1 {
+			return errHandled
+		}
+		_ = keelson.NewStreams[int]("").Consume(ctx, f.client, "billing", keelson.GroupOptions{Streams: []string{"refunds/a"}}, stopAtFirst)
+		return nil
+	}), keelson.ErrInvalid)
+}
+
+func TestAReadCannotBeginBothAtAnOffsetAndAtATime(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{1, 2})))
+	for _, err := range readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{Offset: new(uint64(1)), Since: time.UnixMilli(1)}) {
+		f.fails(err, keelson.ErrInvalid)
+	}
+}

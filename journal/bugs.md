@@ -874,3 +874,33 @@ and has another id than its copied steps had. Those two commands said nothing of
 **Bounds and rules that are stated, and stay.** Idempotency keys and signals' keys are forgotten after their retention, and the oldest undelivered messages are deleted and counted. A schedule makes up for one missed start.
 An error without a code matches nothing after a step, from the first time on.
 Metrics may miss an entry at an election or count twice after a split, and a trace may lack a wait.
+
+## A newcomer with TypeScript, HTTP and the command line
+
+Someone who had read only the docs and the type declarations wrote small programs against `keelson dev`, with one partition and with four, and tried to get a wrong answer without an error.
+
+**What held.** A call kept its key through a deploy, and 100 runs ended under old and new workers side by side. Unread, late and undecodable signals, and a job whose run id was taken, were all listed as
+undelivered. Abandoned pops cost no attempt. A lost swap failed its step, awaited or not. A taken id was refused. A failing branch was compensated beside one that continued as new, and so were runs with
+too many branches or too large results. A call that killed its workers was paused after four deaths. A missing `await` on a step blocked the run, and a `catch` did not hide that. None of 26 secret words
+that were given to a client with a codec, as values, inputs, results and failures, was in `keelson debug log` or in any file of the node.
+
+| the wrong answer | now | test |
+|---|---|---|
+| A signal was dropped as a duplicate of a signal of **another name**, if both had the same key, such as their order's id. | The name is part of the key. | the story `signals` |
+| `put(client, key, next, { ifValue: await get(client, key) })` had no condition if the key was absent, so all who raced to create it won. Likewise `ifVersion: entry?.version`. | A condition that is `undefined` means "absent". Code that only passes an option on gets a conflict, which is at least an error. | "an ordinary slip", in `data.test.ts` |
+| Two handles with different prefixes used one group name. Each consumer got the other's records, decoded them as its own, and moved the group past them. In both SDKs. | `invalid`, before the join, so that the first consumer is not harmed. | the same, and `TestAConsumerGetsNoRecordsOfAnotherHandleWhoseGroupHasTheSameName` |
+| Discarding a dead letter whose id was empty or missing deleted all of them. In both SDKs. | `invalid`. There are `DiscardAll`, `RedriveAll` and `{ all: true }`. | the same, and `TestAJobsLifeFromPushThroughDeadLetterToAck` |
+| An `Error`, the `Response` of a `fetch`, an iterator and an object with only private fields were stored as `{}`. An invalid `Date` became `null`, a function nothing, and a string given to `bytes` no bytes. | Refused. | "an ordinary slip" |
+| `text` changed half of a surrogate pair, and bytes that are not UTF-8, into U+FFFD. | The first is stored as JSON, and the second is an error. | the same |
+| In an array, `undefined` came back as `null`, and the types did not say so. | They do. Refusing it would block every step that returns a `Promise.all` of sends. | `types.ts` |
+| A missing name became the key `carts/undefined`. A missing delta added 0, a counter took 1.5, `ttlMs: 0` meant for ever, and an empty idempotency key meant none. A write's pending answer became `[object Object]` in a template string. | Refused. | "an ordinary slip" |
+| A read with both an offset and a time ignored the offset. In both SDKs. | Refused. | the same, and `TestAReadCannotBeginBothAtAnOffsetAndAtATime` |
+| Go read TypeScript's `null` as 0, `false` or an empty struct. | An error, unless the type can be nil or decodes itself. | `TestNullIsReadOnlyByATypeThatCanHoldIt` |
+| `--uid ''`, `--idempotency-key ''` and `--namespace ''`, as from an unset variable, were taken as not given. | Refused, and so is `--key ''`. | `kv.txtar` |
+
+**Not fixed.**
+
+- A variable that a step's code sets, or that parallel branches share, can differ at a replay. The SDK cannot see variables.
+- A helper that nobody awaits, and that first waits for something else, can use its `Tx` after the commit. That use fails, but the rest of the transaction has applied. Likewise a step that is begun after its run has ended is only logged.
+- Go reads a `null` *field* as its zero value, rounds a whole number beyond 2^53 that it decodes into `any`, and stores an `error` inside a value as `{}`. All three are the ways of `encoding/json`.
+- Over HTTP, `Redrive` with an empty `jobId` is for all dead letters, a `null` condition is none, and `SyncGroup` saves an offset beyond the stream's end.

@@ -87,6 +87,7 @@ func (g *globals) kvSwap() *cobra.Command {
 
 func (g *globals) kvAdd() *cobra.Command {
 	var least, most int64
+	var ttl time.Duration
 	cmd := g.verb("add KEY DELTA", cobra.ExactArgs(2), "Add to a number and print the sum", `  keelson kv add visits 1
   keelson kv add capacity/truck-7 --min 0 -- -4`,
 		func(s *session, args []string) error {
@@ -94,7 +95,7 @@ func (g *globals) kvAdd() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("the delta %q is not a whole number of 64 bits", args[1])
 			}
-			add := &api.Add{Key: args[0], Delta: delta, Min: given(s, "min", least), Max: given(s, "max", most)}
+			add := &api.Add{Key: args[0], Delta: delta, Min: given(s, "min", least), Max: given(s, "max", most), TtlMs: api.Millis(ttl)}
 			result, err := s.apply(&api.Effect{Kind: &api.Effect_Add{Add: add}})
 			if err != nil {
 				return err
@@ -103,6 +104,7 @@ func (g *globals) kvAdd() *cobra.Command {
 		})
 	cmd.Flags().Int64Var(&least, "min", 0, "fail if the sum would be below this")
 	cmd.Flags().Int64Var(&most, "max", 0, "fail if the sum would be above this")
+	cmd.Flags().DurationVar(&ttl, "ttl", 0, "remove the key this long after the add (default: it keeps the expiry that it has)")
 	return withIdempotencyKey(cmd)
 }
 

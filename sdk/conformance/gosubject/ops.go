@@ -62,7 +62,9 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		})
 	case "count":
 		info, err := jobs.Describe(ctx, c)
-		return object{"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held}, err
+		return object{
+			"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held, "dropped": info.Dropped,
+		}, err
 	case "dead":
 		return collect(jobs.DeadLetters(ctx, c), 0, showJob)
 	case "undelivered":
@@ -71,9 +73,9 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			return fmt.Sprintf("%s %s %s%s for %s: %s", u.Reason, u.Kind, u.Signal, u.Workflow, u.Target, job.Payload)
 		})
 	case "discard":
-		return keelson.Undelivered.Discard(ctx, c, "")
+		return keelson.Undelivered.DiscardAll(ctx, c)
 	case "redrive":
-		return jobs.Redrive(ctx, c, "")
+		return jobs.RedriveAll(ctx, c)
 	case "limit":
 		return nil, jobs.SetLimit(ctx, c, keelson.Limit{Key: r.FairnessKey, Concurrency: r.Count})
 	case "limits":

@@ -180,6 +180,7 @@ export class Client {
   /** @internal */
   async write(make: () => EffectInit, { idempotencyKey, signal, plain }: WriteOptions = {}): Promise<unknown> {
     Tx.checkOutside();
+    if (idempotencyKey === "") throw invalid("the idempotency key is empty, so it would not make the write apply once");
     const [{ sealer }, effect] = [this, create(EffectSchema, { kind: make() })];
     if (sealer.codec && !plain && effect.kind.case === "put" && effect.kind.value.ifValue) {
       // The cluster cannot compare values that have been through a codec, but a transaction can.

@@ -1,3 +1,4 @@
+import { inspect, types } from "node:util";
 import { MAX_DURATION_MS } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
 import { CodecError, isSealed } from "./payload.js";
@@ -10,14 +11,15 @@ export interface Codec<T> {
   decode(data: Uint8Array): T;
 }
 
-const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+const decoder = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true });
 
 /**
  * A string in UTF-8, without the quotes of JSON. This is how the Go SDK stores a `string`. Like Go, it also reads a string that was
- * stored as JSON. So it stores as JSON the rare string that would itself be mistaken for that.
+ * stored as JSON. So it stores as JSON the rare string that would itself be mistaken for that, and one that was cut in the middle of
+ * a surrogate pair, which UTF-8 cannot hold.
  */
 export const text: Codec<string> = {
-  encode: (value) => Buffer.from(unquoted(value) === undefined ? value : JSON.stringify(value)),
+  encode: (value) => Buffer.from(unquoted(value) === undefined && !/\p{Cs}/u.test(value) ? value : JSON.stringify(value)),
   decode(data) {
     const written = decoder.decode(data);
     return unquoted(written) ?? written;
@@ -40,12 +42,15 @@ export type UnlessText<T> = 0 extends 1 & T ? [] : [T] extends [string] ? [codec
 
 /** Bytes as they are. This is how the Go SDK stores a `[]byte`. */
 export const bytes: Codec<Uint8Array> = {
-  encode: (value) => new Uint8Array(value),
+  encode(value) {
+    if (!types.isUint8Array(value)) throw new Error('the codec "bytes" needs a Uint8Array');
+    return new Uint8Array(value);
+  },
   decode: (data) => new Uint8Array(data),
 };
 
 /**
- * JSON, and no bytes at all for undefined. It refuses what JSON would quietly lose, such as a Map or NaN. It is the default, and
+ * JSON, and no bytes at all for undefined. It refuses what JSON would quietly lose, such as a Map, an Error or NaN. It is the default, and
  * naming it keeps a type as it is, where otherwise that becomes `Stored`.
  */
 export const json: Codec<any> = {
@@ -79,7 +84,7 @@ function refuseRounding(written: string): void {
   }
 }
 
-/** What a T is once it has been through JSON: a Date is a string, and an object has no methods. */
+/** What a T is once it has been through JSON: a Date is a string, an object has no methods, and an array has null for undefined. */
 export type Stored<T> = unknown extends T
   ? T
   : T extends Plain | void
@@ -88,18 +93,38 @@ export type Stored<T> = unknown extends T
       ? Form
       : T extends Function
         ? undefined
-        : { [Key in keyof T]: Stored<T[Key]> };
+        : T extends readonly unknown[]
+          ? { [Index in keyof T]: Element<T[Index]> }
+          : { [Key in keyof T]: Stored<T[Key]> };
 
-type Plain = string | number | boolean | null | undefined | readonly Plain[] | { readonly [key: string]: Plain };
+type Element<T> = T extends void ? null : Stored<T>;
+
+type Plain = string | number | boolean | null | readonly Plain[] | { readonly [key: string]: Plain | undefined };
 
 function refuseLosses(value: unknown): void {
   if (typeof value === "number" && !Number.isFinite(value)) throw new Error(`JSON would turn ${value} into null`);
-  if (typeof value !== "object" || value === null || "toJSON" in value) return;
+  if (typeof value === "function" || typeof value === "symbol") throw new Error(`JSON has no ${typeof value}`);
+  if (typeof value !== "object" || value === null) return;
+  if (value instanceof Date && Number.isNaN(value.getTime())) throw new Error("JSON would turn an invalid Date into null");
+  if ("toJSON" in value) return;
+  if (Array.isArray(value)) return value.forEach(refuseLosses);
   if (value instanceof Promise) throw new Error("it holds a promise: await that first");
-  if (value instanceof Map || value instanceof Set || value instanceof ArrayBuffer || ArrayBuffer.isView(value)) {
-    throw new Error(`JSON has no ${value.constructor.name}: use an array or a plain object, or give a codec`);
+  const parts = Object.values(value);
+  // JSON keeps only enumerable fields. Built-in objects such as a Map, an Error or a Response have a tag, and keep their data elsewhere.
+  const tag = Object.prototype.toString.call(value);
+  if (tag !== "[object Object]") {
+    throw new Error(`JSON has no ${tag.slice("[object ".length, -1)}: use an array or a plain object, or give a codec`);
   }
-  for (const part of Array.isArray(value) ? value : Object.values(value)) refuseLosses(part);
+  if (parts.length === 0 && isOfAClass(value)) {
+    throw new Error(`a ${value.constructor?.name} would be stored as {}, since it has no public field: give it toJSON, or give a codec`);
+  }
+  for (const part of parts) if (typeof part !== "function") refuseLosses(part); // An object may lose its methods.
+}
+
+/** It does not compare with Object.prototype, since each vm context has its own, and some test runners use those. */
+function isOfAClass(value: object): boolean {
+  const prototype: unknown = Object.getPrototypeOf(value);
+  return prototype !== null && Object.getPrototypeOf(prototype) !== null;
 }
 
 /** @internal */
@@ -140,4 +165,10 @@ export function millis(what: string, ms = 0): bigint {
 /** @internal 0 means none. */
 export function dateOf(ms: bigint): Date | undefined {
   return ms ? new Date(Number(ms)) : undefined;
+}
+
+/** @internal Adding anything but a string to a prefix would give all such callers one name, such as "carts/undefined". */
+export function fullName(prefix: string, name: string): string {
+  if (typeof name !== "string") throw invalid(`the name after "${prefix}" is ${inspect(name)}, and must be a string`);
+  return prefix + name;
 }

@@ -27,6 +27,7 @@ export interface GroupOptions extends RequestOptions {
 interface Membership<R> extends GroupOptions {
   client: Client;
   group: string;
+  prefix: string;
   follow(stream: string, offset: number, signal: AbortSignal): AsyncIterable<R>;
   handle(record: R, context: { signal: AbortSignal }): unknown;
 }
@@ -41,21 +42,31 @@ interface Reader {
 
 /** @internal */
 export async function consumeInGroup<R extends { offset: number }>(membership: Membership<R>, stop: AbortSignal): Promise<void> {
-  if (!membership.streams?.length) await checkHasStreams(membership, stop).catch((error: unknown) => stop.aborted || Promise.reject(error));
+  await checkGroup(membership, stop).catch((error: unknown) => stop.aborted || Promise.reject(error));
   while (!stop.aborted) {
     const reason = await new Member(membership, stop).live();
     if (reason !== LAPSED && !stop.aborted) throw reason;
   }
 }
 
-async function checkHasStreams({ client, group }: Membership<any>, signal: AbortSignal): Promise<void> {
+/** It comes before the join, which would add this member's streams to the group for good. */
+async function checkGroup(membership: Membership<any>, signal: AbortSignal): Promise<void> {
+  const { client, group, streams } = membership;
+  let known: { stream: string }[] = [];
   try {
-    const known = partOf(await client.driver.ask({ kind: { case: "describeGroup", value: { group } } }, signal), "group");
-    if (known.streams.length > 0) return;
+    known = partOf(await client.driver.ask({ kind: { case: "describeGroup", value: { group } } }, signal), "group").streams;
   } catch (error) {
     if (codeOf(error) !== Code.NOT_FOUND) throw error;
   }
-  throw invalid(`the group "${group}" has no streams: name them in the option streams`);
+  if (known.length === 0 && !streams?.length) throw invalid(`the group "${group}" has no streams: name them in the option streams`);
+  checkPrefix(membership, known);
+}
+
+/** The records of another handle's stream would be decoded as this one's, and the consumer that they were meant for would never see them. */
+function checkPrefix({ group, prefix }: Membership<any>, streams: { stream: string }[]): void {
+  const foreign = streams.find(({ stream }) => !stream.startsWith(prefix))?.stream;
+  if (foreign)
+    throw invalid(`the group "${group}" has the stream "${foreign}", which lacks the prefix "${prefix}": use a group with another name`);
 }
 
 /**
@@ -96,6 +107,7 @@ class Member<R extends { offset: number }> {
     const sent = performance.now();
     const assigned = await this.#sync({ addStreams }, this.#life.signal).finally(() => this.#checkLease());
     this.#leaseEnd = sent + this.#leaseMs;
+    checkPrefix(this.#of, assigned);
     for (const { stream, offset } of assigned) if (!this.#readers.has(stream)) this.#start(stream, Number(offset));
     const kept = new Set(assigned.map(({ stream }) => stream));
     for (const [stream, reader] of this.#readers) if (!kept.has(stream)) reader.stop.abort();

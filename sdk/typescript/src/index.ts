@@ -31,7 +31,16 @@ export {
 export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
 export type { Logger } from "./logger.js";
 export { CodecError, type PayloadCodec } from "./payload.js";
-export { queue, type Leased, type PopOptions, type PushOptions, type Queue, type QueueInfo, type ReleaseOptions } from "./queue.js";
+export {
+  queue,
+  type DeadLetters,
+  type Leased,
+  type PopOptions,
+  type PushOptions,
+  type Queue,
+  type QueueInfo,
+  type ReleaseOptions,
+} from "./queue.js";
 export type { CallContext, Child, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
 export type {
   ControlOptions,

@@ -1,9 +1,11 @@
+import { inspect } from "node:util";
 import type { Client } from "./client.js";
-import { dateOf, decode, encode, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { dateOf, decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { UNCOMMITTED } from "./driver/turn.js";
 import { Watcher } from "./driver/watch.js";
+import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import type { Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
@@ -26,11 +28,14 @@ export type Change<T> = (Entry<T> & { deleted: false }) | { key: string; version
 
 /** Options of `Keys.put`. If a condition does not hold, the put fails with the code `"conflict"`. */
 export interface PutOptions<T> extends WriteOptions {
-  /** Makes the key expire after so long. */
+  /** Makes the key expire after so long. It must not be 0. */
   ttlMs?: number;
-  /** Only if the key has this version. 0 means only if it is absent. */
+  /** Only if the key has this version. 0 means only if it is absent, and so does `ifVersion: undefined`, as from `entry?.version`. */
   ifVersion?: number;
-  /** Only if the key's value has the same encoding as this one. With a `PayloadCodec` that costs a read. */
+  /**
+   * Only if the key's value has the same encoding as this one. With a `PayloadCodec` that costs a read. `ifValue: undefined`, which is
+   * what `get` gives for an absent key, means only if the key is absent. For a put without a condition, leave both options out.
+   */
   ifValue?: T;
 }
 
@@ -89,31 +94,31 @@ export class Keys<T> {
 
   /** Gives a key's value, or undefined if it is absent. Transactions that get and then write a busy key take turns. */
   async get(scope: ReadScope, key: string, options?: ReadOptions): Promise<T | undefined> {
-    const stored = await scope.readKey(this.#prefix + key, false, options);
+    const stored = await scope.readKey(fullName(this.#prefix, key), false, options);
     return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
   }
 
   /** Gives a key with its version, or undefined. Of the transactions that look up a busy key, only one can win in each commit. */
   async lookup(scope: ReadScope, key: string, options?: ReadOptions): Promise<Entry<T> | undefined> {
-    const stored = await scope.readKey(this.#prefix + key, true, options);
+    const stored = await scope.readKey(fullName(this.#prefix, key), true, options);
     return stored.version ? this.#entry(stored, scope.sealer) : undefined;
   }
 
   /** Sets a key, and answers with its new version. */
   put<S extends Scope>(scope: S, key: string, value: T, options: PutOptions<T> = {}): Promise<Answer<S, number>> {
     const put = () => ({
-      key: this.#prefix + key,
+      key: fullName(this.#prefix, key),
       value: encode(this.#codec, value),
-      ttlMs: millis("ttlMs", options.ttlMs),
-      ifVersion: versionOf(options.ifVersion),
+      ttlMs: ttlOf(options),
+      ifVersion: versionOf(options),
       ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
     });
     return write<S, number>(scope, () => ({ case: "put", value: put() }), options);
   }
 
-  /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version. */
+  /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */
   delete<S extends Scope>(scope: S, key: string, options: WriteOptions & { ifVersion?: number } = {}): Promise<Answer<S, void>> {
-    const removal = () => ({ key: this.#prefix + key, ifVersion: versionOf(options.ifVersion) });
+    const removal = () => ({ key: fullName(this.#prefix, key), ifVersion: versionOf(options) });
     return write<S, void>(scope, () => ({ case: "delete", value: removal() }), options);
   }
 
@@ -176,7 +181,7 @@ export class Counters extends Keys<number> {
 
   /** @internal */
   constructor(prefix: string) {
-    super(prefix, json);
+    super(prefix, wholeNumbers);
     this.#prefix = prefix;
   }
 
@@ -190,16 +195,38 @@ export class Counters extends Keys<number> {
    */
   add<S extends Scope>(scope: S, key: string, delta: number, options: AddOptions = {}): Promise<Answer<S, number>> {
     const add = () => ({
-      key: this.#prefix + key,
-      delta: whole("the delta", delta),
+      key: fullName(this.#prefix, key),
+      delta: whole("the delta", delta ?? NaN),
       min: whole("min", options.min),
       max: whole("max", options.max),
-      ttlMs: millis("ttlMs", options.ttlMs),
+      ttlMs: ttlOf(options),
     });
     return write<S, number>(scope, () => ({ case: "add", value: add() }), { ...options, plain: true });
   }
 }
 
-function versionOf(version: number | undefined): bigint | undefined {
-  return version === Infinity ? UNCOMMITTED : whole("ifVersion", version);
+const wholeNumbers: Codec<number> = {
+  encode: (value) => json.encode(asCounter(value)),
+  decode: (data) => asCounter(json.decode(data)),
+};
+
+function asCounter(value: unknown): number {
+  if (!Number.isInteger(value)) throw new Error(`a counter must be a whole number, and this is ${inspect(value)}`);
+  return value as number;
+}
+
+/** The cluster takes 0 for "never", which is the opposite of what a caller means who has worked out that no time is left. */
+function ttlOf({ ttlMs }: { ttlMs?: number }): bigint {
+  if (ttlMs === 0) throw invalid("ttlMs is 0: delete a key whose time is up, and leave the option out for one that does not expire");
+  return millis("ttlMs", ttlMs);
+}
+
+/**
+ * A condition that is given as undefined comes from a read that found no key. If it counted as no condition, every swap that raced to
+ * create the key would win.
+ */
+function versionOf(options: PutOptions<unknown>): bigint | undefined {
+  const { ifVersion, ifValue } = options;
+  if (ifVersion === undefined && ifValue === undefined && ("ifVersion" in options || "ifValue" in options)) return 0n;
+  return ifVersion === Infinity ? UNCOMMITTED : whole("ifVersion", ifVersion);
 }

@@ -61,7 +61,12 @@ export interface QueueInfo {
   dead: number;
   /** They wait for a limit. */
   held: number;
+  /** Only for `undelivered`: its dead letters that were deleted to keep within its limits. */
+  dropped: number;
 }
+
+/** One dead letter, or all. All must be asked for, so that a missing id cannot delete them. */
+export type DeadLetters = { jobId: string; all?: never } | { all: true; jobId?: never };
 
 /** A job, or just its lease. What is done with one fails with `"lease_lost"` once the lease has ended, and in a Tx the commit does. */
 export type Leased = Pick<Job<unknown>, "lease">;
@@ -159,7 +164,14 @@ export class Queue<T> {
   async describe(client: Client, { signal }: RequestOptions = {}): Promise<QueueInfo> {
     const parts = await eachPart(client.driver, spanOf(client.namespace), (part) => this.#count(client, part, signal));
     const sum = (count: keyof QueueInfo) => parts.reduce((total, part) => total + Number(part[count]), 0);
-    return { ready: sum("ready"), waiting: sum("waiting"), leased: sum("leased"), dead: sum("dead"), held: sum("held") };
+    return {
+      ready: sum("ready"),
+      waiting: sum("waiting"),
+      leased: sum("leased"),
+      dead: sum("dead"),
+      held: sum("held"),
+      dropped: sum("dropped"),
+    };
   }
 
   /** Yields the jobs that have used up their attempts. Their payloads may be why, and so are left for `decode`. */
@@ -175,17 +187,19 @@ export class Queue<T> {
     for await (const job of all) yield rawJobOf(job, client.sealer);
   }
 
-  /** Makes one dead letter ready again, with fresh attempts, or without a `jobId` all of them. It answers with how many. */
-  redrive(client: Client, options: RequestOptions & { jobId?: string } = {}): Promise<number> {
+  /** Makes one dead letter ready again, with fresh attempts, or all of them. It answers with how many. */
+  redrive(client: Client, options: RequestOptions & DeadLetters): Promise<number> {
     return this.#redrive(client, options, false);
   }
 
-  /** Deletes one dead letter for good, or without a `jobId` all of them. It answers with how many. */
-  discard(client: Client, options: RequestOptions & { jobId?: string } = {}): Promise<number> {
+  /** Deletes one dead letter for good, or all of them. It answers with how many. */
+  discard(client: Client, options: RequestOptions & DeadLetters): Promise<number> {
     return this.#redrive(client, options, true);
   }
 
-  async #redrive(client: Client, { jobId, signal }: RequestOptions & { jobId?: string }, discard: boolean): Promise<number> {
+  async #redrive(client: Client, options: RequestOptions & DeadLetters, discard: boolean): Promise<number> {
+    if (!options?.jobId === !options?.all) throw invalid("name one dead letter with { jobId }, or say { all: true }");
+    const { jobId, signal } = options;
     const { driver } = client;
     let total = 0;
     const revive = async (slot: number, limit: number) => {

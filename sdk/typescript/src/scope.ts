@@ -73,6 +73,11 @@ export class Pending<T> {
     return this.#effect;
   }
 
+  /** @internal A template string or a comparison would otherwise use "[object Object]" as the answer. */
+  [Symbol.toPrimitive](): T {
+    return this.value;
+  }
+
   /** @internal */
   toJSON(): never {
     throw new Error("the answer to a write is not known yet, so it cannot be part of a step's result: return it by itself");

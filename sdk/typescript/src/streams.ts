@@ -1,8 +1,9 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
+import { invalid } from "./errors.js";
 import { consumeInGroup, type GroupOptions } from "./group.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
@@ -29,7 +30,7 @@ export interface AppendOptions extends WriteOptions {
 export interface StreamReadOptions extends ReadOptions {
   /** At this offset. If that is no longer kept, the loop fails with `"truncated"`. */
   offset?: number;
-  /** At the first record that is not older than this. */
+  /** At the first record that is not older than this. Give this or `offset`, and not both. */
   since?: Date;
 }
 
@@ -88,7 +89,7 @@ export class Streams<T> {
   /** Adds all of the values or none, and answers with the offset of the first. */
   appendAll<S extends Scope>(scope: S, stream: string, values: readonly T[], options: AppendOptions = {}): Promise<Answer<S, number>> {
     const append = () => ({
-      stream: this.#prefix + stream,
+      stream: fullName(this.#prefix, stream),
       records: values.map((value) => encode(this.#codec, value)),
       ifEnd: whole("ifEnd", options.ifEnd),
     });
@@ -97,17 +98,17 @@ export class Streams<T> {
 
   /** Gives the offset that the stream's next record will get. */
   async end(scope: ReadScope, stream: string, options?: ReadOptions): Promise<number> {
-    return Number(await scope.readEnd(this.#prefix + stream, options));
+    return Number(await scope.readEnd(fullName(this.#prefix, stream), options));
   }
 
   /** Yields a stream's records in order, until it has caught up. */
   read(client: Client, stream: string, options: StreamReadOptions = {}): AsyncGenerator<StreamRecord<T>, void> {
-    return this.#records(client, this.#prefix + stream, options, 0);
+    return this.#records(client, fullName(this.#prefix, stream), options, 0);
   }
 
   /** Is `read`, but then waits for new records until its signal aborts. It fetches only when the loop asks, so nothing piles up. */
   follow(client: Client, stream: string, options: StreamReadOptions = {}): AsyncGenerator<StreamRecord<T>, void> {
-    return this.#records(client, this.#prefix + stream, options, MAX_WAIT_MS);
+    return this.#records(client, fullName(this.#prefix, stream), options, MAX_WAIT_MS);
   }
 
   /**
@@ -117,6 +118,8 @@ export class Streams<T> {
    *
    * Every record is handled at least once. Positions are saved every second and when a stream moves, so only a member that dies,
    * or loses its lease, leaves some to be handled again.
+   *
+   * A group's name has no prefix, so handles share it. It fails as `"invalid"` if the group has a stream that is not this handle's.
    */
   consume(
     client: Client,
@@ -125,8 +128,10 @@ export class Streams<T> {
     options: GroupOptions = {},
   ): Promise<void> {
     const follow = (name: string, offset: number, signal: AbortSignal) => this.#records(client, name, { offset, signal }, MAX_WAIT_MS);
-    const streams = options.streams?.map((stream) => this.#prefix + stream);
-    return client.serve(options.signal, (signal) => consumeInGroup({ ...options, streams, client, group, follow, handle }, signal));
+    const streams = options.streams?.map((stream) => fullName(this.#prefix, stream));
+    return client.serve(options.signal, (signal) =>
+      consumeInGroup({ ...options, streams, prefix: this.#prefix, client, group, follow, handle }, signal),
+    );
   }
 
   /** Lists a consumer group's streams. */
@@ -142,18 +147,19 @@ export class Streams<T> {
   /** Sets a stream's retention, in place of the cluster's default. */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
     const keep = { maxAgeMs: millis("maxAgeMs", options.maxAgeMs), maxBytes: whole("maxBytes", options.maxBytes) };
-    await client.write(() => ({ case: "retain", value: { stream: this.#prefix + stream, ...keep } }), options);
+    await client.write(() => ({ case: "retain", value: { stream: fullName(this.#prefix, stream), ...keep } }), options);
   }
 
   /** Says how much of a stream there is. */
   async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
-    const kind = { case: "describeStream", value: { stream: this.#prefix + stream } } as const;
+    const kind = { case: "describeStream", value: { stream: fullName(this.#prefix, stream) } } as const;
     const { firstOffset, end, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
     return { first: Number(firstOffset), end: Number(end), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
   }
 
   async *#records(client: Client, name: string, options: StreamReadOptions, waitMs: number): AsyncGenerator<StreamRecord<T>, void> {
     let from: Read["from"] = { case: undefined };
+    if (options.since && options.offset !== undefined) throw invalid("a read can begin at an offset or at a time, but both are given");
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
     for (const stream = this.#short(name); ;) {

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { inspect } from "node:util";
+import { runInNewContext } from "node:vm";
 import { bytes, connect, counters, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
 import { eventually, open } from "./fixture.js";
 
@@ -174,5 +176,123 @@ describe("a busy client", () => {
     let sum = 0;
     for await (const { value } of counts.scan(client)) sum += value;
     assert.equal(sum, (9999 * 10_000) / 2);
+  });
+});
+
+describe("an ordinary slip", { concurrency: true }, () => {
+  const values = keys<any>("");
+
+  test("does not make a swap unconditional when the key was absent", async (t) => {
+    const client = await open(t);
+    const [old, entry] = [await counts.get(client, "n"), await counts.lookup(client, "n")];
+    await counts.put(client, "n", 1, { ifValue: old });
+    await assert.rejects(counts.put(client, "n", 2, { ifValue: old }), { code: "conflict" });
+    await assert.rejects(counts.put(client, "n", 2, { ifVersion: entry?.version }), { code: "conflict" });
+    await assert.rejects(counts.delete(client, "n", { ifVersion: entry?.version }), { code: "conflict" });
+    await assert.rejects(
+      client.transact((tx) => counts.put(tx, "n", 2, { ifValue: old })),
+      { code: "conflict" },
+    );
+    await counts.put(client, "n", 3, { ifValue: 1, ifVersion: undefined });
+    assert.equal(await counts.get(client, "n"), 3);
+  });
+
+  test("does not store a value that would come back as another", async (t) => {
+    const client = await open(t);
+    class Money {
+      #cents = 5;
+      get cents() {
+        return this.#cents;
+      }
+    }
+    const lost = [
+      new Error("no"),
+      new Response("no"),
+      new URLSearchParams("a=1"),
+      /a/,
+      new Map([[1, 2]]).keys(),
+      new Money(),
+      new Date(NaN),
+    ];
+    for (const value of [...lost, ...lost.map((part) => ({ part })), () => 1, [() => 1]]) {
+      await assert.rejects(values.put(client, "k", value), { code: "invalid" }, inspect(value));
+    }
+    await assert.rejects(keys("", bytes).put(client, "k", "words" as any), { code: "invalid" });
+    await assert.rejects(counts.put(client, "k", 1.5), { code: "invalid" });
+    const kept = new (class Point {
+      x = 1;
+    })();
+    await values.put(client, "k", [{}, Object.create(null), runInNewContext("({})"), kept, { method() {} }]);
+    assert.deepEqual(await values.get(client, "k"), [{}, {}, {}, { x: 1 }, {}]);
+    const cut = "😀".slice(0, 1);
+    await keys("", text).put(client, "k", cut);
+    assert.equal(await keys("", text).get(client, "k"), cut);
+  });
+
+  test("does not read another program's value as something close to it", async (t) => {
+    const client = await open(t);
+    const store = (written: string | number[]) => keys("", bytes).put(client, "k", Buffer.from(written as string));
+    for (const written of ['{"id":9007199254740993}', '["\\\\",-9007199254740993]', "123456789012345678901234"]) {
+      await store(written);
+      await assert.rejects(values.get(client, "k"), /a number cannot hold/);
+    }
+    const exact = { id: "9007199254740993", quoted: '" 9007199254740993', most: Number.MAX_SAFE_INTEGER, large: 2 ** 60, third: 1 / 3 };
+    await values.put(client, "k", exact);
+    assert.deepEqual(await values.get(client, "k"), exact);
+    await store([0xff, 0xfe]);
+    await assert.rejects(keys("", text).get(client, "k"), /cannot be decoded/);
+    await store("null");
+    await assert.rejects(counts.get(client, "k"), /cannot be decoded/);
+  });
+
+  test("is refused if a name, a number or an option is missing or empty", async (t) => {
+    const [client, missing, log] = [await open(t), undefined as any, streams<number>("")];
+    const slips = [
+      () => values.put(client, missing, 1),
+      () => values.get(client, missing),
+      () => log.append(client, missing, 1),
+      () => counts.add(client, missing, 1),
+      () => counts.add(client, "n", missing),
+      () => counts.add(client, "n", 1, { idempotencyKey: "" }),
+      () => counts.add(client, "n", 1, { ttlMs: 0 }),
+      () => values.put(client, "session", 1, { ttlMs: 0 }),
+      () => log.read(client, "s", { offset: 1, since: new Date(0) }).next(),
+      () => client.transact(async (tx) => values.put(tx, `{n}/${await counts.add(tx, "{n}", 1)}`, "an invoice")),
+    ];
+    for (const slip of slips) await assert.rejects(slip, { code: "invalid" }, String(slip));
+  });
+
+  test("does not discard all dead letters in place of one", async (t) => {
+    const [client, jobs] = [await open(t), queue<number>("q")];
+    const id = await jobs.push(client, 1, { maxAttempts: 1 });
+    await jobs.release(client, await jobs.pop(client));
+    for (const which of [{ jobId: "" }, { jobId: undefined }, id, undefined] as any[]) {
+      await assert.rejects(jobs.discard(client, which), { code: "invalid" });
+      await assert.rejects(jobs.redrive(client, which), { code: "invalid" });
+    }
+    assert.deepEqual(await jobs.describe(client), { ready: 0, waiting: 0, leased: 0, dead: 1, held: 0, dropped: 0 });
+    assert.equal(await jobs.discard(client, { jobId: id }), 1);
+  });
+
+  test("does not give a consumer the records of another handle whose group has the same name", async (t) => {
+    const [client, orders, refunds] = [await open(t), streams<number>("orders/"), streams<number>("refunds/")];
+    await Promise.all([orders.append(client, "a", 1), refunds.append(client, "a", 2)]);
+    const stopAtFirst = () => Promise.reject(new Error("handled"));
+    await assert.rejects(orders.consume(client, "billing", stopAtFirst, { streams: ["a"] }), /handled/);
+    await assert.rejects(refunds.consume(client, "billing", stopAtFirst, { streams: ["a"] }), { code: "invalid" });
+    assert.equal((await orders.describeGroup(client, "billing")).length, 1);
+
+    // A stream can also be added while a member is at work.
+    const stop = new AbortController();
+    let adding: Promise<void> | undefined;
+    const add = () => streams("").consume(client, "billing", ignoreAndLeave, { streams: ["refunds/a", "refunds/b"], signal: stop.signal });
+    const ignoreAndLeave = () => stop.abort();
+    await refunds.append(client, "b", 3);
+    await assert.rejects(
+      orders.consume(client, "billing", () => void (adding ??= add())),
+      { code: "invalid" },
+    );
+    stop.abort();
+    await adding;
   });
 });

@@ -52,6 +52,7 @@ const textSignal = (name: string) => signal(name, text);
 const nudge = textSignal("nudge");
 const script = workflow("script", { queue: orders, output: text });
 
+const conditionsOf = ({ ifVersion, ifValue }: Request) => ((ifVersion ?? ifValue) === undefined ? {} : { ifVersion, ifValue });
 const startOptions = ({ ifRunning, ifEnded, once }: Request) => ({ ifRunning, ifEnded, idempotencyKey: once });
 
 const logger = { warn() {}, error() {} };
@@ -97,9 +98,9 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
         return `${u!.reason} ${u!.kind} ${u!.signal ?? u!.workflow ?? ""} for ${u!.target}: ${text.decode(payload)}`;
       });
     case "discard":
-      return undelivered.discard(client);
+      return undelivered.discard(client, { all: true });
     case "redrive":
-      return jobs.redrive(client);
+      return jobs.redrive(client, { all: true });
     case "limit":
       return client.limits.set({ queue: jobs.name, key: r.fairnessKey, concurrency: r.count });
     case "limits":
@@ -170,7 +171,7 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
     case "get":
       return (await texts.lookup(reader, r.key, options))?.value;
     case "put": {
-      const version = await texts.put(scope, r.key, r.value, { ...options, ttlMs: r.ms, ifVersion: r.ifVersion, ifValue: r.ifValue });
+      const version = await texts.put(scope, r.key, r.value, { ...options, ttlMs: r.ms, ...conditionsOf(r) });
       return (r.ifVersion ?? r.ifValue) === undefined ? undefined : version;
     }
     case "putString":
@@ -178,7 +179,7 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
     case "expires":
       return !!(await texts.lookup(reader, r.key))?.expiresAt;
     case "delete":
-      return texts.delete(scope, r.key, { ...options, ifVersion: r.ifVersion });
+      return texts.delete(scope, r.key, { ...options, ...conditionsOf(r) });
     case "add":
       return numbers.add(scope, r.key, r.by, { ...options, min: r.min, max: r.max, ttlMs: r.ms });
     case "swap": {

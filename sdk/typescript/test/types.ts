@@ -26,6 +26,10 @@ const countdown = workflow("countdown", async (run, n: number) => {
   void answer.by;
   const { at, list } = await run.call("date", () => ({ at: new Date(), list: [{ at: new Date(), n }] }));
   void [at satisfies string, list satisfies { at: string; n: number }[]];
+  const [first] = await run.commit("read", (tx) => Promise.all([counts.get(tx, "a")]));
+  void (first satisfies number | null);
+  // @ts-expect-error In an array, undefined comes back as null.
+  void (first !== undefined && first + 1);
   void ((await run.call("tree", (): Tree => ({ children: [] }))) satisfies Tree);
   void ((await run.call("coded", () => new Date(), { codec: dates })) satisfies Date);
   // @ts-expect-error The next input must be a number.
