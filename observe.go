@@ -26,7 +26,7 @@ const (
 	StepChild StepKind = "child"
 	// StepJoin is the end of a [Parallel].
 	StepJoin StepKind = "join"
-	// StepSetAside follows a wait whose signal did not decode, and sends that to [Undelivered].
+	// StepSetAside follows a wait whose signal did not decode, or was still unused when its run was terminated, and sends that to [Undelivered].
 	StepSetAside StepKind = "set_aside"
 )
 

@@ -107,7 +107,8 @@ const (
 	StepKind_STEP_KIND_CHILD StepKind = 6
 	// Recorded when the branches that began at this place have all ended.
 	StepKind_STEP_KIND_JOIN StepKind = 7
-	// The signal that ended the step before did not decode. This makes it a dead letter, and its failure says why.
+	// The signal that ended the step before did not decode, or its run was terminated before acting on it. This makes it a dead letter,
+	// and its failure says why.
 	StepKind_STEP_KIND_SET_ASIDE StepKind = 10
 )
 

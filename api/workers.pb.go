@@ -853,8 +853,10 @@ type Event struct {
 	// The Activation.version under which the step began.
 	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	// Only for a wait that a signal ended: the signal's key, and, if the wait had for_ms, when it would have timed out.
-	SignalKey     string `protobuf:"bytes,50,opt,name=signal_key,json=signalKey,proto3" json:"signal_key,omitempty"`
-	DeadlineMs    int64  `protobuf:"varint,51,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	SignalKey  string `protobuf:"bytes,50,opt,name=signal_key,json=signalKey,proto3" json:"signal_key,omitempty"`
+	DeadlineMs int64  `protobuf:"varint,51,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// Only for a wait: its result is that of a child, and not a signal's payload.
+	FromChild     bool `protobuf:"varint,52,opt,name=from_child,json=fromChild,proto3" json:"from_child,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +980,13 @@ func (x *Event) GetDeadlineMs() int64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *Event) GetFromChild() bool {
+	if x != nil {
+		return x.FromChild
+	}
+	return false
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -1935,7 +1944,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xc4\x03\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xe3\x03\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1952,7 +1961,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"signal_key\x182 \x01(\tR\tsignalKey\x12\x1f\n" +
 	"\vdeadline_ms\x183 \x01(\x03R\n" +
-	"deadlineMs\"\xb5\x01\n" +
+	"deadlineMs\x12\x1d\n" +
+	"\n" +
+	"from_child\x184 \x01(\bR\tfromChild\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -29,8 +29,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	case api.Control_ACTION_CANCEL:
 		r.cancel(failure(api.Failure_KIND_CANCELED, cmp.Or(c.Reason, "canceled")))
 	case api.Control_ACTION_TERMINATE:
-		why := failure(api.Failure_KIND_TERMINATED, cmp.Or(c.Reason, "terminated"))
-		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+		r.terminate(cmp.Or(c.Reason, "terminated"), 0)
 		r.closeMailbox(&r.SignalsWithStart) // Whoever terminates a run does not want it to start again by itself.
 	case api.Control_ACTION_PAUSE:
 		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
@@ -39,6 +38,12 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	}
 	r.save()
 	return nil
+}
+
+// terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
+func (r *run) terminate(why string, copied int) {
+	r.setAsideUnusedSignals(copied)
+	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 }
 
 func (r *run) pause(why *api.Failure) {

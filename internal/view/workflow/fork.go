@@ -5,7 +5,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // eventWork is what it costs to decode and copy an event, however small it is.
@@ -44,8 +43,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if takesOver {
 		source.Heir = r.id
 		if !source.ended() {
-			why := failure(api.Failure_KIND_TERMINATED, "its fork "+r.id+" has taken over its effects")
-			source.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: why})
+			source.terminate("its fork "+r.id+" has taken over its effects", len(events))
 		}
 		source.save()
 	}

@@ -69,12 +69,18 @@ func (r *run) checkJoin(step *api.Step) *api.Error {
 				step.Name, r.id, o.Step.Name)
 		}
 	}
-	if step.Kind != api.StepKind_STEP_KIND_JOIN && len(r.Branches) > 0 {
-		inner := innerPrefix(step.Place)
-		if slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) }) {
-			return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
-				step.Name, r.id, placeName(step.Place))
-		}
+	if step.Kind != api.StepKind_STEP_KIND_JOIN && r.hasBranchesAt(step.Place) {
+		return api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, where branches began, so it must be their join",
+			step.Name, r.id, placeName(step.Place))
 	}
 	return nil
+}
+
+// hasBranchesAt tells whether branches have begun at a place, and are not joined.
+func (r *run) hasBranchesAt(place *api.Place) bool {
+	if len(r.Branches) == 0 {
+		return false
+	}
+	inner := innerPrefix(place)
+	return slices.ContainsFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) })
 }

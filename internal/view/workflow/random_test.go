@@ -227,6 +227,9 @@ func (s *simulation) note(incarnation []byte, events []*api.Event) {
 		if e.Name == "s" && e.Failure == nil && !s.copied[at] {
 			s.read[at] = string(e.Result)
 		}
+		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE { // The signal before it must be a dead letter instead.
+			delete(s.read, placeIn(incarnation, &api.Event{Place: &api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1}}))
+		}
 	}
 }
 

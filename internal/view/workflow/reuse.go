@@ -149,7 +149,7 @@ func (r *run) takeID(next *pb.PendingStart) {
 		return
 	}
 	if !r.endDecided() {
-		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, "a new run has replaced it")})
+		r.terminate("a new run has replaced it", 0)
 	}
 	next.Origin = r.unusedOrigin(next.Origin)
 	r.Successor = next

@@ -3,6 +3,7 @@ package workflow
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -119,14 +120,46 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "step %s of run %q does not follow a wait that the signal %q has ended",
 			placeName(step.Place), r.id, step.Name)
 	}
+	event := r.recordSetAside(wait, step, api.Undelivered_REASON_UNDECODABLE)
+	r.save()
+	return r.outcome(event), nil
+}
+
+func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undelivered_Reason) *api.Event {
 	r.forgetKey(wait.Name, wait.SignalKey)
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: wait.Name, Key: wait.SignalKey, Payload: wait.Result}
-	undeliveredSignal(r.tx, signal, api.Undelivered_REASON_UNDECODABLE, step.Failure.Message) // as it is, since a codec may have encoded it
+	undeliveredSignal(r.tx, signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
 	event := newEvent(r.tx, step)
 	r.record(event)
-	r.save()
-	return r.outcome(event), nil
+	return event
+}
+
+// setAsideUnusedSignals is for a run that is about to be terminated. A signal ends an open wait at once, even while the run is
+// paused, is blocked or has no worker. If no step has begun since, the signal has had no effect, and would now be lost while its
+// sender is told that it was read. The first events are left alone if a fork has copied them, since that goes on from them.
+//
+// A worker that holds the run, or was lost with it, may have begun a call without a record. Its signals count as read.
+func (r *run) setAsideUnusedSignals(copied int) {
+	if r.Lease != 0 || r.Unsettled {
+		return
+	}
+	events := r.events()
+	r.tx.Spend(len(events) * eventWork)
+	for _, wait := range events[copied:] {
+		if wait.Kind != api.StepKind_STEP_KIND_WAIT || wait.Failure != nil || wait.FromChild {
+			continue
+		}
+		next := &api.Place{Branch: wait.Place.Branch, Number: wait.Place.Number + 1}
+		if !r.isNext(next.Branch, next.Number) || r.openAt(next) != nil || r.hasBranchesAt(next) {
+			continue
+		}
+		why := fmt.Sprintf("run %q was terminated before its code had acted on the signal %q", r.id, wait.Name)
+		r.recordSetAside(wait, &api.Step{
+			Place: next, Name: wait.Name, Kind: api.StepKind_STEP_KIND_SET_ASIDE, Compensating: wait.Compensating,
+			Failure: failure(api.Failure_KIND_TERMINATED, why),
+		}, api.Undelivered_REASON_UNREAD)
+	}
 }
 
 func undeliveredSignal(tx *state.Tx, s *api.Signal, reason api.Undelivered_Reason, why string) {

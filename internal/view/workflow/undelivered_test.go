@@ -294,3 +294,68 @@ func TestASignalWithAStartRacesARunThatEndsWithAStepOut(t *testing.T) {
 	c.settle()
 	want(t, "read", w.take().read("0"), "b")
 }
+
+func TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt(t *testing.T) {
+	for name, end := range map[string]func(*held){
+		"terminated": endings["terminated"],
+		"replaced": func(h *held) {
+			h.c.do(&api.Start{RunId: h.id(), Workflow: flow, IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+			h.c.control(h.id(), terminate)
+		},
+		"forked from the wait": func(h *held) { h.c.do(&api.Fork{RunId: h.id(), NewRunId: h.id() + "f", FromStep: 1}) },
+	} {
+		for _, at := range []string{"1", "1.0/0"} {
+			t.Run(name+" at "+at, func(t *testing.T) {
+				c, _, h := story(t)
+				h.step("0", call("reserve", ""))
+				h.step(at, yielding(signalOr("s", minute)))
+				c.control(h.id(), pause)
+				want(t, "sent", c.send(keyed(h.id(), "paid")), "accepted")
+				end(h)
+				c.wantUndelivered("unread:signal=paid")
+				want(t, "its repeat", c.send(keyed(h.id(), "paid")), "run_ended")
+			})
+		}
+	}
+}
+
+func TestASignalThatMayHaveBeenActedOnStaysRead(t *testing.T) {
+	settle := func(h *held) {
+		h.c.do(&api.Yield{Hold: h.Hold, Settled: true, Reason: &api.Yield_HandBack{HandBack: true}})
+	}
+	for name, goOn := range map[string]func(*worker, *held){
+		"its worker holds the run": func(*worker, *held) {},
+		"its worker is lost":       func(w *worker, _ *held) { w.giveUp() },
+		"a step follows":           func(_ *worker, h *held) { h.step("2", call("ship", "")); settle(h) },
+		"a step is open":           func(_ *worker, h *held) { h.step("2", retry("ship", minute)); settle(h) },
+		"a branch has begun":       func(_ *worker, h *held) { h.step("2.0/0", call("ship", "")); settle(h) },
+		"a fork has copied it": func(_ *worker, h *held) {
+			settle(h)
+			h.c.control(h.id(), pause)
+			h.c.do(&api.Fork{RunId: h.id(), NewRunId: h.id() + "f", FromStep: 2})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			h.step("0", call("reserve", ""))
+			c.send(keyed(h.id(), "paid"))
+			h.read("1")
+			goOn(w, h)
+			c.control(h.id(), terminate)
+			c.wantUndelivered("")
+			want(t, "its repeat", c.send(keyed(h.id(), "paid")), "duplicate")
+		})
+	}
+}
+
+func TestAChildsResultIsNotTakenForAnUnusedSignal(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, cw *worker, id string) {
+		parent.step("0", child(id))
+		parent.step("1", yielding(awaitChild(id)))
+		c.settle()
+		cw.take().finish("done")
+		c.settle()
+		c.control(parent.id(), terminate)
+		c.wantUndelivered("")
+	})
+}

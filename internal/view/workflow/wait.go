@@ -72,9 +72,10 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 	return eventBytes(step)+size <= r.room(step)
 }
 
-// recordWinner records an open step's outcome, or, if that does not fit, a failure which says so.
+// recordWinner records an open step's outcome, or, if that does not fit, a failure which says so. A signal goes through recordSignal.
 func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	event := r.winningEvent(o, outcome)
+	event.FromChild = event.Failure == nil
 	r.record(event)
 	return event
 }

@@ -1181,7 +1181,8 @@ export enum StepKind {
   JOIN = 7,
 
   /**
-   * The signal that ended the step before did not decode. This makes it a dead letter, and its failure says why.
+   * The signal that ended the step before did not decode, or its run was terminated before acting on it. This makes it a dead letter,
+   * and its failure says why.
    *
    * @generated from enum value: STEP_KIND_SET_ASIDE = 10;
    */
