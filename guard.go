@@ -32,18 +32,13 @@ import (
 //go:noinline
 func callTxFunc(fn func(*Tx) error, tx *Tx) error { return fn(tx) }
 
-// callWorkflowCode marks the stack of a goroutine that runs a workflow's main line, or one of its branches.
-//
-//go:noinline
-func callWorkflowCode(code func()) { code() }
-
 // callUnreplayed marks code that a workflow's goroutine calls, but that may use the Client: the function of a Call,
 // an observer or a payload codec.
 //
 //go:noinline
 func callUnreplayed(code func()) { code() }
 
-// These are the addresses in those three functions to which the user's code returns.
+// These are the addresses in those two functions to which the user's code returns.
 var (
 	txFrame = func() uintptr {
 		var frame [1]uintptr
@@ -53,15 +48,8 @@ var (
 		}, nil)
 		return frame[0]
 	}()
-	workflowFrame   = frameOf(callWorkflowCode)
-	unreplayedFrame = frameOf(callUnreplayed)
+	unreplayedFrame = worker.FrameOf(callUnreplayed)
 )
-
-func frameOf(call func(func())) uintptr {
-	var frame [1]uintptr
-	call(func() { runtime.Callers(2, frame[:]) })
-	return frame[0]
-}
 
 // cluster returns the driver, for a request of the user's. Between a workflow's steps it panics, which blocks the run.
 // An error would not do: the code could drop it, or take another path that the mended code would not match.
@@ -71,7 +59,7 @@ func (c *Client) cluster() *driver.Driver {
 }
 
 func refuseBetweenSteps() {
-	if worker.OnStack(workflowFrame) && !worker.OnStack(txFrame) && !worker.OnStack(unreplayedFrame) {
+	if worker.InBranch() && !worker.OnStack(txFrame) && !worker.OnStack(unreplayedFrame) {
 		panic("the Client was used between a workflow's steps, where the request would be made again at every replay: " +
 			"read and write in a Commit, through its Tx, or else in a Call")
 	}

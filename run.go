@@ -19,6 +19,7 @@ import (
 // what steps have returned: use [Run.Now], [Run.Rand] and [Parallel] in place of the clock, random
 // numbers and goroutines, and do not let a map's order decide anything. A request through a
 // [Client] between steps would be made again at every replay, so it blocks the run.
+// So does a step that is started in a goroutine of your own.
 //
 // When a run leaves the worker's memory, the step that it is in ends its goroutine. Deferred
 // functions run then, and a step in one does nothing, nor does it during a panic. So undo with
@@ -61,7 +62,8 @@ func (r *Run) Rand() *rand.Rand {
 // It is false for a run that has passed this point under an earlier version, or that may have: one whose older worker
 // was lost just here, perhaps in the middle of a call. That run then gets false for this version wherever it asks.
 // Every other run gets true, and from then on goes only to workers with that version or a later one. Within a
-// [Parallel], the answer is the one for the point at which that began.
+// [Parallel], the answer is the one for the point at which that began. Each version is answered for itself, so true
+// for 2 does not mean that the run has taken the path of 1.
 //
 // The call can be removed again once no live run is on the old path, and no older worker will come back.
 func (r *Run) VersionAtLeast(version uint32) bool { return r.branch.VersionAtLeast(version) }
@@ -147,7 +149,7 @@ func Parallel(run *Run, name string, branches ...func(run *Run) error) error {
 	errs := make([]error, len(branches))
 	join := run.branch.Parallel(name, len(branches), func(i int, arm *worker.Branch) {
 		arms[i] = Run{branch: arm, worker: run.worker}
-		callWorkflowCode(func() { errs[i] = branches[i](&arms[i]) })
+		errs[i] = branches[i](&arms[i])
 	})
 	if join.Failure != nil { // No branch has run.
 		return decodeFailure(join.Failure)

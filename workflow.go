@@ -40,23 +40,26 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)
-	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) (finish *api.Finish) {
+	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, worker: w}
 		in, err := decodePlain[In](run.open(input))
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
-		callWorkflowCode(func() { finish = run.finish(encodeResult(fn(run, in))) })
-		return finish
+		result, err := encodeResult(fn(run, in))
+		return run.finish(wf.name, result, err)
 	})
 }
 
-func (r *Run) finish(result []byte, err error) *api.Finish {
+func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 	if errors.Is(err, errMisuse) {
 		r.branch.Bug(err.Error())
 	}
 	next, again := continuationOf(err)
 	if again {
+		if next.workflow != workflow {
+			r.branch.Bug(fmt.Sprintf("a run of %q cannot continue as the workflow %q: start that as a child", workflow, next.workflow))
+		}
 		result, err = next.input, nil
 	}
 	if err == nil {
@@ -81,16 +84,20 @@ func (r *Run) finish(result []byte, err error) *api.Finish {
 
 // ContinueAsNew makes the error that a run of this workflow returns to begin again with a new input
 // and an empty history. The run keeps its id and its unread signals, drops its compensations without
-// doing them, and gets new idempotency keys.
+// doing them, and gets new idempotency keys. A cancel that has come during its last Call is too late for the
+// steps so far, as it would be for a run that returns a result, and stops the first step after the new beginning.
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	data, err := encodeForRun(input)
 	if err != nil {
 		return err
 	}
-	return continuation{data}
+	return continuation{wf.name, data}
 }
 
-type continuation struct{ input []byte }
+type continuation struct {
+	workflow string
+	input    []byte
+}
 
 func (continuation) Error() string { return "the run continues as new" }
 

@@ -819,6 +819,22 @@ Relatives:
 - **A string from TypeScript reached Go with quotes.** The story `keys` of the conformance suite.
 - **A consumer that was told to stop waited for its whole lease** while the cluster was down, in a group and on a queue. `TestConsumersStopWhileTheClusterIsDown`.
 
+## Workflows, tried again from the docs alone
+
+**Found by** about a hundred small Go programs against one node with four partitions, written by someone who had read only the docs. The earlier wrong answers of workflows were tried again, and were gone.
+Besides those, 450 random workflows with versions, loops, branches and compensations were passed among workers of three versions, which were cut off, stopped or had their run paused during a call 1,132 times in all.
+No call changed or shared its key, was left out, or was abandoned for another path. Four runs were paused after five deaths, [as documented](../docs/guides/crashes.md). These five were new:
+
+- **A signal for a paused run vanished when that run was forked, replaced or terminated**, and its repeat was called a duplicate. The view ends an open wait without a worker, and counted that as read.
+  It is now set aside if no step has followed and no call can be under way. `TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt`, and the story `signals`.
+- **A signal was dropped as a duplicate of one with another name.** Keys now count by name. The same story.
+- **Calls from goroutines that took turns under a mutex got each other's results at a replay**, since only steps that overlapped were refused. `TestMisusedRunWaitsForADeploy`.
+- **A struct with no exported field came back as zero** if it was a field or an element. The check for data in unexported fields now refuses it.
+- **Another workflow's `ContinueAsNew` began the same workflow again**, with the other's input. `TestAMistakeThatADeployCanMendIsNotRecorded`.
+
+These remain, and [the guide](../docs/guides/changing-code.md) now says so. A renamed field of a stored type reads as zero. A call under way gets a new key if it, or its `Parallel`, is renamed without a version.
+Version 2 can be true for a run that had false for version 1. A run that continues as new can go back to older code.
+
 ## The clients' budget counted memory too late, or not at all
 
 **Found by** floods of padded reads, of requests that never end, and of JSON readers, the first two of which took a node past 4 GiB. **Cause:** memory was counted after it was allocated, a waiting call kept its whole

@@ -37,6 +37,7 @@ func TestKeelsonsOwnNoEndsACommit(t *testing.T) {
 func TestAMistakeThatADeployCanMendIsNotRecorded(t *testing.T) {
 	t.Parallel()
 	type hidden struct{ amount int }
+	type invoice struct{ Total hidden }
 	commit := func(fn func(*keelson.Tx) error) code {
 		return func(run *keelson.Run) error { return run.Commit("step", fn) }
 	}
@@ -58,6 +59,13 @@ func TestAMistakeThatADeployCanMendIsNotRecorded(t *testing.T) {
 			_, _ = keelson.NewWorkflow[hidden, string]("child").StartChild(run, "step", "child", hidden{1})
 			return nil
 		}, "no exported field"},
+		"a field of a call's result": {func(run *keelson.Run) error {
+			_, _ = keelson.Call(run, "step", func(context.Context, string) (invoice, error) { return invoice{hidden{1}}, nil })
+			return nil
+		}, "unexported field"},
+		"another workflow's next input": {func(*keelson.Run) error {
+			return keelson.NewWorkflow[string, string]("other").ContinueAsNew("")
+		}, `cannot continue as the workflow "other"`},
 		"the next input": {func(*keelson.Run) error {
 			return keelson.NewWorkflow[hidden, string]("flow").ContinueAsNew(hidden{1})
 		}, "no exported field"},
@@ -75,7 +83,7 @@ func TestAMistakeThatADeployCanMendIsNotRecorded(t *testing.T) {
 				wantError(t, err, keelson.ErrPanic, mistake.says)
 
 				mended := write("b")
-				if name == "a call's result" { // The call has been made, so it must stay.
+				if strings.HasSuffix(name, "a call's result") { // The call has been made, so it must stay.
 					mended = steps(emptyCall("step"), mended)
 				}
 				flow.Handle(env.Deploy(), booking(mended))

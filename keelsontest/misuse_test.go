@@ -186,6 +186,11 @@ func TestMisusedRunWaitsForADeploy(t *testing.T) {
 			var leaked *keelson.Run
 			return errors.Join(both(func(arm *keelson.Run) error { leaked = arm; return nil })(run), add(leaked, "a", 1))
 		},
+		`the step "a+1" was started in a goroutine`: func(run *keelson.Run) error {
+			done := make(chan error)
+			go func() { done <- add(run, "a", 1) }()
+			return <-done
+		},
 		`the step's name is empty`: func(run *keelson.Run) error { return keelson.Sleep(run, "", 0) },
 		`without control characters`: func(run *keelson.Run) error {
 			return run.Call("charge\n", func(context.Context, string) error {

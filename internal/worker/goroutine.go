@@ -1,0 +1,25 @@
+package worker
+
+import "runtime"
+
+// A branch's steps are numbered in the order in which they are asked for. If goroutines of the workflow's own ask for them,
+// that order differs at a replay, and steps of one name get each other's results and idempotency keys. That happens even
+// if they take turns under a mutex, so that no two steps are ever seen in progress. So a step is refused in any goroutine
+// but one that the worker has given to a branch, which is known by a frame on its stack.
+
+// callBranchCode marks the stack of a goroutine that runs a branch's code.
+//
+//go:noinline
+func callBranchCode(code func()) { code() }
+
+var branchFrame = FrameOf(callBranchCode)
+
+// InBranch tells whether the calling goroutine runs a workflow's main line, or one of its branches.
+func InBranch() bool { return OnStack(branchFrame) }
+
+// FrameOf gives, for [OnStack], the address in call to which its argument returns.
+func FrameOf(call func(func())) uintptr {
+	var frame [1]uintptr
+	call(func() { runtime.Callers(2, frame[:]) })
+	return frame[0]
+}
