@@ -178,7 +178,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 	}
 	done := len(applied.Commands)
 	if done < len(b.commands) {
-		l.queue.noteCostly(b.commands[:done], applied.CommandWork)
+		l.queue.noteCostly(b.commands, applied.CommandWork)
 		last := done - 1
 		if applied.Unfinished {
 			last = done

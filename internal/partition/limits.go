@@ -20,9 +20,11 @@ const (
 	entriesInFlight = 4
 
 	// A client counts as costly once a command of at least costlyWork has helped to use up an entry's budget. Its commands then
-	// go last, in all but one of undeferredEvery entries. The leader remembers up to costlyClients, for costlyEntries.
+	// go last, in all but one of undeferredEvery entries, and an entry has at most costlyRequests of them for as long as
+	// budgets run out. The leader remembers up to costlyClients, for costlyEntries.
 	costlyWork      = 256 << 10
 	undeferredEvery = 8
+	costlyRequests  = 64
 	costlyClients   = 1 << 14
 	costlyEntries   = 1024
 	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for

@@ -23,6 +23,7 @@ func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 		panic(store.Failure{Err: err})
 	}
 	m.supervisor.progress.End()
+	m.heavy = m.heavy || applied.Work > state.PhaseWork
 	m.commands += uint64(len(applied.Commands))
 	for _, topic := range applied.Woken {
 		m.reads.woken = m.reads.parked.take(m.reads.woken, topic, every)

@@ -41,6 +41,8 @@ type Partition struct {
 	commands uint64
 	rate     rate
 	work     Work
+	// heavy is for TakeHeavy.
+	heavy bool
 	// slotEnd is as of the last Advance.
 	slotEnd uint32
 }
@@ -82,6 +84,12 @@ func placement(p *api.Partition) *replica.Placement {
 
 // Commands counts those applied since Open.
 func (p *Partition) Commands() uint64 { return p.commands }
+
+// TakeHeavy tells whether an entry has used up a budget since the last call. Such entries make a great deal of garbage.
+func (p *Partition) TakeHeavy() (heavy bool) {
+	heavy, p.heavy = p.heavy, false
+	return heavy
+}
 
 // Submit takes a request. Its answer comes from this or a later Advance.
 func (p *Partition) Submit(r *Request) {

@@ -97,15 +97,25 @@ func (q *queue) add(r *Request) {
 	q.bytes += r.weight
 }
 
-// noteCostly is given the commands that have used up an entry's budget, and the work of each.
+// noteCostly is given the commands of an entry that has used up its budget, and the work of those that it reached. One that
+// was left out is taken to be as costly as its like, or a crowd of clients would be found out only a few in each entry.
 func (q *queue) noteCostly(requests []*Request, work []int) {
 	if q.costly == nil || len(q.costly) > costlyClients {
 		q.costly = map[lineName]bool{}
 	}
 	q.lastExhausted = q.entries
+	type likeness struct{ namespace, kind, name string }
+	costly := map[likeness]bool{}
 	for i, r := range requests {
-		if work[i] >= costlyWork && r.line != runsLine && r.line != renewalsLine {
-			q.costly[r.line] = true
+		if r.line == runsLine || r.line == renewalsLine {
+			continue
+		}
+		like := likeness{namespace: r.command.Namespace}
+		if effects := r.command.Effects; len(effects) > 0 {
+			like.kind, like.name = effects[0].Describe()
+		}
+		if reached := i < len(work); reached && work[i] >= costlyWork || !reached && costly[like] {
+			q.costly[r.line], costly[like] = true, true
 		}
 	}
 }
@@ -139,7 +149,11 @@ func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= 
 // Light requests still go into an entry that heavy ones have filled, or each would wait for a whole round of those.
 func (q *queue) take() []*Request {
 	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
-	fits := func(r *Request) bool { return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) }
+	// While entries run out of budget, more of the costly clients' commands would only take the places of others'.
+	rationed, costly := q.fillsEntry() && len(q.costly) > 0 && q.entries-q.lastExhausted < undeferredEvery, 0
+	fits := func(r *Request) bool {
+		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.costly[r.line])
+	}
 	var passed []*line // They keep their places.
 	for len(taken) < cap(taken) && len(q.order) > 0 {
 		l := q.order[0]
@@ -152,6 +166,9 @@ func (q *queue) take() []*Request {
 			r := l.pop()
 			taken = append(taken, r)
 			size += r.weight
+			if rationed && q.costly[r.line] {
+				costly++
+			}
 		}
 		if len(l.requests) > 0 {
 			q.order = append(q.order, l)

@@ -22,7 +22,7 @@ var pace struct {
 	tight, renewed bool
 }
 
-// Tighten brings the runtime's own goal close for a while. It is for a flood of clients. Run then has to wait for its
+// Tighten brings the runtime's own goal close for a while. It is for a flood of clients, or of large commands. Run then has to wait for its
 // turn among thousands of goroutines, and its cycles come too late: garbage would grow to twice the live data. The
 // runtime instead makes whoever allocates help with the marking, which also slows the flood down.
 func Tighten() {

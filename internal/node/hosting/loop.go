@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
@@ -141,6 +142,9 @@ func (l *loop) turn() (again bool) {
 		return false
 	}
 	l.turns.Add(1)
+	if l.partition.TakeHeavy() {
+		collector.Tighten()
+	}
 	if serving := l.partition.Serving(); serving != l.serving {
 		l.change(func() { l.serving = serving })
 	}
