@@ -905,7 +905,7 @@ that were given to a client with a codec, as values, inputs, results and failure
 | A signal was dropped as a duplicate of a signal of **another name**, if both had the same key, such as their order's id. | The name is part of the key. | the story `signals` |
 | `put(client, key, next, { ifValue: await get(client, key) })` had no condition if the key was absent, so all who raced to create it won. Likewise `ifVersion: entry?.version`. | A condition that is `undefined` means "absent". Code that only passes an option on gets a conflict, which is at least an error. | "an ordinary slip", in `data.test.ts` |
 | Two handles with different prefixes used one group name. Each consumer got the other's records, decoded them as its own, and moved the group past them. In both SDKs. | `invalid`, before the join, so that the first consumer is not harmed. | the same, and `TestAConsumerGetsNoRecordsOfAnotherHandleWhoseGroupHasTheSameName` |
-| Discarding a dead letter whose id was empty or missing deleted all of them. In both SDKs. | `invalid`. There are `DiscardAll`, `RedriveAll` and `{ all: true }`. | the same, and `TestAJobsLifeFromPushThroughDeadLetterToAck` |
+| Discarding a dead letter whose id was empty or missing deleted all of them. In both SDKs, and over HTTP. | `invalid`. There are `DiscardAll`, `RedriveAll` and `{ all: true }`, and HTTP needs a `limit`. | the same, `TestAJobsLifeFromPushThroughDeadLetterToAck` and `TestTheExamplesInTheDocsPrintWhatTheySay` |
 | An `Error`, the `Response` of a `fetch`, an iterator and an object with only private fields were stored as `{}`. An invalid `Date` became `null`, a function nothing, and a string given to `bytes` no bytes. | Refused. | "an ordinary slip" |
 | `text` changed half of a surrogate pair, and bytes that are not UTF-8, into U+FFFD. | The first is stored as JSON, and the second is an error. | the same |
 | In an array, `undefined` came back as `null`, and the types did not say so. | They do. Refusing it would block every step that returns a `Promise.all` of sends. | `types.ts` |
@@ -919,4 +919,4 @@ that were given to a client with a codec, as values, inputs, results and failure
 - A variable that a step's code sets, or that parallel branches share, can differ at a replay. The SDK cannot see variables.
 - A helper that nobody awaits, and that first waits for something else, can use its `Tx` after the commit. That use fails, but the rest of the transaction has applied. Likewise a step that is begun after its run has ended is only logged.
 - Go reads a `null` *field* as its zero value, rounds a whole number beyond 2^53 that it decodes into `any`, and stores an `error` inside a value as `{}`. All three are the ways of `encoding/json`.
-- Over HTTP, `Redrive` with an empty `jobId` is for all dead letters, a `null` condition is none, and `SyncGroup` saves an offset beyond the stream's end.
+- Over HTTP, a `null` condition is none, as protobuf's JSON has it, and `SyncGroup` saves an offset beyond the stream's end.

@@ -725,7 +725,7 @@ type QueuesClient interface {
 	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
-	// Without a job id or a limit, Redrive takes every dead letter.
+	// Without a job id or a limit, Redrive takes every dead letter. A discard needs one of the two.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
 	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
 }
@@ -920,7 +920,7 @@ type QueuesHandler interface {
 	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
-	// Without a job id or a limit, Redrive takes every dead letter.
+	// Without a job id or a limit, Redrive takes every dead letter. A discard needs one of the two.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
 	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
 }

@@ -54,6 +54,10 @@ func (queues) ListDead(ctx context.Context, list *api.ListDead) (*api.ListDeadRe
 }
 
 func (queues) Redrive(ctx context.Context, redrive *api.Redrive) (*api.RedriveResult, error) {
+	// An empty id cannot be told from none, so a script's unset variable would delete every dead letter.
+	if redrive.Discard && redrive.JobId == "" && redrive.Limit == 0 {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "a discard needs a job's id, or a limit on how many dead letters to delete")
+	}
 	c := callerOf(ctx)
 	if c.idempotencyKey == "" {
 		return c.Redrive(ctx, c.namespace, redrive)

@@ -98,7 +98,8 @@ function deadLetters(page, queue) {
   const discardOrRedrive = (verb, jobId) => action(jobId ? verb : `${verb} all`, "admin", () => confirmed({
     title: `${verb} ${jobId ?? "every dead letter"}?`, verb, text: deadLetterActions[verb][0], danger: verb === "Discard",
     act: async () => {
-      const { jobs } = await page.call("Queues/Redrive", { queue, jobId, discard: verb === "Discard" });
+      const limit = jobId ? 0 : 2 ** 32 - 1; // A discard of all must say so, by the highest limit.
+      const { jobs } = await page.call("Queues/Redrive", { queue, jobId, limit, discard: verb === "Discard" });
       go("queue", page.params);
       return `${plural(jobs, "job")} ${deadLetterActions[verb][1]}.`;
     },
