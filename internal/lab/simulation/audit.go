@@ -51,6 +51,9 @@ func (c *cluster) relaying() func() string {
 func (t *task) auditReplicas() {
 	for _, p := range t.c.layout.DataPartitions() {
 		t.c.require(t.jobsLeft(p, runQueue) == 0, progress, "partition %d has jobs left", p.Id)
+		// The audit of the runs accounts for each dead letter, and this leaves no room for anything else in their queue.
+		t.c.require(t.jobsLeft(p, api.UndeliveredQueue) == uint64(len(t.undeliveredIn(p))), progress,
+			"partition %d counts undelivered messages that it does not list", p.Id)
 		t.compareReplicas(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_Scan{Scan: &api.Scan{Limit: api.MaxPage}}})
 	}
 	for _, route := range t.c.routes {

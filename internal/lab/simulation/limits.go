@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,10 +44,12 @@ func (t *task) setLimits() {
 	}
 }
 
-// crowded tells whether limits have held back so much that more could not be worked off in time. Starts that
-// are still on their way count too: hundreds can gather during an outage, and then arrive together.
+// mostHeld is how much work that limits have held back must be done within the patience of one wait.
+const mostHeld = 80
+
+// crowded tells whether limits have held back so much that users should add no more. Starts that are still on
+// their way do not count, so hundreds can gather during an outage and then arrive together.
 func (c *cluster) crowded() bool {
-	const most = 80
 	var held int
 	for _, j := range c.jobs.all {
 		if j.id != "" && len(j.leases) == 0 {
@@ -54,11 +57,36 @@ func (c *cluster) crowded() bool {
 		}
 	}
 	for _, r := range c.runs.all {
-		if (r.requested || r.started) && r.epoch == 0 && !r.terminated {
+		if r.yetToBegin() {
 			held++
 		}
 	}
-	return len(c.limits.ceilings) > 0 && held > most
+	return len(c.limits.ceilings) > 0 && held > mostHeld
+}
+
+func (r *run) yetToBegin() bool { return r.started && r.epoch == 0 && !r.terminated }
+
+// awaitBacklog is for a burst of runs that their limits cannot let through in the time of one wait. It demands
+// the same pace as for a small backlog, which is mostHeld runs in each wait, and returns when so many are left.
+func (c *cluster) awaitBacklog() {
+	backlog := func() (held int) {
+		for _, r := range c.runs.all {
+			if r.yetToBegin() && !r.canceled {
+				held++
+			}
+		}
+		return held
+	}
+	for len(c.limits.ceilings) > 0 && backlog() > mostHeld {
+		c.counts["waits for a backlog"]++
+		goal := max(backlog()-mostHeld, mostHeld)
+		c.runWhile(func() string {
+			if held := backlog(); held > goal {
+				return fmt.Sprintf("a backlog of %d runs to fall to %d", held, goal)
+			}
+			return ""
+		})
+	}
 }
 
 // setLimit returns when the limit is in force everywhere.

@@ -102,6 +102,7 @@ func (c *cluster) windDown() {
 	c.winding = true
 	c.runWhile(c.unfinished)
 	c.Run(virtual.StraggleTime) // for requests that were given up
+	c.awaitBacklog()
 	c.asAuditor((*task).awaitRuns)
 	c.asAuditor((*task).awaitCarts)
 	c.asAuditor((*task).drainJobs)

@@ -34,8 +34,6 @@ type run struct {
 	// queue is empty unless it is started from one.
 	queue, key string
 
-	// requested is set once a user has begun to start it.
-	requested bool
 	// started is set once the run is sure to exist.
 	started      bool
 	incarnations map[string]string // by input
@@ -160,7 +158,7 @@ func (t *task) useWorkflow() {
 	for range 2 {
 		t.work(func(t *task) { t.signal(r) })
 	}
-	r.key, r.requested = pick(c, fairnessKeys), true
+	r.key = pick(c, fairnessKeys)
 	if c.Chance(0.5) {
 		r.queue = runQueue
 		t.do(command(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: runQueue, RunId: r.id, Payload: r.input(), FairnessKey: r.key}}}))

@@ -84,14 +84,19 @@ func (c *cluster) auditStep(r *run, s *step) {
 func (t *task) listUndelivered() map[string][]*api.Job {
 	letters := map[string][]*api.Job{}
 	for _, p := range t.c.layout.DataPartitions() {
-		list := &api.ListDead{Queue: api.UndeliveredQueue, Limit: api.MaxPage}
-		for more := true; more; {
-			page := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListDead{ListDead: list}}).GetListDead()
-			for _, letter := range page.Jobs {
-				letters[letter.Undelivered.Target] = append(letters[letter.Undelivered.Target], letter)
-			}
-			list.After, more = page.After, page.More
+		for _, letter := range t.undeliveredIn(p) {
+			letters[letter.Undelivered.Target] = append(letters[letter.Undelivered.Target], letter)
 		}
+	}
+	return letters
+}
+
+func (t *task) undeliveredIn(p *api.Partition) (letters []*api.Job) {
+	list := &api.ListDead{Queue: api.UndeliveredQueue, Limit: api.MaxPage}
+	for more := true; more; {
+		page := t.ask(&api.Query{Slot: p.Slot, SlotEnd: p.SlotEnd, Kind: &api.Query_ListDead{ListDead: list}}).GetListDead()
+		letters = append(letters, page.Jobs...)
+		list.After, more = page.After, page.More
 	}
 	return letters
 }

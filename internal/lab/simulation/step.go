@@ -227,7 +227,7 @@ func (s *liveStep) await() *api.StepOutcome {
 			s.handBack(s.task) // The refusal is only a hint.
 		case s.decided(outcome):
 			return outcome
-		case s.place.Branch == "" && s.c.Chance(10*s.run.restless):
+		case s.place.Branch == "" && s.c.Chance(15*s.run.restless):
 			s.activation.yield(s.task, &api.Yield{Reason: &api.Yield_Waiting{Waiting: outcome.News}})
 		}
 	}
