@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
+	"strings"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/examples/tidewell"
@@ -24,6 +26,23 @@ func (r workerRecord) note(op history.Op) {
 	}
 }
 
+// blockRecorder passes a worker's log on, and records each run that the log says is blocked.
+type blockRecorder struct {
+	slog.Handler
+	workerRecord
+}
+
+func (b blockRecorder) Handle(ctx context.Context, line slog.Record) error {
+	if strings.Contains(line.Message, "a run is blocked") {
+		op := history.Op{Kind: history.Blocked}
+		for attr := range line.Attrs {
+			op.Value += attr.String() + " "
+		}
+		b.note(op)
+	}
+	return b.Handler.Handle(ctx, line)
+}
+
 // RunWorker is a worker process's whole life. It writes down each step that it begins or hears of.
 // version is that of the booking's code.
 func RunWorker(ctx context.Context, addr, gatewayAddr string, version uint32, file io.Writer) error {
@@ -37,7 +56,7 @@ func RunWorker(ctx context.Context, addr, gatewayAddr string, version uint32, fi
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	r := workerRecord{file, fail}
-	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe})
+	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe, Logger: slog.New(blockRecorder{slog.Default().Handler(), r})})
 	errand.Handle(w, r.errand)
 	rounds.Handle(w, r.rounds)
 	courier.Handle(w, runCourier)

@@ -196,6 +196,7 @@ var doctorings = []struct {
 	{"a lease ends early", NeverEarly, func(_ *story, op ops) { op["stale ack"].Number = 2 }},
 	{"a timer fires early", NeverEarly, func(_ *story, op ops) { op["slept"].Span = time.Minute }},
 	{"a run begins twice", RunsEnd, func(s *story, _ ops) { s.again("start") }},
+	{"a run is blocked for a while", RunsEnd, func(s *story, _ ops) { s.add("", Op{Kind: Blocked}) }},
 	{"a run fails", RunsEnd, func(_ *story, op ops) { op["ended"].Value = "failed" }},
 	{"a charge's key changes in a deploy", Deploys, func(_ *story, op ops) { op["charging"].Expect = "other" }},
 	{"two charges share a key", Bookings, func(_ *story, op ops) { op["charging"].Name = "p" }},

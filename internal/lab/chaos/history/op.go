@@ -118,6 +118,7 @@ const (
 	Recorded Kind = "recorded" // a worker was told of the step's record, and Number is 1 if as the one who made it
 	Outside  Kind = "outside"  // the step called out with the idempotency key Expect, and got Value
 	Result   Kind = "result"   // the history has Value for an outside call
+	Blocked  Kind = "blocked"  // a worker's code panicked or did not match a history, and Value is what the worker logged
 	Slept    Kind = "slept"    // a timer of Span lay between the two steps in Values
 	Effect   Kind = "effect"   // an Append that a history tells of. Without Expect its offset is not known.
 

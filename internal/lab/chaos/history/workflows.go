@@ -5,6 +5,11 @@ import (
 )
 
 func (c *checker) checkRuns() {
+	// The code is sound, and an old version never gets a run that needs a newer one. So a run can be blocked
+	// only by a wrong history. Its end would not show that, since the next worker may be given the right one.
+	for _, op := range done(c.ops, Blocked) {
+		c.fail(RunsEnd, "a run was blocked", op)
+	}
 	for _, ops := range c.byName(Start, Ended) {
 		began, maybe := 0, false
 		for _, op := range ops {
