@@ -64,3 +64,21 @@ func TestAFailureIsKnownByItsCodesAndNeverByItsText(t *testing.T) {
 		t.Errorf("after the run: %v", problem)
 	}
 }
+
+// Here the whole message of the failure is the text of the other errors, and not only a part of it.
+func TestAFailureMatchesNoErrorThatMerelyHasItsText(t *testing.T) {
+	t.Parallel()
+	text := keelson.ErrCanceled.Error()
+	plain, coded := errors.New(text), keelson.NewError("coded", text)
+	env := keelsontest.New(t, keelsontest.Options{})
+	flow := keelson.NewWorkflow[string, string]("flow")
+	thrown := map[string]error{"plain": plain, "coded": coded}
+	flow.Handle(env.Worker, func(_ *keelson.Run, name string) (string, error) { return "", thrown[name] })
+	for name := range thrown {
+		_, err := flow.Execute(t.Context(), env.Client, name, name)
+		if errors.Is(err, coded) != (name == "coded") || errors.Is(err, plain) || errors.Is(err, keelson.ErrCanceled) ||
+			errors.Is(err, keelson.NewError("other", text)) {
+			t.Errorf("the %s failure is matched by its text, or not by its code: %v", name, err)
+		}
+	}
+}

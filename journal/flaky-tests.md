@@ -52,7 +52,47 @@ The record of `make verify` still uses the monotonic clock alone.
 | `TestAStaleReadAfterAStepAsksTheLeaderOnce`, `TestAStaleReadThatGoesToTheLeaderFindsTheNewHalf` | They counted attempts, also those from before the partition's first entry. |
 | `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` | The node that was to miss the news had heard it. We infer a gossip call that was under way when its new connections were stopped, and now end those calls too. |
 | `TestTypeScriptsOwnTests` | All tests of one suite stood still for 9 s, and one ran out of time to connect. We infer that the test of many requests held their event loop, and now run it alone. |
-| the simulator's seeds 75 and 118, once the runs were at their full rate again | Users stop starting runs when limits hold back 80, but did not count starts that were on their way. After an outage over 300 arrived together, and needed more than two minutes under their limit. |
+| the simulator's seeds 75 and 118, once the runs were at their full rate again | Users stop starting runs when limits hold back 80, but did not count starts that were on their way. After an outage over 300 arrived together, and needed more than two minutes under their limit. The first remedy took such bursts out of the workload; see the review below. |
+
+## A review of the tests that were changed
+
+Someone who had written none of the changes compared each test, checker and harness with its text at `3933419`. These had become looser:
+
+| change | what was lost | now |
+|---|---|---|
+| The simulator's users counted starts on their way toward a limit's backlog | bursts of hundreds of runs after an outage | The workload is as before. A backlog over 80 must fall by 80 in each two minutes. `TestABurstOfRunsUnderALimitIsWorkedOff` fails without that wait, on a cluster with no faults. |
+| `db02658` lowered a waiting worker's chance to yield from 0.3 to 0.2 | some yields; all else that it dropped was back | 0.3 |
+| The simulator accounts for dead letters, in place of demanding none | anything in their queue that is not listed | Its count must equal the list. |
+| A mismatch blocks a run, and no longer pauses it | The chaos test would not see a history that is wrong only once. | Any blocked run breaks a promise. |
+| `verify` resumed every paused run | the same, and a run that is wrongly blamed for crashes | It records each paused or blocked run, and the check judges them. |
+| `TestAPartitionIsRecoveredAtEachStageOfASplit` got a new client for each request, when the SDK changed | a client that lives through the recovery | one client |
+| `TestALoneNodeGrowsFromANewAddress` keeps its witness | a move to another machine, which now waits for `cluster vouch` | `TestALoneNodeGrowsFromAnotherMachine` |
+
+| change | verdict |
+|---|---|
+| `readWatch`; `TestAHandshakeHasABound`; the script `workflow`; `TestRandomRuns`; `TestVersionKeepsEachRunOnItsOwnPath`; `TestAStepThatKillsItsPartitionFailsInItsRun`; the chaos test's deploys and lingering calls; the waits of `verify`, which still ends with the whole cluster at rest | stricter |
+| Parallel arms do not yield in the simulator | as strict: its older arms never wait, so they never did |
+| The number of seeds depends on the cores | as strict: it did so before `db02658` too |
+| `history.At`, and the TypeScript worker's clock | as strict: they differ only where the old reading was behind the wall clock, or ahead of it in the worker. There its bound is good to 1 ms. |
+| `ErrRunEnded` is ignored by the benchmark and the backup trial | as strict: a late signal was no error before, and the audit still judges which should have won |
+| `moat.deafen`; the warm-up of two stale reads; the TypeScript test that runs alone; leases of an hour; `nodetest.AddNode` | as strict: only the set-up differs |
+| `TestOneEntrysRepliesAreBounded`; the test of a fork's cancel; the removed tests of a run that is too large, of a lone node's old folder, and of version markers | The behaviour changed on purpose, and tests of the new behaviour ask at least as much. |
+
+The review also planted 29 bugs, one at a time, in what had never been seen to fail without its fix.
+
+| subject | planted | caught by |
+|---|---|---|
+| Workers that are too old, or do not match | 3 | `TestAWorkerThatIsTooOldNeverGetsTheRun`, `TestABlockedRunIsOfferedOnceToEachWorker` |
+| Programming errors that wait for a deploy | 5 | `TestAMistakeThatADeployCanMendIsNotRecorded`, the story `mistakes` |
+| Signals that vanish, and dead letters | 7 | `undelivered_test.go` in the view of workflows |
+| A signal that does not decode | 2 | `TestASignalThatDoesNotDecodeLeavesTheDeadlineAsItWas`, the story `bad-signals` |
+| Run ids that are taken | 2 | `TestIDPolicies`, `TestEachStartOfAChildGetsItsOwnAnswer` |
+| Failures matched by text, and a second struct of options | 3 | the story `mistakes`, `TestASecondStructOfOptionsIsRefused`, and the new `TestAFailureMatchesNoErrorThatMerelyHasItsText` |
+| Trickling requests, and JSON readers | 4 | `meter_test.go`, `TestRequestsThatNeverEndWaitForMemoryAndALighterOneDoesNot`, `TestReadersOfALongStreamTakeTurnsAtTheBudget` |
+| A split's syncs | 3 | `TestASplitWaitsForFewSyncsHoweverManyTablesThereAre`, and the new `TestTheFlushOfAForkWritesAllItsTablesBeforeItSyncsOne` |
+
+Two others were not caught by the tests that we ran, and still have no test. One sets `encodedCopies`, the lobby's estimate of what encoding a reply takes, to zero. The other removes the pause of a run
+that is too large to claim, which we found no request to reach any more.
 
 ## Not explained
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -106,6 +107,23 @@ func TestALoneNodeGrowsFromANewAddress(t *testing.T) {
 	if first := joiner.Layout().NodeAt(moved.Addr()); first.GetId() != 1 || first.Zone != "north" {
 		t.Fatalf("the nodes are %v", joiner.Layout().Nodes)
 	}
+}
+
+// On another machine the node has no proof that its folder is current, so an operator must say that it is.
+func TestALoneNodeGrowsFromAnotherMachine(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	connect(t, cluster.Addrs...).put("key", "kept")
+	cluster.Stop(0)
+	port := listen(t)
+	moved, _ := start(t, node.Config{Dir: cluster.Dir(0), Join: []string{port.Addr().String()}})
+	joiner, _ := start(t, node.Config{Listener: port, Join: []string{moved.Addr()}})
+	cluster.Await("the operator's word", func() bool {
+		_, err := apiconnect.NewClusterClient(cluster.Client.At(moved.Addr())).Vouch(t.Context(), &api.Vouch{})
+		return err == nil
+	})
+	cluster.Await("the second node to join", func() bool { return joiner.Layout() != nil })
+	connect(t, joiner.Addr()).expect(linearizable, "key", "kept")
 }
 
 func TestANodeThatCannotJoinSaysWhy(t *testing.T) {

@@ -265,3 +265,26 @@ func TestAParentThatFoundedABlankFoundsNoMemberThatIsTrusted(t *testing.T) {
 	f.write(1)
 	f.settle()
 }
+
+// The store's tests count the syncs of a flush that is hurried. This one checks that a fork asks for that.
+func TestTheFlushOfAForkWritesAllItsTablesBeforeItSyncsOne(t *testing.T) {
+	f := newFamily(t, 1)
+	p := f.procs[1]
+	var created, createdAtFirstSync int
+	p.OnDisk(func(op errorfs.Op) error {
+		switch {
+		case !strings.HasSuffix(op.Path, ".sst"):
+		case op.Kind == errorfs.OpCreate:
+			created++
+		case createdAtFirstSync == 0 && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData):
+			createdAtFirstSync = created
+		}
+		return nil
+	})
+	f.proposeFork()
+	f.await("the fork", func() bool { return len(f.history) == f.inherited && !p.r.Forking() })
+	p.OnDisk(nil)
+	if createdAtFirstSync < 2 {
+		t.Errorf("it synced a table when it had created %d of %d", createdAtFirstSync, created)
+	}
+}

@@ -143,8 +143,9 @@ func TestAPartitionIsRecoveredAtEachStageOfASplit(tt *testing.T) {
 		tt.Run(name, func(tt *testing.T) {
 			t := newTrialOf(tt, cluster.Options{})
 			leader, follower, survivor := t.roles()
+			client := t.connect(survivor) // It lives through the split and the recovery.
 			for i := range 50 {
-				t.check(texts.Put(t.ctx, t.connect(survivor), fmt.Sprint("k", i), "kept"))
+				t.check(texts.Put(t.ctx, client, fmt.Sprint("k", i), "kept"))
 			}
 			t.check(t.AwaitCaughtUp(t.ctx))
 			t.operate("split 1 --no-wait")
@@ -158,7 +159,7 @@ func TestAPartitionIsRecoveredAtEachStageOfASplit(tt *testing.T) {
 			t.awaitNoOperation()
 			t.requireShape(3, 2)
 			for i := range 50 {
-				if text, err := texts.Get(t.ctx, t.connect(survivor), fmt.Sprint("k", i)); text != "kept" {
+				if text, err := texts.Get(t.ctx, client, fmt.Sprint("k", i)); text != "kept" {
 					t.Fatalf("key %d holds %q: %v", i, text, err)
 				}
 			}
