@@ -3,14 +3,18 @@ package backup_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/replica"
 )
 
 // Each step acts on the newest cluster, or replaces it. b takes a backup, r restores the last one, s does so
@@ -42,6 +46,26 @@ func TestVersionsAndFencingTokensNeverGoBackThroughRestoresAndRecoveries(t *test
 				}
 			}
 		})
+	}
+}
+
+// A partition's first entry raises its counter after a restore, and a survivor may have missed even that.
+func TestAnHeirThatHasOnlyTheBackupGivesOutNoNumberTwice(t *testing.T) {
+	t.Parallel()
+	dir, untouched := start(t, nodetest.Options{Nodes: 3}).take(), true
+	s := start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
+		if i == 2 && untouched { // Its replicas run on another disk, so its own stays as the restore left it.
+			cfg.Tune = func(cfg *replica.Config) { cfg.FS, cfg.Witness = vfs.NewMem(), nil }
+		}
+	}}).restore(dir)
+	lost := s.drawNumbers()
+	s.Stop(0)
+	s.Stop(1)
+	untouched = false
+	s.Restart(2)
+	s.recoverOnLastNode()
+	if numbers := s.drawNumbers(); slices.Min(numbers) <= slices.Max(lost) {
+		t.Fatalf("%v follow %v", numbers, lost)
 	}
 }
 

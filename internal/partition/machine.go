@@ -44,7 +44,9 @@ func (m *machine) Lead(leading bool) {
 	m.host.Leading(leading)
 }
 
-func (m *machine) Leap(times uint64) { m.views.Leap(times*replica.LeapSize, m.host.Wall().UnixMilli()) }
+func (m *machine) Leap(times uint64) {
+	m.views.Leap(times*replica.LeapSize, m.layout.RestoredMs, m.host.Wall().UnixMilli())
+}
 
 // ViewTime is the stamp of an entry as views see it, in milliseconds.
 func ViewTime(at replica.Stamp, format uint32) state.Time {

@@ -141,11 +141,14 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 // A restore relies on the counter never being ahead of the time in microseconds. No partition gives out a number
 // in every microsecond, so only a leap could take it there. It therefore stops at nowMs, which by the same rule
 // is past every lost number. A clock that is behind the state itself is wrong, and is ignored.
-func (tx *Tx) Leap(by uint64, nowMs int64) {
+//
+// If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
+func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
+	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
+	tx.head.Counter = max(tx.head.Counter, uint64(restoredMs)*1000)
 	if now := uint64(nowMs) * 1000; nowMs > tx.head.NowMs && now > tx.head.Counter {
 		by = min(by, now-tx.head.Counter)
 	}
-	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
 }
