@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -17,9 +18,11 @@ const syncsAtOnce = 32
 type Batch struct {
 	mu   sync.Mutex
 	owed []*batchedFile
+	err  error
 }
 
 // Sync makes all the syncs that were put off, and closes the files that were kept open for them.
+// Once one has failed, so does every later call, since the file may have been that caller's.
 func (b *Batch) Sync() error {
 	b.mu.Lock() // A second caller must wait too, since its files may be among these.
 	defer b.mu.Unlock()
@@ -33,8 +36,8 @@ func (b *Batch) Sync() error {
 			all.Go(f.syncNow)
 		}
 	}
-	b.owed = nil
-	return errors.Join(append(errs, all.Wait())...)
+	b.owed, b.err = nil, cmp.Or(b.err, errors.Join(append(errs, all.Wait())...))
+	return b.err
 }
 
 // File is f with its syncs put off.

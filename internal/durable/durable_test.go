@@ -26,3 +26,24 @@ func TestChangesSurviveAPowerCut(t *testing.T) {
 	survivors("a/from")
 	survivors("a/to", "folder")
 }
+
+type unsyncable struct{ vfs.File }
+
+func (unsyncable) Sync() error { return errors.New("the disk has failed") }
+
+// Those who share a batch sync each other's files, so the one who meets the failure need not be the file's owner.
+func TestABatchThatHasFailedTellsEveryLaterCaller(t *testing.T) {
+	file, err := vfs.NewMem().Create("file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var batch Batch
+	if err := batch.File(unsyncable{file}).Sync(); err != nil {
+		t.Fatal(err)
+	}
+	for caller := range 2 {
+		if batch.Sync() == nil {
+			t.Errorf("caller %d takes the file for durable", caller+1)
+		}
+	}
+}

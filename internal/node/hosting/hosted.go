@@ -143,11 +143,22 @@ func (h *Hosted) call(ctx context.Context, fn func(*loop)) error {
 	case <-l.ctx.Done():
 		return errors.New("the replica has stopped")
 	case <-ctx.Done():
-		if at := h.cfg.Progress.Current(); at.Index != 0 {
-			return fmt.Errorf("the replica does not answer, and is applying entry %d: its disk may have stalled, or the entry has met a bug", at.Index)
+		if index := h.applying(); index != 0 {
+			return fmt.Errorf("the replica does not answer, and is applying entry %d: its disk may have stalled, or the entry has met a bug", index)
 		}
 		return errors.New("the replica does not answer: its disk may have stalled")
 	}
+}
+
+// applying is the index of the entry that the replica is within, or 0. It looks only while the replica
+// is open, since the node unmaps Progress as soon as Close has returned.
+func (h *Hosted) applying() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.loop == nil {
+		return 0
+	}
+	return h.cfg.Progress.Current().Index
 }
 
 // SetLayout takes a newer layout, which the loop picks up before it proposes again.

@@ -1,7 +1,9 @@
 package hosting
 
 import (
+	"context"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/witness"
 )
 
 // A node closes its replicas one after the other, and one that has no peers is woken by no broken connection.
@@ -32,4 +35,35 @@ func TestClosingDoesNotWaitForARestToEnd(t *testing.T) {
 			t.Fatalf("it slept for another %v", time.Since(began))
 		}
 	})
+}
+
+// lateContext has ended. Its holder is so slow to look at it that something else happens first.
+type lateContext struct {
+	context.Context
+	meanwhile func()
+}
+
+func (c lateContext) Done() <-chan struct{} {
+	c.meanwhile()
+	return c.Context.Done()
+}
+
+// The witness's page is unmapped once the replica is closed, so a look at it would kill the process.
+func TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
+	for range 32 { // A select chooses at random between the caller's end and the replica's.
+		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+			t.Fatal(err)
+		}
+		progress := new(witness.Progress)
+		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), Progress: progress}, layout)
+		h.await(t.Context(), func(l *loop) bool { return l != nil })
+		err := h.call(lateContext{ended, func() { h.Close(); progress.Begin(1, 77) }}, func(*loop) {})
+		if err == nil || strings.Contains(err.Error(), "entry 77") {
+			t.Fatalf("the call has ended with %v", err)
+		}
+	}
 }
