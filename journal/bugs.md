@@ -920,3 +920,18 @@ that were given to a client with a codec, as values, inputs, results and failure
 - A helper that nobody awaits, and that first waits for something else, can use its `Tx` after the commit. That use fails, but the rest of the transaction has applied. Likewise a step that is begun after its run has ended is only logged.
 - Go reads a `null` *field* as its zero value, rounds a whole number beyond 2^53 that it decodes into `any`, and stores an `error` inside a value as `{}`. All three are the ways of `encoding/json`.
 - Over HTTP, a `null` condition is none, as protobuf's JSON has it, and `SyncGroup` saves an offset beyond the stream's end.
+
+## A second look at old folders, counters and quarantine
+
+These were found by reading the code for an order of events that breaks it. Each test that is named failed before its fix.
+
+- **A recovery after a restore could give out the same versions and fencing tokens twice.** A partition's first entry raises its counter to the time of the restore. An heir that had
+  missed that entry leapt from the backup's small counter, then applied the same raise as the lost nodes had, and repeated their numbers exactly. It now leaps from the time of the restore.
+  `TestAnHeirThatHasOnlyTheBackupGivesOutNoNumberTwice`.
+- **A client read an old value after its own write**, from a lone node on an old folder that had also lost its flags. The node cannot know, but the client had seen the cluster grow.
+  Both SDKs now refuse such a node, and so do not take up its layout either. `TestAClientThatKnowsOfMoreNodesDoesNotUseAnOldFolder`.
+- **A failed sync was told only to whoever made it.** A checkpoint and the manifest share one `durable.Batch`, so for a moment the other could take its files for durable.
+  A batch now keeps its failure. `TestABatchThatHasFailedTellsEveryLaterCaller`.
+- **A call that timed out as its replica was being closed could read the witness's page after it was unmapped**, which would kill the node.
+  `TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone`.
+- A node that a recovery had given up told its operator to empty its folder, which holds the only copy of the writes that the recovery lost. It now says to move the folder aside.

@@ -65,6 +65,9 @@ disk and the same empty memory in both, and receives no message. Its clock may s
 data in the second, or no single node ever comes back from a reboot without an operator. We keep single nodes usable, and whoever prefers the other side can name an address
 in `--join` at which nothing answers.
 
+A client can know more than the node. A lone node admits the next one itself, so it cannot merely be behind a client that has heard of a later node, and both SDKs
+refuse it. That does not help a new client, or one over HTTP.
+
 The same argument covers nodes that are all put back together, or that have all been away since the copy: each sees just what it would after a power cut.
 
 ## Counters
@@ -74,4 +77,5 @@ only while no counter is ahead of the time, and a recovery added 10¹², which i
 counter is decades behind the time, so there the leap still needs no clock. Leaping to the time in every recovery would have let one fast clock spoil any cluster's next restore.
 
 The time of a restore was the log time of each partition's first entry. That may still be the backup's own, if one of the first two clocks that the leader reads is slow, and then
-two restores gave out the same numbers. Now it is the median of all the new nodes' clocks, and is part of the layout.
+two restores gave out the same numbers. Now it is the median of all the new nodes' clocks, and is part of the layout. An heir leaps from that time if it has
+missed the entry that applies it.

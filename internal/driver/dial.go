@@ -163,6 +163,11 @@ func (d *Driver) checkLayout(layout *api.Layout) error {
 	if layout.Version < d.Layout().GetRecovered() {
 		return errors.New("the node has not heard that the cluster was recovered, and may be one that was given up")
 	}
+	// A node that is alone has admitted the next one itself, so it cannot merely have missed the news.
+	// Only a later recovery of the directory can forget a node.
+	if ours := d.Layout(); len(layout.Nodes) == 1 && layout.LastNode < ours.GetLastNode() && layout.Recovered <= ours.GetRecovered() {
+		return errors.New("the node is alone and has not heard that the cluster has grown, so it may be running on an old folder")
+	}
 	return nil
 }
 

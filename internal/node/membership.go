@@ -23,7 +23,8 @@ var ErrRemoved = errors.New("the node has been removed from its cluster")
 func (n *Node) checkPlace(id uint32, layout *api.Layout) error {
 	switch known := layout.Addr(id); {
 	case known == "":
-		return fmt.Errorf("%w: it was node %d of cluster %s. To come back as a new node, empty %s and start it with --join",
+		return fmt.Errorf("%w: it was node %d of cluster %s. To come back as a new node, move %s aside and start it with --join. "+
+			"If a recovery gave the node up, that folder may hold the only copy of its last writes",
 			ErrRemoved, id, layout.ClusterId, n.cfg.Dir)
 	case known != n.Addr() && len(layout.Nodes) > 1:
 		return fmt.Errorf("%s holds the node that its cluster knows as %s: start it with that address, not %s", n.cfg.Dir, known, n.Addr())

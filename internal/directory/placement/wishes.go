@@ -17,7 +17,7 @@ func SetDuty(layout *api.Layout, wish *api.SetDuty) *api.Error {
 	case removed && wish.Duty == api.Duty_DUTY_REMOVE:
 		return nil // so that a removal can be repeated
 	case removed:
-		return api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has been removed: to bring its machine back, empty its folder and start it with --join", wish.Node)
+		return api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has been removed: to bring its machine back, move its folder aside and start it with --join", wish.Node)
 	case i < 0:
 		return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no node %d: see `keelson cluster status`", wish.Node)
 	case !known:

@@ -1,6 +1,7 @@
 package trials
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -158,7 +160,7 @@ func TestANodeWithAnotherHistoryStopsAndHarmsNoOther(t *testing.T) {
 				}
 				for _, n := range t.All() {
 					log, err := os.ReadFile(n.Log)
-					if t.check(err); !strings.Contains(string(log), "two histories") || strings.Contains(string(log), "empty "+n.Dir) {
+					if t.check(err); !strings.Contains(string(log), "two histories") || strings.Contains(string(log), "To come back as a new node") {
 						t.Fatalf("%s has logged: %s", n.Name, log)
 					}
 				}
@@ -174,5 +176,35 @@ func TestANodeWithAnotherHistoryStopsAndHarmsNoOther(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// No node can know that this folder is old, but a client that has seen the cluster grow can.
+func TestAClientThatKnowsOfMoreNodesDoesNotUseAnOldFolder(tt *testing.T) {
+	t := newTrialOf(tt, cluster.Options{Nodes: 1, WillGrow: true})
+	stray := t.Nodes[0]
+	t.put(stray, "old")
+	old, err := stray.Backup()
+	t.check(err)
+	t.addNodes(2)
+	t.operate("replicas", 3)
+	t.awaitNoOperation()
+	client, others := t.connect(stray), t.Members()[1:]
+	t.check(texts.Put(t.ctx, client, "k", "true"))
+	for _, n := range t.Members() {
+		t.check(n.Kill())
+	}
+	stray.Alone = true
+	t.check(stray.Rewind(old), stray.Reboot(), stray.Start(t.ctx))
+	t.awaitValue(stray, "old")
+
+	ctx, cancel := context.WithTimeout(t.ctx, 3*time.Second) // It dials several times in that.
+	defer cancel()
+	if value, err := texts.Get(ctx, client, "k"); err == nil {
+		t.Fatalf("the client has written %q, and now reads %q", "true", value)
+	}
+	t.startAll(others)
+	if value, err := texts.Get(t.ctx, client, "k"); value != "true" {
+		t.Fatalf("the client reads %q: %v", value, err)
 	}
 }

@@ -5,10 +5,14 @@ import { once } from "node:events";
 import { connect as dial, createServer, type AddressInfo, type Socket } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
 import { keys, workflow, type Tx } from "keelson";
 import { Halt, ignore, Room } from "../src/async.js";
+import { objection } from "../src/driver/dial.js";
 import type { Call } from "../src/driver/frames.js";
+import { SLOTS } from "../src/driver/limits.js";
 import { Link, parseAddr } from "../src/driver/link.js";
+import { LayoutSchema } from "../src/gen/api/cluster_pb.js";
 import { open, serve } from "./fixture.js";
 
 /** A way to the cluster that can stop reading what the client sends, while it keeps pinging. */
@@ -26,6 +30,21 @@ async function clog(t: TestContext): Promise<{ addr: string; stop(): void }> {
 }
 
 describe("a connection", () => {
+  test("is not made to a lone node from before the cluster grew", () => {
+    const layout = (ids: number[], version: bigint, recovered = 0n) =>
+      create(LayoutSchema, {
+        nodes: ids.map((id) => ({ id })),
+        lastNode: ids.at(-1),
+        version,
+        recovered,
+        partitions: [{ slotEnd: SLOTS }],
+      });
+    const ours = layout([1, 2, 3], 9n);
+    assert.match(objection(layout([1], 30n), ours) ?? "", /old folder/);
+    assert.equal(objection(layout([1, 2], 8n), ours), undefined); // It is merely behind.
+    assert.equal(objection(layout([1], 1000n, 1000n), ours), undefined); // It is the heir of a recovery.
+  });
+
   test("holds calls back from a node that reads none, so that they can still be given up", async (t) => {
     const way = await clog(t);
     const link = await Link.open(way.addr, {}, t.signal);

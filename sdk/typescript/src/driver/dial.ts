@@ -41,10 +41,16 @@ export async function race(addrs: string[], credentials: Credentials, ours: Layo
   return winner ?? errors;
 }
 
-function objection(theirs: Layout | undefined, ours: Layout | undefined): string | undefined {
+/** Says why a node with this layout cannot serve a client that has ours, if it cannot. */
+export function objection(theirs: Layout | undefined, ours: Layout | undefined): string | undefined {
   if (!theirs?.partitions.some((partition) => partition.slotEnd === SLOTS)) return "the node belongs to no cluster yet";
   if (ours && ours.clusterId !== theirs.clusterId) return `the node belongs to cluster ${theirs.clusterId}, not ${ours.clusterId}`;
   if (ours && theirs.version < ours.recovered) return "the node has not heard that the cluster was recovered, and may have been given up";
+  // A node that is alone has admitted the next one itself, so it cannot merely have missed the news.
+  // Only a later recovery of the directory can forget a node.
+  if (ours && theirs.nodes.length === 1 && theirs.lastNode < ours.lastNode && theirs.recovered <= ours.recovered) {
+    return "the node is alone and has not heard that the cluster has grown, so it may be running on an old folder";
+  }
   return undefined;
 }
 
