@@ -522,7 +522,9 @@ func TestLimitsReachTheirGatesAndAsksBehindManyOfTheOtherHalf(t *testing.T) {
 		}
 	}
 	h.fill(crowd, func(i int) proto.Message { return &api.Push{Queue: longName, Route: upperRoute, FairnessKey: keys[i]} })
-	h.fill(2, func(int) proto.Message { return &api.Push{Queue: longName, Route: lowerRoute, FairnessKey: keys[crowd]} })
+	h.fill(2, func(int) proto.Message {
+		return &api.Push{Queue: longName, Route: lowerRoute, FairnessKey: keys[crowd]}
+	})
 	asks := api.Encode(&viewpb.RelayBatch{SlotEnd: api.Slots, Messages: h.outbox()})
 	for len(h.apply(&viewpb.Entry{Relayed: [][]byte{asks}}).Relayed[0]) > 0 { // It is refused until all of it is applied.
 	}

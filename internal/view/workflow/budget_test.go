@@ -137,9 +137,14 @@ func TestALargeResultReachesItsWaitersOverManyEntries(t *testing.T) {
 		}
 		return waiter
 	})
-	// This is the costliest operation that there is: it writes the result once for each follower.
-	c.measure((api.MaxFollowers+8)*mib, func() { h.finish(largest) })
-	c.measure(2*state.PhaseWork, c.settle)
+	c.measure(2*state.PhaseWork, func() {
+		h.finish(largest)
+		// The waiters still get this result, though the run is replaced before most have heard of it.
+		c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: api.IdPolicy_ID_POLICY_REPLACE})
+		c.pass(1)
+		c.settle()
+	})
+	want(t, "rows left for the waiters", c.rows(workflow.Endings, workflow.Endings+1), 0)
 	for _, waiter := range waiters {
 		want(t, "result", string(c.events(waiter.id())[1].Result) == largest, true)
 	}

@@ -128,6 +128,46 @@ func (r *run) addFollower(follower *pb.Follower) {
 	r.save()
 }
 
+// tellFollowers sends a run's end to those who wait for it. If the copies of its result would be too much for one item,
+// they are sent a few at a time, as deadlines are handled. That is done from a row of its own, since the run may be
+// replaced or removed meanwhile.
+func (r *run) tellFollowers() {
+	if len(r.Followers) == 0 {
+		return
+	}
+	if len(r.Followers)*r.Ending.SizeVT() <= state.YieldWork {
+		for _, follower := range r.Followers {
+			r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
+		}
+		return
+	}
+	number := r.tx.Next()
+	r.tx.Create(endingKey(r.tx, r.id, number).In(r.slot), &pb.Run{Followers: r.Followers, Ending: r.Ending})
+	r.tx.Reschedule(state.Deadlines, endingKey(r.tx, r.id, number).Uint(0).In(r.slot), 0, r.tx.Now)
+}
+
+func endingKey(tx *state.Tx, id string, number uint64) state.Key {
+	return tx.Key(Endings).Name(id).Uint(number)
+}
+
+// endingDue tells the next followers. Its place on the agenda says how many have been told, so the row is written only once.
+func endingDue(tx *state.Tx, due state.Key) (rows int) {
+	parts := due.Parts()
+	id, number, told := parts.Name(), parts.Uint(), parts.Uint()
+	key, ended := endingKey(tx, id, number).In(due.Slot()), new(pb.Run)
+	tx.Load(key, ended)
+	for _, follower := range ended.Followers[told:] {
+		if rows > 0 && tx.ShouldYield() {
+			tx.Reschedule(state.Deadlines, endingKey(tx, id, number).Uint(told+uint64(rows)).In(due.Slot()), 0, tx.Now)
+			return rows
+		}
+		sendNotice(tx, endMessage(id, follower, ended.Ending.Result, ended.Ending.Failure))
+		rows++
+	}
+	tx.Delete(key)
+	return rows
+}
+
 // refuseFollower answers with a failure that carries the error, so that the follower's code can match it.
 func refuseFollower(tx *state.Tx, id string, follower *pb.Follower, err *api.Error) {
 	refusal := failure(api.Failure_KIND_REFUSED, err.Message)

@@ -103,9 +103,7 @@ func (r *run) conclude() {
 	r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
 	r.tx.Tally.Ended[r.Ending.Status]++
 	r.giveUpOnFirstSignal()
-	for _, follower := range r.Followers {
-		r.outbox = append(r.outbox, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
-	}
+	r.tellFollowers()
 	r.tx.Wake(endTopic(r.tx, r.id))
 	r.beginNext()
 }

@@ -103,7 +103,8 @@ func (s *simulation) replicate(leader *partition) {
 	machine := view.New(store)
 	leader.follower = func(at state.Time, term uint64, entry []byte, led *view.Applied) {
 		applied, err := machine.Apply(at, term, entry)
-		if err != nil || !slices.EqualFunc(applied.Commands, led.Commands, bytes.Equal) || store.Digest() != leader.store.Digest() {
+		if err != nil || !slices.EqualFunc(applied.Commands, led.Commands, bytes.Equal) || store.Digest() != leader.store.Digest() ||
+			applied.Work != led.Work {
 			s.t.Fatalf("the follower disagrees (error: %v)", err)
 		}
 		if s.oneIn(150) {

@@ -24,4 +24,5 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},
 	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
+	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
 })

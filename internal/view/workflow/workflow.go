@@ -53,6 +53,7 @@ const (
 	signalStarts    = state.MoreWorkflowTables + iota // mailbox, the number of the signal that came with the start
 	ClosedMailboxes                                   // mailbox
 	PastRuns                                          // run id, uid
+	Endings                                           // run id, a number
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -76,6 +77,8 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return childrenDue(tx, row)
 	case ClosedMailboxes:
 		return drainMailbox(tx, row)
+	case Endings:
+		return endingDue(tx, row)
 	case PastRuns:
 		return removePast(tx, row)
 	case Rechecks:
