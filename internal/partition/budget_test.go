@@ -265,3 +265,21 @@ func TestAPopBehindManyJobsOfTheOtherHalfTakesManyEntriesAndHoldsUpNoOthers(t *t
 	want(t, "job", d.reply(popped).Results[0].GetPop().Jobs[0].Id, own)
 	want(t, "the later push is answered first", d.reply(other) != nil && d.answers[other].Index < d.answers[popped].Index, true)
 }
+
+func TestReadersOfABusyKeyDoNotEachGoThroughAllItsWrites(t *testing.T) {
+	const readers, writes = 100, 50
+	d := newDesk(t)
+	var tags []uint64
+	for range readers {
+		tags = append(tags, d.read(api.Turn_TURN_AFTER_CONFLICT))
+	}
+	d.jam()
+	add := &api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: "k", Delta: 1}}}
+	for range writes {
+		d.send(&api.Command{Effects: slices.Repeat([]*api.Effect{add}, api.MaxOperations)})
+	}
+	d.now += 2 * time.Second // They all lose their patience together.
+	d.advance()
+	want(t, "the guess for an early reader", string(d.reply(tags[5]).GetKey().Value), fmt.Sprint(writes*api.MaxOperations))
+	want(t, "the last reader gets a guess", d.reply(tags[readers-1]).GetKey().Version == api.Uncommitted, false)
+}

@@ -38,7 +38,9 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1})
 	if err == nil {
-		settle := func(o *replica.Offspring) error { return o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"}) }
+		settle := func(o *replica.Offspring) error {
+			return o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"})
+		}
 		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Deliver: settle}, d, layout)
 	}
 	if err != nil {

@@ -91,7 +91,7 @@ func (l *leader) submit(r *Request) {
 func (l *leader) enqueue(r *Request) {
 	r.since = l.host.Mono()
 	l.queue.add(r)
-	l.turns.queued(r.command)
+	l.turns.queued(r)
 	l.releaseArrived(r)
 }
 
@@ -148,7 +148,7 @@ func (l *leader) turnAway(b *batch, cause error) {
 	err := api.Errorf(api.Code_CODE_UNAVAILABLE, "the leader takes no commands just now: %v", cause)
 	for _, r := range slices.Concat(b.relayed, b.commands, b.polls, b.riders) {
 		l.refuse(r, err)
-		l.turns.settled(r.command)
+		l.turns.settled(r)
 	}
 	if b.cut != nil {
 		l.refuse(b.cut, err)
@@ -191,12 +191,10 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.newPolls = append(l.newPolls, leftOut...)
 		b.polls = b.polls[:done]
 	}
+	l.favorNewest(b.commands, applied.Woken)
 	workBefore := l.views.Work()
 	for i, r := range b.commands {
-		l.turns.settled(r.command)
-		if r.command.Abandoned {
-			l.favorNewest(r.command, applied.Woken)
-		}
+		l.turns.settled(r)
 		switch {
 		case l.holdBack(r, applied.Commands[i], applied.Awaited[i]):
 		case view.IsClaim(r.command) && l.views.Work()-workBefore > claimRepliesWork:

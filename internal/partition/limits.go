@@ -96,6 +96,8 @@ const (
 	busyKeys     = 4096
 	turnsInLine  = 4096
 	turnPatience = time.Second
+	// Past this in one turn of the loop, they get no guess at what the writes on their way will leave.
+	guessBytesPerRound = 16 << 20
 
 	// A relay channel holds this many messages or bytes in memory. The rest stay in the outbox.
 	channelMessages = 8192

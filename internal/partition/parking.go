@@ -94,14 +94,17 @@ func (l *parkingLot) each(topic state.Topic, visit func(*Request)) {
 	}
 }
 
-// moveLastToFront moves the last request of a topic that pick chooses, if there is one.
-func (l *parkingLot) moveLastToFront(topic state.Topic, pick func(*Request) bool) {
-	if line := l.lines[topic]; line != nil {
-		for e := line.Back(); e != nil; e = e.Prev() {
-			if pick(e.Value.(*Request)) {
-				line.MoveToFront(e)
-				return
-			}
+// moveToFront shows pick the requests of a topic, from the last to the first, and moves each that it chooses to the front.
+func (l *parkingLot) moveToFront(topic state.Topic, pick func(*Request) bool) {
+	line := l.lines[topic]
+	if line == nil {
+		return
+	}
+	next := line.Back()
+	for range line.Len() {
+		e := next
+		if next = e.Prev(); pick(e.Value.(*Request)) {
+			line.MoveToFront(e)
 		}
 	}
 }

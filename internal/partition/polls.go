@@ -69,10 +69,33 @@ func (l *leader) withdrawUnparked(gone func(*Request) bool) {
 
 // favorNewest lets the newest pop go first, if an abandoned one has given back jobs. The oldest is likely to be the
 // next that is abandoned. Among many callers with short time-outs, a job could otherwise be passed from one to the next for ever.
-func (l *leader) favorNewest(abandoned *api.Command, woken []state.Topic) {
-	if topic, _ := view.PollTopic(abandoned); slices.Contains(woken, topic) {
-		source := sourceHash(abandoned.Effects[0])
-		l.polls.moveLastToFront(topic, func(r *Request) bool { return r.sourceHash == source })
+func (l *leader) favorNewest(commands []*Request, woken []state.Topic) {
+	// A line can be long, so it is gone through once for all of an entry's pops. These are their counts, by topic and source.
+	var abandoned map[state.Topic]map[uint64]int
+	for _, r := range commands {
+		if !r.command.Abandoned {
+			continue
+		}
+		if abandoned == nil {
+			abandoned = map[state.Topic]map[uint64]int{}
+		}
+		topic, _ := view.PollTopic(r.command)
+		if abandoned[topic] == nil {
+			abandoned[topic] = map[uint64]int{}
+		}
+		abandoned[topic][sourceHash(r.command.Effects[0])]++
+	}
+	for _, topic := range woken {
+		if sources := abandoned[topic]; sources != nil {
+			delete(abandoned, topic)
+			l.polls.moveToFront(topic, func(r *Request) bool {
+				if sources[r.sourceHash] == 0 {
+					return false
+				}
+				sources[r.sourceHash]--
+				return true
+			})
+		}
 	}
 }
 

@@ -23,8 +23,8 @@ type turns struct {
 
 	last    uint64 // the number of the latest turn
 	sweptAt time.Duration
-	// answered counts the bytes of the answers of one call of grant.
-	answered int
+	// For one call of grant: the bytes of its answers, and of the writes and values that it has gone through for its guesses.
+	answered, guessed int
 }
 
 type keyName struct{ namespace, key string }
@@ -33,7 +33,7 @@ type busyKey struct {
 	namespace string
 	line      []*Request
 	// writes are queued or in flight, in the order of the log.
-	writes []*api.Command
+	writes []*Request
 	// turn is the one that is out, or 0.
 	turn      uint64
 	turnUntil time.Duration
@@ -74,7 +74,7 @@ func (t *turns) join(r *Request) bool {
 // grant answers the first in each line whose turn is free.
 func (t *turns) grant() {
 	now := t.host.Mono()
-	t.answered = 0
+	t.answered, t.guessed = 0, 0
 	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
 		// One that has waited this long is about to be sent again, and would leave its turn unused.
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
@@ -115,14 +115,25 @@ func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	}
 	reply, _ := t.views.Query(r.query)
 	if found, ok := reply.Kind.(*api.Reply_Key); ok {
-		for _, write := range k.writes {
-			found.Key = write.Leaves(found.Key)
-		}
+		found.Key = t.guess(k, found.Key)
 		reply.Turn = turn
 	}
 	encoded := api.Encode(reply)
 	t.answered += len(encoded)
 	t.out.add(r, &api.Answer{Reply: encoded, Index: t.Applied()})
+}
+
+// guess gives a key as the writes on their way will leave it. Thousands of readers may be answered at once, each
+// after thousands of writes. So once that has taken too long, it gives the key as it is stored.
+func (t *turns) guess(k *busyKey, stored *api.KeyValue) *api.KeyValue {
+	kv := stored
+	for _, write := range k.writes {
+		if t.guessed += write.weight + len(kv.Value); t.guessed > guessBytesPerRound {
+			return stored
+		}
+		kv = write.command.Leaves(kv)
+	}
+	return kv
 }
 
 // end ignores the turn of another namespace, whose number is easy to guess.
@@ -134,19 +145,20 @@ func (t *turns) end(namespace string, turn uint64) {
 }
 
 // queued takes note of a command that is on its way into the log.
-func (t *turns) queued(cmd *api.Command) {
+func (t *turns) queued(r *Request) {
+	cmd := r.command
 	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
 	t.eachWritten(cmd, func(k *busyKey) {
-		if n := len(k.writes); n == 0 || k.writes[n-1] != cmd {
-			k.writes = append(k.writes, cmd)
+		if n := len(k.writes); n == 0 || k.writes[n-1] != r {
+			k.writes = append(k.writes, r)
 		}
 	})
 }
 
 // settled undoes queued, for a command that has been applied or turned away.
-func (t *turns) settled(cmd *api.Command) {
-	t.eachWritten(cmd, func(k *busyKey) {
-		if i := slices.Index(k.writes, cmd); i >= 0 {
+func (t *turns) settled(r *Request) {
+	t.eachWritten(r.command, func(k *busyKey) {
+		if i := slices.Index(k.writes, r); i >= 0 {
 			k.writes = slices.Delete(k.writes, i, i+1)
 		}
 	})

@@ -47,3 +47,16 @@ func TestAReplicaThatHasMissedARefusalIsDamaged(t *testing.T) {
 		t.Errorf("the entry gave %v, or changed the state", err)
 	}
 }
+
+// What a replica does for a copy of a command can have a bug too.
+func TestARefusedCopyOfAPopGivesNoJobBack(t *testing.T) {
+	p := newPartition(t)
+	p.do(effect(&api.Push{Queue: "q"}))
+	pop := &api.Command{Effects: []*api.Effect{effect(&api.Pop{Queue: "q"})}}
+	p.send(pop)
+	pop.Abandoned, p.Supervisor = true, refuser(1)
+	p.send(pop)
+	if jobs := p.answer(&api.DescribeQueue{Queue: "q"}).GetQueue(); jobs.Leased != 1 {
+		t.Errorf("the queue has %v", jobs)
+	}
+}

@@ -224,13 +224,13 @@ func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool
 		}
 		return api.Encode(reply)
 	})
-	if cmd.Abandoned {
+	if cmd.Abandoned && !m.refusing {
 		reply = abandon(tx, reply)
 	}
 	// A reply counts as work, since it is stored. But that of a claim is short until the leader has added the runs'
 	// histories. A new claim has taken room for those. For a repeated one, every replica reads what the leader will.
 	tx.Spend(tx.Room.Bytes())
-	if repeated {
+	if repeated && !m.refusing {
 		m.CompleteReply(cmd, reply)
 	}
 	m.endItem(outer)
