@@ -934,4 +934,6 @@ These were found by reading the code for an order of events that breaks it. Each
   A batch now keeps its failure. `TestABatchThatHasFailedTellsEveryLaterCaller`.
 - **A call that timed out as its replica was being closed could read the witness's page after it was unmapped**, which would kill the node.
   `TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone`.
+- **A lone node could take writes on an unproven disk without a new timeline on its disk.** It saved that up to ten seconds later, and began none if it was killed just after its directory
+  had started. After a kill, an old folder would then have believed the true layout, and reported no second history. `TestALoneNodeSavesANewTimelineBeforeAnUnprovenDiskTakesAWrite`.
 - A node that a recovery had given up told its operator to empty its folder, which holds the only copy of the writes that the recovery lost. It now says to move the folder aside.

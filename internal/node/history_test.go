@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -25,6 +28,13 @@ type operated struct {
 func operate(t *testing.T, opts nodetest.Options) *operated {
 	t.Parallel()
 	return &operated{Cluster: nodetest.Start(t, opts), t: t}
+}
+
+func (c *operated) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
 }
 
 func (c *operated) admin(i int) apiconnect.ClusterClient {
@@ -165,5 +175,38 @@ func TestAClusterOfOneGrowsOnlyByANodeThatItWasToldOf(t *testing.T) {
 	lines.await("restart " + c.Addrs[0] + " with " + newcomer.Addr() + " in its --join")
 	if nodes := c.Node(0).Layout().Nodes; len(nodes) != 1 {
 		t.Fatalf("the nodes are %v", nodes)
+	}
+}
+
+// If the folder is old, only the new timeline tells what it then acknowledges from the true history. So no kill
+// may lose that: neither one before it is saved, nor one just after the directory has proven its own disk.
+func TestALoneNodeSavesANewTimelineBeforeAnUnprovenDiskTakesAWrite(t *testing.T) {
+	for name, unproven := range map[string]string{"every replica": "*", "only the partition": "*-1"} {
+		t.Run(name, func(t *testing.T) {
+			c := operate(t, nodetest.Options{})
+			if c.WitnessDir == "" {
+				t.Skip("this machine has no shared memory")
+			}
+			disk := folder.Folder{FS: vfs.Default, Dir: c.Dir(0)}
+			first, err := disk.LoadIdentity()
+			c.check(err)
+			connect(t, c.Addrs[0]).put("key", "old")
+			c.changeLayout(0)
+			before := c.Node(0).Layout()
+			c.Stop(0)
+			// The node was killed before it had saved the change. It does so at its start, and then rests from saving.
+			c.check(disk.SaveIdentity(first))
+			notes, err := filepath.Glob(filepath.Join(c.WitnessDir, unproven))
+			c.check(err)
+			for _, note := range notes {
+				c.check(os.Remove(note))
+			}
+			c.Restart(0)
+			connect(t, c.Addrs[0]).put("key", "value")
+			saved, err := disk.LoadIdentity()
+			if c.check(err); before.DescendsFrom(saved.Layout) {
+				t.Fatalf("the disk has version %d of the layout, which the true history has too", saved.Layout.Version)
+			}
+		})
 	}
 }

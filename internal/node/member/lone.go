@@ -38,8 +38,8 @@ type loneVoters struct {
 	directoryWaits, anyWaits chan struct{}
 	// heard has the addresses that have shown no newer layout, and no other history, since the process started.
 	heard sync.Map
-	// unchecked is set if the directory goes on without that evidence.
-	unchecked atomic.Bool
+	// vouched is set if the directory goes on without that evidence, on an operator's word.
+	vouched atomic.Bool
 	// current is set once the directory has answered, or if the cluster was founded in this process.
 	current atomic.Bool
 }
@@ -65,8 +65,6 @@ func (m *Member) holdLoneVoter(partition uint32, known *replica.Placement) strin
 			return fmt.Sprintf("waiting to hear from %s, which may know that the group has grown since, or for `keelson cluster vouch`", nameSome(unheard))
 		case len(layout.Nodes) == 1 && layout.Removals() > 0:
 			return "the cluster has had other nodes, and may have again; waiting for one of them to call, or for `keelson cluster vouch`"
-		case len(layout.Nodes) == 1:
-			l.unchecked.Store(true)
 		}
 	}
 	// The layout is read last, since it may have changed with the answer that ended the wait.
@@ -127,14 +125,16 @@ func (m *Member) confirm(ctx context.Context) error {
 func (m *Member) tryToConfirm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 	defer cancel()
-	if _, err := m.FetchLayout(ctx); err != nil || !m.lone.unchecked.Load() {
+	// A lone node's own directory is no evidence. It may have started in a process that was killed before it came this far.
+	if layout, err := m.FetchLayout(ctx); err != nil || len(layout.Nodes) > 1 && !m.lone.vouched.Load() {
 		return err
 	}
 	layout, err := m.writer.Branch(ctx)
-	if err == nil {
-		m.SetLayout(layout)
+	if err != nil {
+		return err
 	}
-	return err
+	m.SetLayout(layout)
+	return m.SaveLayout() // Otherwise, after a kill, the node would believe the other history.
 }
 
 // receive reports whether something came before ctx ended.
@@ -164,7 +164,7 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 	for _, hosted := range all { // The directory comes first.
 		alone := hosted == m.Replicas.Get(directory.ID) && mayHaveOneVoter(m.Layout().Partition(directory.ID))
 		if alone {
-			m.lone.unchecked.Store(true)
+			m.lone.vouched.Store(true)
 		}
 		err := hosted.Vouch(ctx)
 		if err == nil && alone {
