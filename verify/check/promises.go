@@ -85,7 +85,7 @@ var promises = []promise{
 	promised("9b", "Once every node has confirmed a revocation, none accepts the token.", revokedTokensAreRefused),
 	promised("10a", "A backup is of one instant, and has all that was acknowledged before it began.", aBackupIsOfOneInstant),
 	promised("10b", "A restored cluster finishes its runs exactly once, with the same keys for outside calls.", aRestoredClusterGoesOn),
-	promised("11a", "An accepted signal is read by exactly one run, or is listed as undelivered.", signalsAreReadOnceOrListed),
+	promised("11a", "An accepted signal, or a job with a run id, reaches exactly one run or is listed as undelivered.", signalsAreReadOnceOrListed),
 	promised("11b", "A signal with a start reaches a run.", signalsWithAStartReachARun),
 	promised("11c", "A repeated signal is told truly whether it is a duplicate or too late.", repeatedSignalsAreToldTheTruth),
 	promised("11d", "A start never gives the run or result of another input, unless it asked for that.", startsGiveOnlyTheirOwnResults),

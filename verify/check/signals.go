@@ -7,7 +7,8 @@ import (
 	"keelson.dev/keelson/verify/record"
 )
 
-// fate is what became of the copies of one signal to a cart. Its payload is unique, and is also its key.
+// fate is what became of the copies of one signal to a cart, or of a job that was to start one. Its payload is unique,
+// and is also its key if it is ever repeated.
 type fate struct {
 	// sends are all but the audit's, which is last, and nil if there is none.
 	sends []*record.Op

@@ -58,6 +58,10 @@ var signalForgeries = []forgery{
 		s.cart(record.Item{Name: record.Added, Value: "garbled"}, record.Item{Name: record.SetAside})
 		s.then(record.Op{Kind: record.Undelivered, Client: record.Auditor, Items: either(s, []record.Item{{Name: record.Cart, Value: "garbled", Error: "undecodable"}}, nil)})
 	}},
+	{"a sound signal is called malformed", misuseIsRefused, func(s *story) {
+		s.send(record.Op{Outcome: record.NotApplied, Code: either(s, "not_found", "invalid")})
+		s.audit(record.Scan, record.Stray)
+	}},
 	{"a sound signal is set aside", signalsAreReadOnceOrListed, func(s *story) {
 		s.send(accepted)
 		s.listed(either(s, "unread", "undecodable"))

@@ -134,11 +134,19 @@ func everythingGoesOn(h *history, f *finding) {
 	}
 }
 
-// A cluster that cannot be reached may say that instead.
+// A cluster that cannot be reached may say that instead. No other request is malformed, but for a fork from
+// a step that its source has not reached. A workload that was refused as such would leave its checks with nothing to find.
 func misuseIsRefused(h *history, f *finding) {
 	for _, op := range h.ops[record.Misuse] {
 		if !slices.Contains([]string{"unavailable", "overloaded", "no_answer"}, op.Code) {
 			f.require(op.Code == op.Key && op.Outcome == record.NotApplied, "%v has the code %q", op, op.Code)
+		}
+	}
+	for kind, ops := range h.ops {
+		for _, op := range ops {
+			if op.Code == "invalid" && kind != record.Misuse && kind != record.Fork {
+				f.breach("%v is sound", op)
+			}
 		}
 	}
 	for _, final := range h.audited(record.Stray, record.Scan) {

@@ -30,6 +30,8 @@ func (l *Load) Audit() {
 			return l.auditor.sdk.Unschedule(ctx, op.Name)
 		})
 	})
+	l.eventually("jobs and signals come to their carts", l.cartsAreOnTheirWay)
+	l.eventually("carts start for the signals that wait", l.startAddressees)
 	l.eventually("every run ends", l.runsGoOn)
 	l.eventually("what steps have sent arrives", l.sentIsMissing)
 	l.eventually("expired keys and records go", l.expiredIsKept)

@@ -16,7 +16,9 @@ import (
 )
 
 var (
-	cart = keelson.NewWorkflow[string, string](record.Cart)
+	cart    = keelson.NewWorkflow[string, string](record.Cart)
+	carts   = keelson.NewQueue[string]("carts")
+	courier = keelson.NewWorkflow[errand, string](record.Courier)
 	// A cart reads its signals as lists. They are sent as plain text, so that some can be garbled.
 	itemAsRead = keelson.NewSignal[[]string](record.Added)
 	itemAsSent = keelson.NewSignal[string](record.Added)
@@ -87,7 +89,85 @@ func (l *Load) startCarts(context.Context) error {
 			l.addAnItem(a, id, a.IntN(2) == 0)
 		}
 	})
+	l.repeat(l.writers, 2, 100*time.Millisecond, l.sendACourier)
+	l.repeat(l.writers, 2, 200*time.Millisecond, orderACart)
 	return nil
+}
+
+// orderACart pushes a job whose run id others want too. Its payload becomes a cart's input, and so counts as
+// read, or it must be listed like a signal that nobody read.
+func orderACart(a *actor) {
+	a.try(record.Op{Kind: record.Send, Name: sharedID(record.Cart + "-job"), Value: a.unique()}, a.patience(), func(ctx context.Context, op *record.Op) error {
+		_, err := carts.Push(ctx, a.sdk, op.Value, keelson.PushOptions{RunID: op.Name})
+		op.Number = oneIf(err == nil)
+		return err
+	})
+}
+
+// errand is a signal for a courier to send.
+type errand struct {
+	Cart, Item, Marker string
+	WithStart          bool
+}
+
+// runAnErrand sends from an outbox, which has nobody to refuse to, so a signal that is too late must be listed.
+// A key follows it to the same route, by which the audit can tell that it has arrived.
+func runAnErrand(run *keelson.Run, e errand) (string, error) {
+	return keelson.Commit(run, record.Courier, func(tx *keelson.Tx) (string, error) {
+		var opts keelson.SignalOptions
+		if e.WithStart {
+			opts.Start = cart.NewRun("")
+		}
+		_, err := itemAsSent.SendTx(tx.Outbox(), e.Cart, e.Item, opts)
+		return "", errors.Join(err, keys.PutTx(tx.Outbox(), e.Marker, "sent"))
+	})
+}
+
+// sendACourier counts the signal as accepted once the courier's start is.
+func (l *Load) sendACourier(a *actor) {
+	send := record.Op{Kind: record.Send, Name: sharedID(record.Cart + a.pick([]string{"-single", "-single", "-late"})), Value: record.Listed(a.unique())}
+	if a.IntN(2) == 0 {
+		send.Name, send.Workflow = sharedID(record.Cart+"-open"), record.Cart
+	} else {
+		l.addressees.add(send.Name)
+	}
+	id := "courier-" + a.unique()
+	e := errand{Cart: send.Name, Item: send.Value, Marker: "{" + send.Name + "}" + id, WithStart: send.Workflow != ""}
+	if a.try(send, a.patience(), func(ctx context.Context, op *record.Op) error {
+		_, err := courier.Start(ctx, a.sdk, id, e)
+		op.Number = oneIf(err == nil)
+		return err
+	}).Outcome == record.OK {
+		l.markers.add(e.Marker)
+	}
+}
+
+// startAddressees gives a run to each id that has none. A signal from an outbox is kept for a run that has
+// not started, so until then it is rightly neither read nor listed.
+func (l *Load) startAddressees(context.Context) error {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(l.addressees.all()))) {
+		start := record.Op{Kind: record.Launch, Name: id, Workflow: record.Cart, IfRunning: record.PolicyUseExisting, IfEnded: record.PolicyUseExisting}
+		if err := l.audit(start, l.auditor.sendALaunch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cartsAreOnTheirWay names a job or a signal from an outbox that has not yet come to its run id.
+func (l *Load) cartsAreOnTheirWay(ctx context.Context) error {
+	if info, err := carts.Describe(ctx, l.auditor.sdk); err != nil || info != (keelson.QueueInfo{}) {
+		return errors.Join(err, fmt.Errorf("the queue of carts has %+v", info))
+	}
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(32)
+	for _, marker := range l.markers.all() {
+		readers.Go(func() error {
+			_, err := keys.Get(ctx, l.auditor.sdk, marker)
+			return err
+		})
+	}
+	return readers.Wait()
 }
 
 // addAnItem sends a signal, and often repeats it. The audit repeats it once more, when every run has ended.
@@ -144,7 +224,7 @@ func (a *actor) undelivered(ctx context.Context, op *record.Op) error {
 		if err != nil {
 			return err
 		}
-		if about := job.Undelivered; about.Signal == record.Added {
+		if about := job.Undelivered; about.Signal == record.Added || about.Workflow == record.Cart {
 			op.Items = append(op.Items, record.Item{Name: about.Target, Value: string(job.Payload), Error: string(about.Reason)})
 		}
 	}

@@ -77,22 +77,24 @@ func startOptions(op *record.Op) keelson.StartOptions {
 
 func (a *actor) launch(op record.Op) record.Op {
 	op.Kind = record.Launch
-	return a.try(op, a.patience(), func(ctx context.Context, op *record.Op) error {
-		if !a.prefersHTTP() {
-			started, err := keelson.NewWorkflow[string, string](op.Workflow).Start(ctx, a.sdk, op.Name, op.Value, startOptions(op))
-			op.UID, op.Number = started.UID, oneIf(started.Created)
-			return err
-		}
-		body := object{"workflow": op.Workflow, "runId": op.Name, "input": []byte(op.Value)}
-		for field, policy := range map[string]string{"ifRunning": op.IfRunning, "ifEnded": op.IfEnded} {
-			if policy != "" {
-				body[field] = "ID_POLICY_" + policy
-			}
-		}
-		r, err := a.web.call(ctx, op, "Workflows/Start", body)
-		op.UID, op.Number = r.UID, oneIf(r.Created)
+	return a.try(op, a.patience(), a.sendALaunch)
+}
+
+func (a *actor) sendALaunch(ctx context.Context, op *record.Op) error {
+	if !a.prefersHTTP() {
+		started, err := keelson.NewWorkflow[string, string](op.Workflow).Start(ctx, a.sdk, op.Name, op.Value, startOptions(op))
+		op.UID, op.Number = started.UID, oneIf(started.Created)
 		return err
-	})
+	}
+	body := object{"workflow": op.Workflow, "runId": op.Name, "input": []byte(op.Value)}
+	for field, policy := range map[string]string{"ifRunning": op.IfRunning, "ifEnded": op.IfEnded} {
+		if policy != "" {
+			body[field] = "ID_POLICY_" + policy
+		}
+	}
+	r, err := a.web.call(ctx, op, "Workflows/Start", body)
+	op.UID, op.Number = r.UID, oneIf(r.Created)
+	return err
 }
 
 // readSuccession reads each run that has had an id, from the latest back to the first.

@@ -82,9 +82,12 @@ type Load struct {
 	auditor          *actor
 	// behind has a function for each reader, which says why it has not caught up, or nil.
 	behind []func(context.Context) error
-	// signals are those sent to carts, and unseen the fragile queues whose jobs no pop has brought.
+	// signals are those that were sent to carts with keys.
 	signals notebook[record.Op]
-	unseen  notebook[string]
+	// addressees are the ids that couriers were to signal without a start, and markers the keys that follow their signals.
+	addressees, markers notebook[string]
+	// unseen are the fragile queues whose jobs no pop has brought.
+	unseen notebook[string]
 }
 
 // Connect makes a Load that does nothing yet.

@@ -2,9 +2,12 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/verify/record"
 )
 
@@ -21,7 +24,24 @@ func (l *Load) WatchRunsGo() {
 			}
 		})
 	}
+	watchers.Go(l.watchASignalExpire)
 	watchers.Wait()
+}
+
+// watchASignalExpire sends one ahead of a run that never starts.
+func (l *Load) watchASignalExpire() {
+	const id = "never"
+	l.eventually("a signal whose run never starts is listed", func(ctx context.Context) error {
+		list := record.Op{}
+		if err := l.auditor.undelivered(ctx, &list); err != nil {
+			return err
+		} else if slices.Contains(list.Items, record.Item{Name: id, Value: id, Error: string(keelson.UndeliveredNeverStarted)}) {
+			return nil
+		}
+		// Until it is listed, each repeat is a duplicate and changes nothing.
+		_, err := itemAsSent.Send(ctx, l.auditor.sdk, id, id, keelson.SignalOptions{Key: id, BeforeStart: true})
+		return errors.Join(err, errors.New("it is not listed"))
+	})
 }
 
 func (a *actor) runIsKept(id string) error {

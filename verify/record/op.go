@@ -50,9 +50,9 @@ const (
 	Launch      Kind = "launch"      // run Name, Workflow, input Value, IfRunning, IfEnded, idempotency key Key → UID, Number 1 if this began it
 	Await       Kind = "await"       // run Name, UID → Result, which is the error's text if it failed, or "terminated"
 	Execute     Kind = "execute"     // both of these in one call of the SDK → Result
-	Send        Kind = "send"        // a signal to the run Name, with Value as payload and key, and a start if Workflow is set → Number 1 if it was accepted
+	Send        Kind = "send"        // a signal or a job for the run Name, with the payload Value, and a start if Workflow is set → Number 1 if it was accepted
 	Holder      Kind = "holder"      // run Name, UID, which Number later runs have replaced → input Value, status Result, steps Items
-	Undelivered Kind = "undelivered" // → Items: the run, payload and reason of each signal to a cart that is listed
+	Undelivered Kind = "undelivered" // → Items: the run, payload and reason of each signal or job for a cart that is listed
 	Paused      Kind = "paused"      // the audit found the run Name paused, for the reason Value
 	Offer       Kind = "offer"       // a push of Value to the queue Name, with one attempt
 	Poll        Kind = "poll"        // a pop from the queue Name that soon gives up → Value, lease Key

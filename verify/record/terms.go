@@ -35,15 +35,16 @@ const (
 	SlowQueue    = "slow"     // QueueRate a second
 	Fragile      = "fragile-" // queues with one job each, whose pops are abandoned
 
-	Order  = "order" // a workflow with every kind of step
-	Child  = "child"
-	Gated  = "gated"  // RunConcurrency at once
-	Rounds = "rounds" // counts in parallel branches, and continues as new until it has done Generations
-	Tick   = "tick"   // started each second
-	Brief  = "brief"  // started once ended runs are kept only for MaxAge
-	Cart   = "cart"   // reads a few signals and ends; its ids begin with this, and are used again
-	Echo   = "echo"   // ends with its input; likewise
-	Sale   = "sale"   // makes calls, which differ from version to version
+	Order   = "order" // a workflow with every kind of step
+	Child   = "child"
+	Gated   = "gated"   // RunConcurrency at once
+	Rounds  = "rounds"  // counts in parallel branches, and continues as new until it has done Generations
+	Tick    = "tick"    // started each second
+	Brief   = "brief"   // started once ended runs are kept only for MaxAge
+	Cart    = "cart"    // reads a few signals and ends; its ids begin with this, and are used again
+	Courier = "courier" // sends a signal to a cart from its outbox
+	Echo    = "echo"    // ends with its input; likewise
+	Sale    = "sale"    // makes calls, which differ from version to version
 )
 
 // The inputs of an order, which say how it ends.
