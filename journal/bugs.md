@@ -761,6 +761,23 @@ A relative: a lone voter that found out that it had strayed was rebuilt like a d
   whenever a full channel had room. `TestCostlyReadsAreSpreadOverTurnsOfTheLoop`, `TestReadersInLineForALargeKeyGetOnlySoManyBytesAtOnce`, `TestManyWideClaimsAreLookedAtOverTurnsOfTheLoop`,
   `TestALongOutboxOfLargeMessagesIsReadInShares`.
 
+## What the budget of an entry missed
+
+**Found by** a second reader of the views and the leader, who had not written the budget.
+
+- **Readers of a busy key cost readers times writes.** Each was given a guess that went through every queued write. 4,000 readers who lost their patience together, behind 200 commands of 256 adds, held the leader's
+  loop for 37 s, and now for 20 ms: a turn of the loop makes only so many guesses. `TestReadersOfABusyKeyDoNotEachGoThroughAllItsWrites`.
+- **Copies of a claim were counted at their run's old size.** A step later in the same entry made the run grow, and the leader then built a full reply for each: 100 MiB for 200 copies and a step of 512 KiB.
+  `TestCopiesOfAClaimWhoseRunGrowsInTheirEntryGetOnlySoManyBytes`.
+- **Costly renewals kept out all other commands**, since a renewal that was left out always went first. `TestCostlyRenewalsKeepNoCommandOutForAsLongAsTheyLast`.
+- **The sweep after a split never ended** while a writer added over 512 rows an entry in front of it, as at the end of a stream. Until it ends, undelivered messages are not trimmed.
+  `TestASweepOvertakesAWriterWhoAddsRowsInFrontOfIt`.
+- **Scans stepped over any number of the other half's rows.** They now give up after 4 MiB, and each caller notes where. See the tests in `split_test.go` that end in `OfTheOtherHalf`.
+- **Work decides where an entry stops, but was no part of the format.** A build that read one more row would have passed every test, and in a mixed cluster applied other commands of a full entry. The saved logs now have each entry's work.
+  Within one build we found no difference: with the work written into a row of each entry, the digests of 14 simulated seeds still agreed.
+- **Smaller ones.** A run's end wrote its result for 64 followers at once. Each abandoned pop went through the whole line of parked ones: 709 ms for 1,000 and 60,000, and now 23 ms. The leader read the stored replies of
+  any number of repeated polls in one turn. Forgetting a session of one command could delete a thousand rows. An operator's refusal did not cover the work for a copy of a pop or a claim.
+
 ## Signals and jobs were accepted, and then vanished
 
 **Cause.** The end of a run deleted its unread signals and its signals' keys. A signal from an outbox to an ended run, an early signal whose run never came, and a job or a start whose id was taken were

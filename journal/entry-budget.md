@@ -25,7 +25,9 @@ These were weighed and not built, so they have no numbers.
 - **Refusing the commands that are left out**, as was done for large replies before. It needs no code in the leader. But whoever stands behind a flood is refused again and again, and a renewal among them loses its lease.
 - **Sending every message between runs through the relay.** It needs no backlog. But a child in its parent's partition would take one more commit to start, and one more to end, and so would a step's outbox.
 - **A budget of time.** Replicas would disagree on where it ends.
-- **Telling a run's followers of its end a few at a time, from its own row.** That would spare the costliest operation, which writes the result 64 times. But the run may be removed meanwhile.
+- **Telling a run's followers of its end a few at a time, from its own row.** The run may be removed meanwhile. So a large result goes to them from a copy, in the table `Endings`.
+- **Answering a pop or a redrive with nothing when its scan gives up** among the other half of a split. Its client would take the queue for empty. The command is left out of the entry instead, and
+  keeps only how far it has come.
 
 ## Numbers
 
@@ -50,7 +52,7 @@ The views alone, in the tests of `workflow/budget_test.go`. The first column is 
 | 60 refused steps on a key of 1 MiB (with the budget: 200) | 3,601 MiB | 16 MiB |
 | a cancel of a chain of 20,000 runs, or of a tree of 16,513 | up to 24 MiB, and more for more runs | 4 and 16 MiB. Also 4 MiB for a chain of 2,000,000. |
 | 12 forks of a run of 7 MiB | 168 MiB | 28 MiB |
-| a result of 1 MiB for 64 followers | 193 MiB | 67 MiB |
+| a result of 1 MiB for 64 followers | 193 MiB | 67 MiB at first, and 18 MiB with `Endings` |
 | forgetting 48 children with results of 1 MiB | 96 MiB | 21 MiB |
 
 **What counting costs.** This machine has no performance counters, so `BenchmarkBooking` ran under Cachegrind. These are the instructions for one booking, with the test's own share,
@@ -76,6 +78,6 @@ Counting itself takes about 2,200 instructions of a booking. The last row pays f
 
 ## What is still not bounded
 
-- After a split, one scan steps over all the other half's rows in its range that have not been swept yet. They are counted, so a phase stops after that item, but the scan itself goes to its end.
+- A replica cannot tell that another counts work differently until an entry is full, since digests cover only writes. The saved logs of each format hold builds to one count, on the paths that they take.
 - Deleted rows that Pebble has not compacted away cost time to step over. They differ between replicas, so they cannot be counted.
 - A budget bounds one entry, and not a client. Whoever keeps sending costly commands keeps the partition busy, and others wait for their turns.

@@ -20,7 +20,7 @@ second kind of catching up, for a filtered log, and the counts that a partition 
    them to any gateway with an older layout. The log judges who owns a slot, so a stale layout can only cost time.
 4. Each replica that applies the fork flushes exactly there, and hands the checkpoint to its node (`Config.Deliver`, `Offspring.Settle`).
 5. The child's first entry tells its views which half they are.
-6. Both halves sweep out the other's rows, 512 looked at in each entry.
+6. Both halves sweep out the other's rows, 512 looked at in each entry, and more of their own if the entry has done more.
 
 We first meant to have the log decide and the directory learn of it afterwards. Then a directory that failed in between would have left half of the
 slots with an owner that nobody could find.
@@ -90,5 +90,5 @@ of more than a few hundred megabytes. On a slow disk the pause is [a count of sy
 ## Limits
 
 - A claim whose answer is lost, and whose retry comes after the fork, may [cost its worker the lease](bugs.md#five-holes-around-a-split).
-- The first pop after a split walks over however many of the other half's jobs stand in front of its own.
+- The first pop after a split must pass however many of the other half's jobs stand in front of its own, which may take it many entries.
 - Partitions are never merged.

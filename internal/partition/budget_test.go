@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -282,4 +283,24 @@ func TestReadersOfABusyKeyDoNotEachGoThroughAllItsWrites(t *testing.T) {
 	d.advance()
 	want(t, "the guess for an early reader", string(d.reply(tags[5]).GetKey().Value), fmt.Sprint(writes*api.MaxOperations))
 	want(t, "the last reader gets a guess", d.reply(tags[readers-1]).GetKey().Version == api.Uncommitted, false)
+}
+
+func TestCopiesOfAPopWithALargeReplyAreLookedAtOverTurnsOfTheLoop(t *testing.T) {
+	const copies = 100
+	d := newDesk(t)
+	d.do(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q", Payload: make([]byte, api.MaxValueBytes)}}})
+	cmd := pop(api.MaxWait)
+	d.send(cmd)
+	d.commit()
+	for range copies {
+		d.tags++
+		d.p.Submit(partition.Decode(d, &api.Call{Tag: d.tags, Command: api.Encode(cmd)}))
+	}
+	before := d.p.ViewsWork()
+	wait, err := d.p.Advance()
+	if work := d.p.ViewsWork() - before; err != nil || wait != 0 || work > 2*state.PhaseWork {
+		t.Fatalf("one turn did %d bytes of work, and asks for the next in %v, with the error %v", work, wait, err)
+	}
+	d.commit()
+	want(t, "jobs of the last copy", d.jobs(d.tags), 1)
 }

@@ -156,7 +156,7 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 		p.expectSplit()
 	}
 	changed := p.Applied() != applied || p.leader != leader
-	if p.Pending() || changed || len(p.reads.woken) > 0 || leader != nil && leader.courier.unread {
+	if p.Pending() || changed || len(p.reads.woken) > 0 || leader != nil && (leader.courier.unread || len(leader.newPolls) > 0) {
 		wait = 0
 	}
 	if err == nil && p.reads.browsing.len() > 0 {

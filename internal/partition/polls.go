@@ -38,15 +38,17 @@ func (l *leader) admitPolls() {
 		l.withdrawUnparked(func(r *Request) bool { return l.withdrawn[callerTag{r.caller, r.tag}] })
 		clear(l.withdrawn)
 	}
-	for _, r := range l.newPolls {
-		if l.views.HasAnswer(r.command) {
+	// To find that a poll has an answer is to read that, and it may be large. So some may be left for the next turn of the loop.
+	seen, workBefore := 0, l.views.Work()
+	for ; seen < len(l.newPolls) && l.views.Work()-workBefore <= state.PhaseWork; seen++ {
+		if r := l.newPolls[seen]; l.views.HasAnswer(r.command) {
 			l.enqueue(r)
 		} else {
 			l.parkWithinLimit(l.polls, r)
 			l.markPromising(r.topic)
 		}
 	}
-	l.newPolls = emptied(l.newPolls)
+	l.newPolls = slices.Delete(l.newPolls, 0, seen)
 	now := l.host.Mono()
 	for r := l.polls.takeOverdue(now); r != nil; r = l.polls.takeOverdue(now) {
 		l.enqueue(r)

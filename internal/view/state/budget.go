@@ -26,8 +26,8 @@ import (
 const (
 	YieldWork = 4 << 20
 	PhaseWork = 16 << 20
-	// MaxItemWork is well above the most that an item can need, which is a transaction of api.MaxWorkBytes and
-	// then the end of a run, with a result of 1 MiB for each of 64 followers.
+	// MaxItemWork is well above the most that an item can need. That is a transaction of api.MaxWorkBytes and one more
+	// operation, or a search through a very long stream of the largest records.
 	MaxItemWork = 192 << 20
 
 	// MaxRowBytes is above what the limits of the API let any row's value grow to.
