@@ -62,10 +62,31 @@ in batches of two. Decoding a command now makes two allocations fewer, so their 
 - **Refusing at once** (`dd08e17`) against delaying refusals, side by side under `watches`: the good client's p99 was 5.6 s and 0.34 s. Under `puts` it was 11 s and 9.3 s.
 - **Each connection that was closed looked through all of a route's calls.** When 300 were closed together, that held up the route, more stalled, and the p99 under `watches` was 14 s. One look now serves all who have left.
 
+## Again, on a machine of its own
+
+The crowded machine had hidden two faults, both under `pops`, whose small commands each take megabytes of jobs. These runs had a virtual machine with eight cores to themselves: four for the
+node, three for the flood and one for the good client. A flood lasted 14 s. Each cell has one figure for each run.
+
+| `pops` | growth in MiB, 32 clients | the good client's p99 in s: 32 clients | 200 | 1,000 |
+|---|---|---|---|---|
+| `3933419`, which refused pops once an entry's replies were large | 846, 1,030, 940 | 0.05, 0.02, 0.02 | 0.17 | 12.3 |
+| with [the entry's budget](entry-budget.md), which logs them again | 1,095, 1,206, 1,218 | 1.05, 0.95, 0.79 | | |
+| and costly clients go last in an entry (`c782ba8`) | 943, 1,302, 1,020 | 0.11, 0.11, 0.13 | | |
+| and an entry that uses up its budget tightens the collector | 391, 556, 405 | 0.13, 0.11, 0.11 | 13.5 | |
+| and costly clients get only 64 places in a crowded entry | 670 | 0.09 | 3.2, 3.7 | 36.3 |
+| and a command that was left out counts as costly if its like was | 453 | 0.09 | 0.17, 0.17 | 0.39 |
+
+- **A faster machine makes garbage faster.** The flood allocated about a gigabyte a second while the clients' budget was never short, so nothing tightened the collector. We thought of tightening it at a
+  rate of allocation, or of bringing its goal closer for good, and built neither: both would also act on a healthy node under load, whose p99 is what the distant goal is for.
+- **Order was not enough.** With 200 clients, commands that were sure to be left out filled each entry's 1,024 places, and the good client got 40.
+- **Nor was a client's own history.** An entry reaches about eight of these pops, so a thousand clients took over a hundred entries to find out.
+
+All 19 kinds were then run once at `d15b431`, with the numbers of clients in the first table, and `pops` also with more. The most that the node grew was 774 MiB, under `trickle-grpc`, and next 612 MiB, under `pops` with 1,000 clients. `padded` gave 366, `trickle` 170
+and `follow-http` 202. The good client's p99 was 4.7 s under `records`, 0.76 s under `records-http`, and at most 0.36 s under the others.
+
 ## What is left
 
-- Under `puts`, `records` and `pops` the good client takes turns with hundreds of others at a leader that is short of CPU, and waited for seconds. Under `pops` it had waited far less at `3933419`. That
-  difference was already there before these changes.
+- Under `records` the good client takes turns with hundreds of others at a leader that is short of CPU, and waits for seconds.
 - A crowd of HTTP readers of large values is served more slowly. `reads-http` had 1,416 answers at a load of 77 before, and has had 936 at a load of 27 and 74 at a load of 136 since. Probably a request that has its room
   still competes at the leader with all that have not asked yet.
 - All of a node's HTTP clients count as one client at a leader. A read that was given up stays parked until its wait is over.

@@ -127,7 +127,9 @@ func TestAnUndeliveredSignalShowsInTheMetrics(t *testing.T) {
 		}
 	}
 	for _, series := range []string{`undelivered_total{partition="1",reason="unread"}`, `queue_jobs{namespace="n",queue="keelson.undelivered",status="dead"}`} {
-		cluster.Await(series, func() bool { return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), "\nkeelson_"+series+" 1\n") })
+		cluster.Await(series, func() bool {
+			return strings.Contains(fetch(t, cluster.Addrs[0], "/metrics"), "\nkeelson_"+series+" 1\n")
+		})
 	}
 }
 
