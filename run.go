@@ -103,9 +103,10 @@ func (r *Run) openFailure(stored *api.Failure) error {
 	return failure
 }
 
-// must is for steps that can fail only through misuse.
+// must is for steps that can fail only through misuse. In a goroutine of the workflow's own, nothing would catch
+// the panic, and the run is blocked already.
 func (r *Run) must(event *api.Event) *api.Event {
-	if event.Failure != nil {
+	if event.Failure != nil && worker.InBranch() {
 		panic(decodeFailure(event.Failure))
 	}
 	return event

@@ -845,7 +845,7 @@ No call changed or shared its key, was left out, or was abandoned for another pa
 - **A signal for a paused run vanished when that run was forked, replaced or terminated**, and its repeat was called a duplicate. The view ends an open wait without a worker, and counted that as read.
   It is now set aside if no step has followed and no call can be under way. `TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt`, and the story `signals`.
 - **A signal was dropped as a duplicate of one with another name.** Keys now count by name. The same story.
-- **Calls from goroutines that took turns under a mutex got each other's results at a replay**, since only steps that overlapped were refused. `TestMisusedRunWaitsForADeploy`.
+- **Calls from goroutines that took turns under a mutex got each other's results at a replay**, since only steps that overlapped were refused. The first fix ended a second such goroutine, for which the workflow then waited for ever, and made `Now` panic in one. `TestMisusedRunWaitsForADeploy`.
 - **A struct with no exported field came back as zero** if it was a field or an element. The check for data in unexported fields now refuses it.
 - **Another workflow's `ContinueAsNew` began the same workflow again**, with the other's input. `TestAMistakeThatADeployCanMendIsNotRecorded`.
 

@@ -191,6 +191,14 @@ func TestMisusedRunWaitsForADeploy(t *testing.T) {
 			go func() { done <- add(run, "a", 1) }()
 			return <-done
 		},
+		`the step "now" was started in a goroutine`: func(run *keelson.Run) error {
+			done := make(chan time.Time)
+			for range 2 { // The second finds the run stopped. It must still return, or the run would be held for ever.
+				go func() { done <- run.Now() }()
+				<-done
+			}
+			return nil
+		},
 		`the step's name is empty`: func(run *keelson.Run) error { return keelson.Sleep(run, "", 0) },
 		`without control characters`: func(run *keelson.Run) error {
 			return run.Call("charge\n", func(context.Context, string) error {

@@ -96,13 +96,10 @@ func (b *Branch) doStep(s *step, live func() *api.Event) *api.Event {
 
 // occupy makes s the one step in progress in the branch while do runs, or refuses it.
 func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
-	b.run.leaveIfStopped()
 	if !InBranch() {
-		failure := api.Errorf(api.Code_CODE_INVALID, "the step %q was started in a goroutine of the workflow's own, "+
-			"where its order could differ at a replay: use Parallel", s.name).AsFailure()
-		b.run.stop(b.run.panicked(failure.Message))
-		return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}
+		return b.run.refuseOutsideBranch(s)
 	}
+	b.run.leaveIfStopped()
 	for !b.busy.CompareAndSwap(nil, s) {
 		if failure := b.Misuse("the step " + strconv.Quote(s.name)); failure != nil {
 			return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}

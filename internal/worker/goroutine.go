@@ -1,6 +1,10 @@
 package worker
 
-import "runtime"
+import (
+	"runtime"
+
+	"keelson.dev/keelson/api"
+)
 
 // A branch's steps are numbered in the order in which they are asked for. If goroutines of the workflow's own ask for them,
 // that order differs at a replay, and steps of one name get each other's results and idempotency keys. That happens even
@@ -22,4 +26,16 @@ func FrameOf(call func(func())) uintptr {
 	var frame [1]uintptr
 	call(func() { runtime.Callers(2, frame[:]) })
 	return frame[0]
+}
+
+// refuseOutsideBranch blocks the run, and gives the step a failure. It must not end the goroutine while the workflow's
+// code may be waiting to hear from that: the code would never return, and the worker would hold the run for ever.
+func (r *run) refuseOutsideBranch(s *step) *api.Event {
+	if r.main.gone.Load() {
+		runtime.Goexit()
+	}
+	failure := api.Errorf(api.Code_CODE_INVALID, "the step %q was started in a goroutine of the workflow's own, "+
+		"where its order could differ at a replay: use Parallel", s.name).AsFailure()
+	r.stop(r.panicked(failure.Message))
+	return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}
 }
