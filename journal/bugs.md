@@ -954,3 +954,23 @@ These were found by reading the code for an order of events that breaks it. Each
 - **A lone node could take writes on an unproven disk without a new timeline on its disk.** It saved that up to ten seconds later, and began none if it was killed just after its directory
   had started. After a kill, an old folder would then have believed the true layout, and reported no second history. `TestALoneNodeSavesANewTimelineBeforeAnUnprovenDiskTakesAWrite`.
 - A node that a recovery had given up told its operator to empty its folder, which holds the only copy of the writes that the recovery lost. It now says to move the folder aside.
+
+## A step stayed out for ever after a recovery
+
+**Found by** reading, after `TestAfterARecoveryThatLosesWritesNothingWaitsForEver` had failed twice and then passed about 90 times. We first suspected the newest changes, such as leases that are voided by a number. The bug was older.
+
+**Cause.** Two rules were each sound alone. A site dropped a [probe](lost-majority.md#what-remembers-the-lost-entries) if the step had a visit, since a visit ends with an outcome. And home ignores an outcome that names another holder than
+the run's. So if a run was at the same step before and after the lost entries, under two holders, the step was never closed. The run showed as waiting, and not even a terminate could end it. That takes a run which starves on a
+busy key, and a recovery within the 1.5 s of a visit. With real processes, and 50 to 150 ms added to each sync until just before the loss, one trial of nine left such a run, and a trace showed just this order.
+
+**Fix.** A probe ends the visit, and always returns.
+
+**Tests.** `TestAStepIsClosedThoughItsSiteHasTheVisitOfALaterHolder` and `TestAStepIsTriedAgainThoughItsSiteHasTheVisitOfAnEarlierHolder` force the order. `TestEveryRunEndsWhateverARecoveryLoses` loses entries at random.
+Without the fix, 10 of its first 300 seeds leave a run that never ends, and with it none.
+
+Three relatives:
+
+- **A visit whose end the site had lost ended a second time**, and home took that for the refusal of a later attempt. The step was then applied twice, or its run was paused for nothing. Such a visit now asks home
+  for a probe instead. `TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt`.
+- **A second visit at one place was written as a new row**, though after a recovery the first can still be there. The store takes the writer's word for that, so the old row could have come back from disk. `TestAVisitTakesThePlaceOfOneWhoseEndWasLost`.
+- **A parent that had lost the start of its child was told that the id was taken**, by that very child. It now follows the child. `TestAParentThatStartsItsChildAgainFindsIt`.

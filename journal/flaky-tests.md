@@ -94,7 +94,17 @@ The review also planted 29 bugs, one at a time, in what had never been seen to f
 Two others were not caught by the tests that we ran, and still have no test. One sets `encodedCopies`, the lobby's estimate of what encoding a reply takes, to zero. The other removes the pause of a run
 that is too large to claim, which we found no request to reach any more.
 
-## Not explained
+## Found by reading
 
-`TestAfterARecoveryThatLosesWritesNothingWaitsForEver` twice waited in vain for its runs to end, on a very busy machine, and once more with slow syncs. It then passed 14 times in
-a row, with up to 100 ms added to each sync, though it needed 241 s at that. A run that never ends has not been ruled out. The test now names the runs that are left.
+`TestAfterARecoveryThatLosesWritesNothingWaitsForEver` twice waited in vain for its runs to end, on a very busy machine, and once more with slow syncs. About 90 reruns
+showed nothing. Reading the code showed [a step that could stay out for ever](bugs.md#a-step-stayed-out-for-ever-after-a-recovery). Those three logs do not name the runs that were left, so that
+this was their cause is inferred. The test now prints them, with their histories. With slow syncs it can also run out of time honestly, since a step that loses on a busy key is put off for up to 30 s.
+
+## Still sensitive to a starved machine
+
+Each of these failed once on a crowded machine, and neither log was kept.
+
+- `TestWorkersShareOutPartitionsAndTheLastTakesAll` must end before a worker could come by all 64 partitions, so it allows 40 s for 550 runs and more, one after the other. Four copies on one core took 4 to 9 s.
+  With fault tests on that core as well they took 10 s and more, and 2 of 24 ran out of time, at their runs 839 and 1,002, with no lease lost.
+- One of the two tests of a lease that is opened ahead of a split. Each passed 20 of 20 on that same core. `TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves` does fail if its process
+  is stopped for 4 s, since a lease of 3 s then rightly ends. That such a pause was the cause is only a guess.

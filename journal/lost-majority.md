@@ -42,9 +42,9 @@ heir's log, or from a second fork.
 | | |
 |---|---|
 | relay marks | They are kept for each of a sender's terms. An heir may hold an entry that the lost majority replaced, whose messages have the numbers of others that arrived. |
-| runs with a step out | Every partition sends a probe after each such step. If it returns before an outcome, none will come. If only the site lost entries, the step is tried again, which is exact. If home did, the run is paused. |
+| runs with a step out | Every partition sends a probe after each such step. It ends the step's visit, if there is one. If it returns before an outcome, none will come. If only the site lost entries, the step is tried again, which is exact. If home did, the run is paused. |
 | an outcome for a step that home has lost | It pauses the run. It used to be a bug. |
-| parents | They follow their children again, which is always answered. |
+| parents | They follow their children again, which is always answered. One that has lost a child's start repeats it, and finds that child by its uid. |
 | workers' leases | Void at once, and their runs are freed a full length later. |
 | watches | A position in the gap is `truncated`. |
 | stored replies | They are lost with their effects, so a retry rightly applies again. |
@@ -55,7 +55,7 @@ Runs are found through the indexes of held runs, troubled runs and children, and
 and a term in each message.
 
 **What cannot be known.** If home lost a whole step, opening and outcome both, the run does it again, and the site has it twice. The site keeps nothing about a step, and a record for
-this day would be paid for by every step. If the site lost a step whose outcome home has, the run goes on without its effects. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
+this day would be paid for by every step. If the site lost a step whose outcome home has, the run goes on without its effects. If a site lost a request that home had an outcome of and had not yet taken out of its outbox, it handles that request again. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
 
 With no copy of a partition left we refuse. Starting it empty would break every run that has a step there, and a backup is at least consistent.
 
@@ -83,7 +83,7 @@ Two rougher trials are not kept. In both, the command and random survivors were 
 with splits under way, and let one old node restart and another thaw: all promises held in 18 runs. The other lost writes during a split or a drain, and every run ended in all 49.
 
 The simulator kills one node, lets the others commit, and kills a second. Nothing is then lost, so all six promises must hold: 600 seeds passed. It plays the
-operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `recheck_test.go`, and in `trials/majority_test.go` with processes.
+operator itself, and has no recovery that loses writes, since its checks would have nothing to go by. Those are in `recheck_test.go` and `loss_test.go`, and in `trials/majority_test.go` with processes.
 
 ## Limits
 

@@ -2,6 +2,7 @@ package trials
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -125,7 +126,10 @@ func (t *trial) resumeAll(client *keelson.Client) (open []keelson.RunInfo) {
 		t.check(err)
 		if run.Status == keelson.RunPaused {
 			t.Log("resume", run.ID, run.Err)
-			t.check(client.ResumeRun(t.ctx, run.ID))
+			// The load's last resume may have landed since the list was read, and the run may have ended. The next list must show that.
+			if err := client.ResumeRun(t.ctx, run.ID); !errors.Is(err, keelson.ErrWrongStatus) {
+				t.check(err)
+			}
 		}
 		if slices.ContainsFunc(run.OpenSteps, func(step keelson.OpenStep) bool { return step.Signal == "nudge" }) {
 			_, _ = keelson.NewSignal[string]("nudge").Send(t.ctx, client, run.ID, "", keelson.SignalOptions{}) // it may have ended since

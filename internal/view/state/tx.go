@@ -163,6 +163,12 @@ func (tx *Tx) Lost(number uint64) bool {
 	return false
 }
 
+// LeaptSince tells whether there has been a Leap since the counter had this value.
+func (tx *Tx) LeaptSince(counter uint64) bool {
+	n := len(tx.head.LeaptFrom)
+	return n > 0 && counter <= tx.head.LeaptFrom[n-1]
+}
+
 // VoidLeases voids all workers' leases that there are.
 func (tx *Tx) VoidLeases() { tx.head.LastVoidLease = tx.head.Counter }
 

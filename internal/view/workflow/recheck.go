@@ -113,9 +113,18 @@ func sendProbe(tx *state.Tx, slot uint32, probe *pb.Probe) {
 	send(tx, slot, &pb.Message{Kind: &pb.Message_Probe{Probe: probe}})
 }
 
+// askForProbe has home find out for itself whether a step is still to have an outcome.
+func askForProbe(tx *state.Tx, step *api.Step) {
+	sendProbe(tx, api.NameSlot(tx.Namespace, step.Hold.RunId), &pb.Probe{Step: step})
+}
+
 // passProbe turns a probe around at the site, or ends its way at home.
 func passProbe(tx *state.Tx, probe *pb.Probe, execute Executor) {
 	id := probe.Step.Hold.RunId
+	if probe.Number == 0 {
+		load(tx, id).probe(false)
+		return
+	}
 	if probe.Returning {
 		load(tx, id).giveUpOn(probe)
 		return

@@ -183,6 +183,24 @@ func TestAStepIsTriedAgainThoughItsSiteHasTheVisitOfAnEarlierHolder(t *testing.T
 	c.wantHistory(h.id(), "0:swap")
 }
 
+func TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	h.step("0", openAt(site))
+	c.settle()
+	recoverSite := c.survivor(site)
+	c.pass(2 * second)
+	c.settle()
+	h.step("0", commit("swap", add(key)))
+	recoverSite()
+	c.carry(site, home) // The visit has run out a second time.
+	h.step("0", commit("swap", add(key)))
+	c.settle()
+	want(t, "effect", c.value(key), "1")
+	c.wantHistory(h.id(), "0:swap")
+	c.wantStatus(h.id(), running)
+}
+
 func TestAVisitTakesThePlaceOfOneWhoseEndWasLost(t *testing.T) {
 	c, w, h := story(t)
 	h.step("0", openAt(site))
@@ -251,6 +269,41 @@ func TestAParentHearsOfAChildWhoseEndOrStartWasLost(t *testing.T) {
 	parent.step("2", awaitChild(ended))
 	parent.step("3", awaitChild(unborn))
 	c.wantHistory(parent.id(), "0:child 1:child 2:await=done 3:await!refused")
+}
+
+func TestAParentThatStartsItsChildAgainFindsIt(t *testing.T) {
+	for _, fate := range []string{"has ended", "ends later", "is canceled"} {
+		t.Run("the child "+fate, func(t *testing.T) {
+			c, _, parent := story(t)
+			id, recoverHome := in(site, "child"), c.survivor(home)
+			parent.step("0", child(id))
+			c.settle()
+			finishChild := func() {
+				c.worker(site, longLease).take().finish("done")
+				c.settle()
+			}
+			if fate == "has ended" {
+				finishChild()
+			}
+			recoverHome()
+			c.pass(longLease + 1)
+			parent = c.worker(home, longLease).take()
+			parent.step("0", child(id))
+			parent.step("1", awaitChild(id))
+			c.settle()
+			want(t, "dead letters", len(c.undelivered()), 0)
+			switch fate {
+			case "is canceled":
+				c.control(parent.id(), cancel)
+				c.settle()
+				want(t, "the child is canceled", c.worker(site, longLease).take().CancelRequested, true)
+				return
+			case "ends later":
+				finishChild()
+			}
+			c.wantHistory(parent.id(), "0:child 1:await=done")
+		})
+	}
 }
 
 func TestARecheckReachesEveryRunAndLeavesNothing(t *testing.T) {

@@ -220,10 +220,21 @@ func removePast(tx *state.Tx, row state.Key) (rows int) {
 	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History)
 }
 
+// isStartedAgain tells whether a start comes from the very step that started this child. A parent repeats
+// that step if a recovery has lost its record.
+func (r *run) isStartedAgain(parent *pb.Follower, start *api.Start) bool {
+	return parent != nil && r.IsChild && r.uid() == parent.ChildUid && r.Workflow == start.Workflow && r.beganWith(start)
+}
+
 // startFor handles a start whose sender hears no answer: that of a parent, a schedule, a job or an outbox. It tells
 // whether the start has created a run, which the caller must then save. One that is refused becomes a dead letter.
 func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (created bool) {
 	parent := notice.Follower
+	if r.isStartedAgain(parent, start) {
+		r.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
+		r.addFollower(parent)
+		return false
+	}
 	created, err := r.judgeStart(start, parent != nil)
 	if created {
 		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent})

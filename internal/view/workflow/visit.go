@@ -26,7 +26,7 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit := &pb.Visit{
 		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin,
-		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs),
+		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(),
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
 	earlier := state.Borrow[pb.Visit](tx)
@@ -80,6 +80,11 @@ func cutVisitShort(tx *state.Tx, key state.Key, execute Executor) {
 // refuseVisit ends a visit in which nothing was applied, so that the step is tried again.
 func refuseVisit(tx *state.Tx, key state.Key, visit *pb.Visit, execute Executor) {
 	tx.Delete(key)
+	if tx.LeaptSince(visit.Began) {
+		// The visit may have ended in entries that are lost. A second refusal would then close a later attempt, which may yet succeed.
+		askForProbe(tx, visit.Step)
+		return
+	}
 	refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
 	sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
 }

@@ -331,8 +331,10 @@ type Visit struct {
 	Step   *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	Origin []byte    `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// How many bytes the step's event may take.
-	Room          uint32 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
-	UntilMs       int64  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Room    uint32 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
+	UntilMs int64  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// The partition's counter when the visit began.
+	Began         uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Visit) GetRoom() uint32 {
 func (x *Visit) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Visit) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
 	}
 	return 0
 }
@@ -560,10 +569,11 @@ func (*Notice_Ended) isNotice_Kind() {}
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its run and its place, and nothing else.
-	Step          *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Number        uint64    `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Site          uint32    `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
-	Returning     bool      `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
+	Step *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	// 0 in one that comes from the site unasked, and asks home to send a probe.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Site          uint32 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
+	Returning     bool   `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,12 +664,13 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
 	"\fopen_at_site\x18\x04 \x01(\bR\n" +
 	"openAtSite\x12!\n" +
-	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\"t\n" +
+	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\"\x8a\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\"\xfa\x02\n" +
+	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
+	"\x05began\x18\x05 \x01(\x04R\x05began\"\xfa\x02\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
