@@ -92,7 +92,7 @@ var bugs = []bug{
 		{"internal/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},
 	}},
 	{"visit-stays-open", []edit{
-		{"internal/view/workflow/visit.go", "tx.Delete(key)\n\trefusal :=", "refusal :="},
+		{"internal/view/workflow/visit.go", "execute Executor) {\n\ttx.Delete(key)", "execute Executor) {"},
 		{"internal/view/workflow/visit.go", " || visit.UntilMs <= tx.Now", ""},
 		{"internal/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
 		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
