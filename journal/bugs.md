@@ -774,7 +774,7 @@ A relative: a lone voter that found out that it had strayed was rebuilt like a d
   `TestASweepOvertakesAWriterWhoAddsRowsInFrontOfIt`.
 - **Scans stepped over any number of the other half's rows.** They now give up after 4 MiB, and each caller notes where. See the tests in `split_test.go` that end in `OfTheOtherHalf`.
 - **Work decides where an entry stops, but was no part of the format.** A build that read one more row would have passed every test, and in a mixed cluster applied other commands of a full entry. The saved logs now have each entry's work.
-  Within one build we found no difference: with the work written into a row of each entry, the digests of 14 simulated seeds still agreed.
+  Within one build we found no difference: with the work written into a row of each entry, the digests of 26 simulated seeds still agreed.
 - **Smaller ones.** A run's end wrote its result for 64 followers at once. Each abandoned pop went through the whole line of parked ones: 709 ms for 1,000 and 60,000, and now 23 ms. The leader read the stored replies of
   any number of repeated polls in one turn. Forgetting a session of one command could delete a thousand rows. An operator's refusal did not cover the work for a copy of a pop or a claim.
 
