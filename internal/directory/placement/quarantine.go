@@ -93,7 +93,7 @@ func (s *survey) checkUnapplied(p *api.Partition, index uint64) (risk string, er
 			r.Quarantine != nil && r.Quarantine.Reopenings < p.Reopenings:
 			return "", api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d may be about to apply entry %d: try again in a moment", id, index)
 		case r.EverApplied.AtMost >= index:
-			risk = fmt.Sprintf("node %d has rebooted, and cannot show that it never applied entry %d", id, index)
+			risk = fmt.Sprintf("node %d has rebooted or has only just been given its replica, and cannot show that it never applied entry %d", id, index)
 		}
 	}
 	// A majority that is open could elect a leader at any moment.
