@@ -284,3 +284,30 @@ func TestFirstMistakesWithCurlAreExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupSavesNoPositionBeyondTheEndOfAStream(t *testing.T) {
+	t.Parallel()
+	g := dial(t, nodetest.Start(t, nodetest.Options{Partitions: 3}).Addrs[0])
+	streams, transactions := service(g, apiconnect.NewStreamsClient), service(g, apiconnect.NewTransactionsClient)
+	for _, name := range strings.Fields("a b c d e f g h") { // Some of these are not in the group's partition.
+		must(streams.Append(g.ctx, &api.Append{Stream: name, Records: [][]byte{{1}, {2}}}))(g)
+		must(streams.SyncGroup(g.ctx, &api.SyncGroup{Group: "g", Member: "m", AddStreams: []string{name}, LeaseMs: 120_000}))(g)
+		beyond := []*api.Position{{Stream: name, Offset: 3}}
+		for _, sync := range []*api.SyncGroup{{Group: "g", Member: "m", Holding: beyond}, {Group: "g", Member: "m", Releasing: beyond}} {
+			if code, e := refusal(streams.SyncGroup(g.ctx, sync)); e.GetCode() != api.Code_CODE_INVALID {
+				t.Errorf("%v: %v, %v", sync, code, e)
+			}
+			tx := &api.Transaction{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: sync}}}}
+			if code, e := refusal(transactions.Commit(g.ctx, tx)); e.GetCode() != api.Code_CODE_INVALID {
+				t.Errorf("%v: %v, %v", tx, code, e)
+			}
+		}
+		atEnd := []*api.Position{{Stream: name, Offset: 2}}
+		must(streams.SyncGroup(g.ctx, &api.SyncGroup{Group: "g", Member: "m", Holding: atEnd, LeaseMs: 120_000}))(g)
+	}
+	for _, s := range must(streams.DescribeGroup(g.ctx, &api.DescribeGroup{Group: "g"}))(g).Streams {
+		if s.Offset != 2 {
+			t.Errorf("the group has saved %v", s)
+		}
+	}
+}
