@@ -53,7 +53,7 @@ func encode[T any](value T) ([]byte, error) {
 	if inner := customWithin(reflect.TypeOf(value)); inner != nil {
 		return nil, invalidf("a %T would be stored as JSON, without the EncodeKeelson of the %v in it: store that by itself, or give it MarshalJSON", value, inner)
 	}
-	data, err := json.Marshal(value)
+	data, err := json.Marshal(&value) // without the pointer, JSON would skip a MarshalJSON that is declared on one
 	if err != nil {
 		return nil, invalidf("a %T cannot be stored as JSON: %v", value, err)
 	}
@@ -211,8 +211,8 @@ func decodePlain[T any](data []byte) (value T, err error) {
 		if _, ok := any(*new(T)).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
 			value = reflect.New(reflect.TypeFor[T]().Elem()).Interface().(T)
 			err = any(value).(CustomEncoding).DecodeKeelson(data)
-		} else {
-			err = json.Unmarshal(data, &value)
+		} else if err = json.Unmarshal(data, &value); err == nil {
+			err = checkNumbers(reflect.TypeFor[T](), data)
 		}
 	}
 	if err == nil && string(data) == "null" && !holdsNull(reflect.TypeFor[T]()) {

@@ -1,9 +1,11 @@
 package keelson
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"math"
+	"math/big"
 	"reflect"
 	"strings"
 	"sync"
@@ -135,5 +137,45 @@ func TestNullIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
 func readsNull[T any](t *testing.T, want bool) {
 	if _, err := decodePlain[T]([]byte("null")); (err == nil) != want {
 		t.Errorf("null was read as a %v with the error %v", reflect.TypeFor[T](), err)
+	}
+}
+
+func TestAValueInAnInterfaceIsNotStoredEmpty(t *testing.T) {
+	type hidden struct{ cents int }
+	for _, lost := range []any{errors.New("declined"), context.DeadlineExceeded, hidden{1}, &hidden{1}, []any{hidden{1}}, *big.NewInt(7)} {
+		if data, err := encode(map[string]any{"e": lost}); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a %T was stored as %s, with the error %v", lost, data, err)
+		}
+	}
+	if data, err := encode(struct{ Err error }{errors.New("declined")}); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a field with an error was stored as %s, with the error %v", data, err)
+	}
+	if _, err := encode([]any{nil, 1, "a", struct{}{}, time.Now(), big.NewInt(7), (*hidden)(nil), struct{ Err error }{}}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWholeNumberIsNotRoundedIntoAnInterface(t *testing.T) {
+	type order struct {
+		ID    int64
+		Exact json.Number
+		Extra any
+	}
+	if value, err := decodePlain[any]([]byte("9007199254740993")); err == nil {
+		t.Errorf("it was read as %v", value)
+	}
+	if value, err := decodePlain[[]*order]([]byte(`[null,{"Extra":{"ids":[1,-9007199254740993]}}]`)); err == nil {
+		t.Errorf("it was read as %v", value[1])
+	}
+	harmless := `{"ID":9007199254740993,"Exact":9007199254740993,` +
+		`"Extra":["9007199254740993",0.12345678901234568,1e30,1152921504606846976,1152921504606847000,null]}`
+	if _, err := decodePlain[order]([]byte(harmless)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestJSONThatIsDeclaredOnAPointerIsUsedForAValue(t *testing.T) {
+	if data, err := encode(struct{ N big.Int }{*big.NewInt(7)}); string(data) != `{"N":7}` {
+		t.Errorf("it was stored as %s, with the error %v", data, err)
 	}
 }

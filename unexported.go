@@ -1,9 +1,11 @@
 package keelson
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,7 +13,7 @@ import (
 )
 
 // JSON leaves out a struct's unexported fields without a word. This file finds one that holds something, so that
-// the value can be refused. Values are walked only if their type has such a field.
+// the value can be refused. Values are walked only if their type has such a field, or an interface, which may hold one.
 
 // lossyTypes remembers the answers of mayLoseFields. A program has only so many types.
 var lossyTypes sync.Map
@@ -31,6 +33,8 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	}
 	seen[t] = true
 	switch kind := t.Kind(); kind {
+	case reflect.Interface:
+		return true
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
 		return hasDroppedField(t.Elem(), seen)
 	case reflect.Struct:
@@ -72,6 +76,8 @@ func lostField(v reflect.Value) string {
 	switch v.Kind() {
 	case reflect.Pointer:
 		return lostField(v.Elem())
+	case reflect.Interface:
+		return cmp.Or(lostField(v.Elem()), emptied(v.Elem()))
 	case reflect.Struct:
 		for field, value := range v.Fields() {
 			if isNoData(field) || value.IsZero() {
@@ -90,6 +96,23 @@ func lostField(v reflect.Value) string {
 				return lost
 			}
 		}
+	}
+	return ""
+}
+
+// emptied names a value in an interface that JSON would store as {}, and that lostField lets pass: an error that
+// has no fields, or a struct such as a big.Int whose own JSON is used only through a pointer.
+func emptied(v reflect.Value) string {
+	if v.Kind() != reflect.Struct {
+		return ""
+	}
+	t := v.Type()
+	if t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) ||
+		slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported) {
+		return ""
+	}
+	if t.Implements(reflect.TypeFor[error]()) || choosesItsFields(t) && !v.IsZero() {
+		return "in " + t.String()
 	}
 	return ""
 }
