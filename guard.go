@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -69,13 +69,29 @@ func refuseBetweenSteps() {
 type clientUse struct {
 	mu    sync.Mutex
 	wrote bool
-	// read has the first keys that it has read, up to maxNotedReads.
-	read []qualifiedKey
+	// read has its first reads, up to maxNotedReads. If it has made more, any key may have been among them.
+	read     map[clientRead]bool
+	readMore bool
 }
 
 const maxNotedReads = 4096
 
-type qualifiedKey struct{ namespace, key string }
+// clientRead is a read of one key, or a scan. A scan counts as a read of every key that it could have found.
+type clientRead struct {
+	namespace string
+	key       string // the prefix of a scan
+	scan      bool
+	after     string
+}
+
+func (use *clientUse) hasRead(namespace, key string) bool {
+	for read := range use.read {
+		if read.namespace == namespace && (read.key == key && !read.scan || read.scan && strings.HasPrefix(key, read.key) && key > read.after) {
+			return true
+		}
+	}
+	return false
+}
 
 // txKey finds the Tx that a context has come from.
 type txKey struct{}
@@ -116,17 +132,22 @@ func checkOutsideTx(ctx context.Context) error {
 	return strayWriteError("a transaction or a Commit")
 }
 
-// noteRead remembers a key that is read through the Client from inside a transaction's function.
-func (c *Client) noteRead(ctx context.Context, key string) {
+// noteRead remembers a read that is made through the Client from inside a transaction's function.
+func (c *Client) noteRead(ctx context.Context, read clientRead) {
 	use := enclosingUse(ctx)
 	if use == nil {
 		return
 	}
 	use.mu.Lock()
 	defer use.mu.Unlock()
-	if len(use.read) < maxNotedReads {
-		use.read = append(use.read, qualifiedKey{c.namespace, key})
+	read.namespace = c.namespace
+	if use.read == nil {
+		use.read = map[clientRead]bool{}
 	}
+	if len(use.read) < maxNotedReads {
+		use.read[read] = true
+	}
+	use.readMore = use.readMore || !use.read[read]
 }
 
 // checkClientUse must be called on the goroutine of the Tx's function, each time that has ended.
@@ -154,7 +175,15 @@ func (tx *Tx) judge(use *clientUse) error {
 		return strayWriteError(tx.describe())
 	}
 	for _, effect := range tx.effects {
-		if key := overwrittenBy(effect); tx.keys[key] == nil && slices.Contains(use.read, qualifiedKey{tx.client.namespace, key}) {
+		key := overwrittenBy(effect)
+		if key == "" || tx.keys[key] != nil {
+			continue
+		}
+		if use.readMore {
+			return invalidf("%s made more than %d reads through the Client, too many to tell whether it read the key %q before it overwrote it: "+
+				"read that with GetTx, so that the commit checks it", tx.describe(), maxNotedReads, key)
+		}
+		if use.hasRead(tx.client.namespace, key) {
 			return invalidf("%s read the key %q through the Client and then overwrote it, which could undo another's write: "+
 				"read it with GetTx, so that the commit checks it", tx.describe(), key)
 		}

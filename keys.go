@@ -70,7 +70,7 @@ func (k Keys[T]) Lookup(ctx context.Context, c *Client, key string, options ...G
 	if err != nil {
 		return Entry[T]{Key: key}, err
 	}
-	c.noteRead(ctx, k.prefix+key)
+	c.noteRead(ctx, clientRead{key: k.prefix + key})
 	kv, err := c.readKey(ctx, k.prefix+key, consistencyOf(opts.Stale))
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
@@ -215,6 +215,7 @@ func (k Keys[T]) Scan(ctx context.Context, c *Client, options ...ScanOptions) it
 		if opts.After != "" {
 			scan.After = k.prefix + opts.After
 		}
+		c.noteRead(ctx, clientRead{key: scan.Prefix, scan: true, after: scan.After})
 		for kv, err := range c.cluster().Keys(ctx, c.namespace, consistencyOf(opts.Stale), scan) {
 			var entry Entry[T]
 			if err == nil {

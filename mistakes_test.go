@@ -312,3 +312,72 @@ func TestAStringInARunIsNeverStoredAsSomeOtherValueInJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherAScanNorManyReadsHideAReadThroughTheClient(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(accounts.Put(f.ctx, f.client, "{a}1", 1))
+	scanThenPut := func(opts keelson.ScanOptions, key string) error {
+		return f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+			balances, err := gathered(accounts.Scan(f.ctx, f.client, opts), func(e keelson.Entry[int64]) int64 { return e.Value })
+			return errors.Join(err, accounts.PutTx(tx, key, int64(len(balances))))
+		})
+	}
+	f.fails(scanThenPut(keelson.ScanOptions{Prefix: "{a}"}, "{a}1"), keelson.ErrInvalid)
+	f.fails(scanThenPut(keelson.ScanOptions{Prefix: "{a}"}, "{a}absent"), keelson.ErrInvalid)
+	f.ok(scanThenPut(keelson.ScanOptions{Prefix: "{a}"}, "{b}"))
+	f.ok(scanThenPut(keelson.ScanOptions{Prefix: "{a}", After: "{a}1"}, "{a}0"))
+
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		ended, cancel := context.WithCancel(f.ctx) // These reads count, but take no time.
+		cancel()
+		for i := range 4096 {
+			_, _ = accounts.Lookup(ended, f.client, strconv.Itoa(i))
+		}
+		balance, err := accounts.Get(f.ctx, f.client, "{a}1")
+		return errors.Join(err, accounts.PutTx(tx, "{a}1", balance+1))
+	}), keelson.ErrInvalid)
+	f.gives(int64(1))(accounts.Get(f.ctx, f.client, "{a}1"))
+}
+
+// lineWriter passes on the lines of a log, and drops those that there is no room for.
+type lineWriter chan string
+
+func (w lineWriter) Write(line []byte) (int, error) {
+	select {
+	case w <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func TestWhatAGoroutineDoesTooLateIsReportedByName(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	var leaked *keelson.Tx
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		leaked = tx
+		return accounts.PutTx(tx, "{a}debit", 1)
+	}))
+	if err := accounts.PutTx(leaked, "{a}credit", 1); !strings.Contains(fmt.Sprint(err), "{a}debit") {
+		t.Errorf("the late write got %v", err)
+	}
+
+	lines, ended, left := make(lineWriter, 16), make(chan struct{}), make(chan struct{}, 16)
+	flow := keelson.NewWorkflow[string, string]("hasty")
+	logger := slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelError}))
+	w := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: logger})
+	flow.Handle(w, func(run *keelson.Run, _ string) (string, error) {
+		go func() {
+			defer func() { left <- struct{}{} }()
+			<-ended
+			_ = keelson.Sleep(run, "forgotten", 0)
+		}()
+		return "done", nil
+	})
+	f.background(w.Run)
+	f.gives("done")(flow.Execute(f.ctx, f.client, "r", ""))
+	close(ended)
+	received(f, left)
+	if len(lines) == 0 || !strings.Contains(<-lines, "run=r step=forgotten") {
+		t.Error("the late step was not logged")
+	}
+}

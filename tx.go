@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,8 @@ const hint = api.Consistency_CONSISTENCY_HINT
 // A write that fails, such as a swap whose key has changed, fails the whole transaction, whatever the
 // function does with the error. To choose between writes, read first. A write through the Client from
 // inside the function is refused, and fails the transaction too. So does overwriting a key that the function
-// has read only through the Client, since the commit could not check that read.
+// has read only through the Client, since the commit could not check that read. A scan counts as a read of every
+// key that it could have found, and more than 4,096 different reads count as a read of all keys.
 type Tx struct {
 	client *Client
 	ctx    context.Context
@@ -191,10 +193,23 @@ func (tx *Tx) Context() context.Context { return context.WithValue(tx.ctx, txKey
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {
 	if !tx.running {
-		return invalidf("a Tx was used after its function had returned")
+		return tx.usedLate()
 	}
 	tx.err = cmp.Or(tx.err, err)
 	return tx.err
+}
+
+// usedLate also logs its error, since it goes to a goroutine that nobody has waited for, and whose error nobody will see.
+func (tx *Tx) usedLate() error {
+	which := tx.describe()
+	if !tx.inStep() && len(tx.effects) > 0 {
+		_, name := tx.effects[0].Describe()
+		which = fmt.Sprintf("the transaction that wrote %q", name)
+	}
+	err := invalidf("the Tx of %s was used after its function had returned, so the rest may have committed without this: "+
+		"wait for every goroutine that uses a Tx", which)
+	slog.Error("keelson: " + err.Error())
+	return err
 }
 
 func (tx *Tx) readKey(key string, withVersion bool) (*api.KeyValue, error) {

@@ -931,12 +931,27 @@ that were given to a client with a codec, as values, inputs, results and failure
 | Go read TypeScript's `null` as 0, `false` or an empty struct. | An error, unless the type can be nil or decodes itself. | `TestNullIsReadOnlyByATypeThatCanHoldIt` |
 | `--uid ''`, `--idempotency-key ''` and `--namespace ''`, as from an unset variable, were taken as not given. | Refused, and so is `--key ''`. | `kv.txtar` |
 
+**Fixed afterwards.**
+
+| the wrong answer | now | test |
+|---|---|---|
+| `SyncGroup` saved an offset beyond the stream's end, so the group would skip records. | `invalid` over HTTP and gRPC, also inside a transaction. The node reads each stream's end first, since the group's partition may not have the stream. The SDKs report only what they have read, and pay nothing. | `TestAGroupSavesNoPositionBeyondTheEndOfAStream` |
+| A function that nobody awaited began a step after the run's code had returned, and the run completed without it. Go said nothing, and TypeScript gave a warning that any other could crowd out. | In TypeScript it blocks the run, if the function has waited only for promises that were ready. Otherwise, and in Go, the worker logs an error with the run and the step. | "a step just after the end" and "starts a step after its end" in `workflows.test.ts`, and `TestWhatAGoroutineDoesTooLateIsReportedByName` |
+| The error for a `Tx` that was used too late did not say which, and in Go it went to a goroutine that nobody listened to. | It names the step, or what the transaction wrote first. Go logs it too. | the same Go test, and "names the transaction" in `data.test.ts` |
+| In TypeScript, a step inside a call or a commit left the run "running" until the time-out. The worker waited for the outer step's code, which waited for a step that never settles. | The worker stops waiting for code that has blocked its own run. | "a step inside a call that has an hour" |
+| Go rounded a whole number beyond 2^53 that it decoded into `any`. | The read fails. | `TestAWholeNumberIsNotRoundedIntoAnInterface` |
+| Go stored an error, or another value with hidden data, as `{}` if it was in an interface. Likewise a `big.Int` field of a struct that was passed by value. | The first is refused, and the second is stored. | `TestAValueInAnInterfaceIsNotStoredEmpty`, `TestJSONThatIsDeclaredOnAPointerIsUsedForAValue` |
+| A transaction could overwrite a key that it had read through the client by a scan, or after 4,096 other reads. In both SDKs. | A scan counts as a read of every key that it could have found, and too many reads count as a read of all keys. | `TestNeitherAScanNorManyReadsHideAReadThroughTheClient`, and "neither a scan nor many reads" in `data.test.ts` |
+
 **Not fixed.**
 
 - A variable that a step's code sets, or that parallel branches share, can differ at a replay. The SDK cannot see variables.
-- A helper that nobody awaits, and that first waits for something else, can use its `Tx` after the commit. That use fails, but the rest of the transaction has applied. Likewise a step that is begun after its run has ended is only logged.
-- Go reads a `null` *field* as its zero value, rounds a whole number beyond 2^53 that it decodes into `any`, and stores an `error` inside a value as `{}`. All three are the ways of `encoding/json`.
-- Over HTTP, a `null` condition is none, as protobuf's JSON has it, and `SyncGroup` saves an offset beyond the stream's end.
+- A function that nobody awaits, and that first waits for a timer or for I/O, is found out only when it acts. By then the rest of its transaction has applied, or its run has ended.
+- In Go, one `Tx` serves all attempts of a transaction, so a goroutine that outlives one attempt can write into the next. That is a data race, and a `Tx` for each attempt would cost allocations at every conflict.
+- A key that a transaction's function has seen through a watch, or that was read before the function began, does not count as read through the client.
+- Go reads a `null` *field* as its zero value, and skips a `MarshalJSON` that is declared on a pointer for the values of a typed map. Both are the ways of `encoding/json`.
+- Over HTTP, a `null` condition is none, as protobuf's JSON has it.
+- A client that speaks the SDKs' own protocol can still save an offset beyond a stream's end.
 
 ## A second look at old folders, counters and quarantine
 

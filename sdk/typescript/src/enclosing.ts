@@ -6,12 +6,16 @@ export interface Enclosure {
   check(request: "read" | "write"): void;
   /** Hears of a key that the code has read through the client. */
   noteRead?(namespace: string, key: string): void;
+  /** Hears of a scan that the code has made through the client. */
+  noteScan?(namespace: string, prefix: string, after: string): void;
+  /** Hears that the code has blocked this run, and may now await a step that never settles. */
+  blocked?(run: object): void;
 }
 
 /** @internal Follows that code through its promises and callbacks. */
 export const enclosing = new AsyncLocalStorage<Enclosure | undefined>();
 
-/** @internal Calls code that a workflow leads to, but that no replay runs: a step's code, or an observer. */
+/** @internal Calls code that a workflow leads to, but that no replay runs, such as an observer. */
 export function unreplayed<T>(code: () => T): T {
   return enclosing.run(undefined, code);
 }

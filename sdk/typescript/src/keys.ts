@@ -5,6 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { UNCOMMITTED } from "./driver/turn.js";
 import { Watcher } from "./driver/watch.js";
+import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import type { Sealer } from "./payload.js";
@@ -125,6 +126,7 @@ export class Keys<T> {
   /** Yields keys in name order, from all partitions. It is not a snapshot: each key is as it was when its page was read. */
   async *scan(client: Client, options: ScanOptions = {}): AsyncGenerator<Entry<T>, void> {
     const [{ driver }, prefix] = [client, this.#prefix + (options.prefix ?? "")];
+    enclosing.getStore()?.noteScan?.(client.namespace, prefix, options.after ? this.#prefix + options.after : "");
     const all = merge<KeyValue, string>(driver, spanOf(driver.namespace, prefix), {
       compare: (a, b) => compareNames(a.key, b.key),
       fetch: async (part, after = options.after && this.#prefix + options.after, limit) => {

@@ -3,6 +3,7 @@ import { Backoff, drained, ignore, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
+import { compareNames } from "./driver/spans.js";
 import { UNCOMMITTED, Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
@@ -15,7 +16,6 @@ import { Pending, type Commit, type Committed, type WriteOptions } from "./scope
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
-const USED_LATE = "a Tx was used after its function had returned: await each operation, and use for...of in place of forEach";
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {
@@ -61,6 +61,7 @@ export interface Draft<T> {
  * A write that fails, such as a swap whose key has changed, fails the whole Tx, even if the function catches the error or never awaits
  * it. To choose between writes, read first. A write through the client from inside the function is refused, and fails the Tx too.
  * So does overwriting a key that the function has read only through the client, since the commit could not check that read.
+ * A scan counts as a read of every key that it could have found, and more than 4,096 different reads count as a read of all keys.
  */
 export class Tx {
   readonly #client: Client;
@@ -85,6 +86,12 @@ export class Tx {
   #stray?: KeelsonError;
   /** The keys that the function has read through the client. */
   #unchecked?: Set<string>;
+  /** The scans that it has made through the client. */
+  #scans?: { prefix: string; after: string }[];
+  /** It has read more than is remembered, so any key may have been among them. */
+  #readMore = false;
+  /** The code that this Tx is part of, such as a step's attempt. */
+  readonly #outer = enclosing.getStore();
   #last: Promise<unknown> = Promise.resolve();
   /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */
   #stage: "running" | "finishing" | "too late" | "over" = "running";
@@ -120,7 +127,23 @@ export class Tx {
 
   /** @internal */
   noteRead(namespace: string, key: string): void {
-    if (namespace === this.#client.namespace && (this.#unchecked ??= new Set()).size < MAX_NOTED_READS) this.#unchecked.add(key);
+    if (!this.#unchecked?.has(key) && this.#mayNote(namespace)) (this.#unchecked ??= new Set()).add(key);
+  }
+
+  /** @internal */
+  noteScan(namespace: string, prefix: string, after: string): void {
+    if (this.#mayNote(namespace)) (this.#scans ??= []).push({ prefix, after });
+  }
+
+  #mayNote(namespace: string): boolean {
+    if (namespace !== this.#client.namespace) return false;
+    this.#readMore = (this.#unchecked?.size ?? 0) + (this.#scans?.length ?? 0) >= MAX_NOTED_READS;
+    return !this.#readMore;
+  }
+
+  /** @internal */
+  blocked(run: object): void {
+    this.#outer?.blocked?.(run);
   }
 
   /** @internal Throws if the caller may not write through the client. */
@@ -132,11 +155,24 @@ export class Tx {
     return this.#step ? `the step "${this.#step.name}"` : "a transaction";
   }
 
+  /** A transaction has no name, so it is told by what it wrote first. */
+  #usedLate(consequence: string): KeelsonError {
+    const first: Partial<Record<"key" | "stream" | "queue", string>> | undefined = this.#effects[0]?.kind.value as object | undefined;
+    const name = first?.key ?? first?.stream ?? first?.queue;
+    const which = name && !this.#step ? `the transaction that wrote "${name}"` : this.#where;
+    const problem = `the Tx of ${which} was used after its function had returned, ${consequence}`;
+    return invalid(`${problem}: await each operation, and use for...of in place of forEach`);
+  }
+
   #findBlindOverwrite(): KeelsonError | undefined {
     for (const { kind } of this.#effects) {
-      if ((kind.case !== "put" && kind.case !== "delete") || !this.#unchecked?.has(kind.value.key) || this.#keys.has(kind.value.key))
-        continue;
-      const problem = `${this.#where} read the key "${kind.value.key}" through the client and then overwrote it`;
+      if ((kind.case !== "put" && kind.case !== "delete") || this.#keys.has(kind.value.key)) continue;
+      const { key } = kind.value;
+      const read =
+        this.#unchecked?.has(key) || this.#scans?.some(({ prefix, after }) => key.startsWith(prefix) && compareNames(key, after) > 0);
+      if (!read && !this.#readMore) continue;
+      const what = read ? "read" : `made more than ${MAX_NOTED_READS} reads, so it may have read`;
+      const problem = `${this.#where} ${what} the key "${key}" through the client and then overwrote it`;
       return invalid(`${problem}, which could undo another's write: read it through the Tx, so that the commit checks it`);
     }
     return undefined;
@@ -173,7 +209,7 @@ export class Tx {
     this.#stage = "finishing";
     await this.#last;
     await drained();
-    if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: invalid(USED_LATE) };
+    if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: this.#usedLate("so none of it has applied") };
     this.#stage = "over";
     if (this.#failed && "value" in outcome) outcome = this.#failed;
     this.#stray ??= this.#findBlindOverwrite();
@@ -230,7 +266,7 @@ export class Tx {
   }
 
   #inOrder<T>(operation: () => T | Promise<T>): Promise<T> {
-    if (this.#stage === "over") return Promise.reject(invalid(USED_LATE));
+    if (this.#stage === "over") return Promise.reject(this.#usedLate("so the rest may have committed without this"));
     if (this.#stage !== "running") {
       this.#stage = "too late";
       return never(); // Nobody awaits it, so a rejection would end the process.

@@ -114,6 +114,33 @@ describe("a client", { concurrency: true }, () => {
     assert.equal(await counts.get(client, "{a}"), 1);
   });
 
+  test("lets neither a scan nor many reads hide a read through the client", async (t) => {
+    const client = await open(t);
+    await counts.put(client, "{a}1", 1);
+    const scanThenPut = (target: string, after?: string) =>
+      client.transact(async (tx) => {
+        let sum = 1;
+        for await (const { value } of counts.scan(client, { prefix: "{a}", after })) sum += value;
+        await counts.put(tx, target, sum);
+      });
+    await assert.rejects(scanThenPut("{a}1"), /through the client and then overwrote it/);
+    await assert.rejects(scanThenPut("{a}absent"), /through the client and then overwrote it/);
+    await scanThenPut("{b}");
+    await scanThenPut("{a}0", "{a}1");
+    const readsMuch = client.transact(async (tx) => {
+      await Promise.all(Array.from({ length: 4096 }, (_, i) => counts.get(client, String(i))));
+      await counts.put(tx, "{a}1", (await counts.get(client, "{a}1"))! + 1);
+    });
+    await assert.rejects(readsMuch, /more than 4096 reads/);
+    assert.equal(await counts.get(client, "{a}1"), 1);
+  });
+
+  test("names the transaction whose Tx is used after the commit", async (t) => {
+    let leaked!: Tx;
+    await (await open(t)).transact((tx) => counts.put((leaked = tx), "{t}debit", 1));
+    await assert.rejects(counts.put(leaked, "{t}credit", 1), /that wrote "{t}debit".*the rest may have committed/);
+  });
+
   test("stores no value that JSON would empty", async (t) => {
     const client = await open(t);
     for (const lost of [new Map([[1, 2]]), new Set([1]), Infinity, Uint8Array.of(1), Promise.resolve(1)]) {

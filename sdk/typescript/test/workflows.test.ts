@@ -137,11 +137,27 @@ describe("a workflow", { concurrency: true }, () => {
     "Promise.race": [(run, step) => Promise.race([run.commit("a", step), run.sleep("b", 1)]), /run\.parallel/],
     "a step that is not awaited": [async (run, step) => void run.call("a", step), /ended during the step "a"/],
     "a step inside a step": [(run, step) => run.call("a", () => run.call("b", step), { timeoutMs: 100 }), /"b" was started during/],
+    "a step inside a call that has an hour": [
+      (run, step) => run.call("a", () => run.call("b", step), { timeoutMs: 3_600_000 }),
+      /"b" was started during the step "a"/,
+    ],
+    "a step inside a commit that has an hour": [
+      (run, step) => run.commit("a", () => run.call("b", step), { timeoutMs: 3_600_000 }),
+      /"b" was started during the step "a"/,
+    ],
+    "a step just after the end": [
+      async (run, step) =>
+        void (async () => {
+          for (let turns = 0; turns < 50; turns++) await undefined;
+          await run.call("a", step);
+        })(),
+      /"a" was started after the workflow's code had returned/,
+    ],
     "the outer run in a branch": [(run, step) => run.parallel("p", [() => run.call("a", step)]), /during the parallel step "p"/],
     "a bug in a branch": [(run) => run.parallel("p", [async () => JSON.parse("{")]), /SyntaxError/],
   };
   for (const [name, [misuse, advice]] of Object.entries(misuses)) {
-    test(`panics at ${name}, and has done nothing`, async (t) => {
+    test(`panics at ${name}, and has done nothing`, { timeout: 120_000 }, async (t) => {
       let steps = 0;
       const wrong = workflow("wrong", (run) => misuse(run, () => void steps++).catch(() => "swallowed"));
       const client = await serve(t, [wrong]);
@@ -224,6 +240,15 @@ describe("a workflow", { concurrency: true }, () => {
     await until(client, "r", (run) => run.status === "waiting");
     timer.dispatchEvent(new Event("due"));
     await eventually(() => said.some((line) => line.includes("races/r")));
+  });
+
+  test("is logged as an error each time that it starts a step after its end", async (t) => {
+    const [said, late] = [[] as string[], [] as (() => unknown)[]];
+    const hasty = workflow("hasty", async (run) => void late.push(() => run.call("forgotten", () => {})));
+    const client = await serve(t, [hasty], { logger: { warn() {}, error: (line) => said.push(line) } });
+    for (const id of ["one", "two"]) await hasty.execute(client, id);
+    for (const step of late) step();
+    assert.match(said.join(), /hasty\/one .*had ended: the step "forgotten".*hasty\/two/);
   });
 
   test("gets nothing from a commit that ends with a delete", async (t) => {

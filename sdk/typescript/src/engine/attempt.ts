@@ -2,7 +2,7 @@ import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
 import type { Turn } from "../driver/turn.js";
-import { unreplayed } from "../enclosing.js";
+import { enclosing, unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
@@ -55,6 +55,11 @@ export function idempotencyKey(namespace: string, runId: string, keyPath: string
 /** One execution of a step's code. */
 export class Attempt extends Halt {
   #controller?: AbortController;
+  /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
+  blocked?: (run: object) => void;
+
+  /** A step's code may use the client, since no replay runs it. */
+  check(): void {}
 
   /** It is made only when asked for. Most code never does, and it would cost more than that code. */
   get signal(): AbortSignal {
@@ -73,9 +78,15 @@ export class Attempt extends Halt {
     return new Promise((resolve) => {
       const attempt = new Attempt();
       const { workload } = run.lease!.config;
-      let abandoned = false;
+      let [abandoned, settled] = [false, false];
       const end = (product: Product) => (clearTimeout(timer), workload.remove(attempt), run.endAttempt(attempt), resolve(product));
-      const settle = (product: Product) => (abandoned ? workload.countAbandoned(name, -1) : end(product));
+      const settle = (product: Product) => {
+        if (settled) return;
+        settled = true;
+        if (abandoned) workload.countAbandoned(name, -1);
+        else end(product);
+      };
+      attempt.blocked = (which) => which === run && settle(failedWith(new Error("the step's code has blocked its run")));
       const timeOut = () => {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
@@ -86,7 +97,7 @@ export class Attempt extends Halt {
       const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      unreplayed(() => code(attempt)).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      enclosing.run(attempt, code, attempt).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

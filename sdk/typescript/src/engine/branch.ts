@@ -140,7 +140,9 @@ export class Branch {
    */
   isFreeFor(what: string): boolean {
     const busy = this.#busy;
-    if (busy === "ended") {
+    if (busy === "ended" && !this.path) {
+      void this.run.panic(`${what} was started after the workflow's code had returned: await every function that takes steps`);
+    } else if (busy === "ended") {
       void this.run.panic(`${what} was given the run of a branch that has ended: use the one that was passed to the calling function`);
     } else if (busy?.kind === StepKind.JOIN) {
       void this.run.panic(

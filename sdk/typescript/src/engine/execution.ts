@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Bell, never } from "../async.js";
+import { Bell, drained, never } from "../async.js";
 import { enclosing } from "../enclosing.js";
 import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
@@ -110,8 +110,9 @@ export class Execution {
   }
 
   /** Ends the run, whose code has come to an end. */
-  finish(main: Branch, outcome: Finish["outcome"]): Promise<never> {
+  async finish(main: Branch, outcome: Finish["outcome"]): Promise<never> {
     main.end();
+    await drained(); // A function that nobody has awaited may be about to start a step, which blocks the run.
     if (this.history.unmatched > 0) return this.mismatch(`${this.history.describeUnmatched()}, but the code has ended`);
     return this.leave({ finish: outcome });
   }
@@ -135,11 +136,18 @@ export class Execution {
     const story = typeof bug === "string" ? bug : inspect(bug);
     if (this.stopped && !troubleOf(this.#exit)) {
       const run = `${this.activation.workflow}/${this.id}`;
-      this.lease?.config.warn(
-        `the code of the run ${run} went on, without effect, after it had left this worker. It must await nothing but steps: ${story}`,
-      );
+      if (this.#exit && "finish" in this.#exit) {
+        // No replay will show this mistake again, so this line is the only sign of it, and is never held back.
+        this.lease?.config.logger.error(`keelson: the code of the run ${run} went on, without effect, after the run had ended: ${story}`);
+      } else {
+        this.lease?.config.warn(
+          `the code of the run ${run} went on, without effect, after it had left this worker. It must await nothing but steps: ${story}`,
+        );
+      }
     }
-    return this.leave({ yield: { case: "blocked", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
+    this.stop({ yield: { case: "blocked", value: newFailure(Failure_Kind.PANIC, `panic: ${story}`) } });
+    enclosing.getStore()?.blocked?.(this);
+    return never();
   }
 
   /** Blocks the run, because its code does not fit its history. */
