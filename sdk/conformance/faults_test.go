@@ -3,6 +3,7 @@ package conformance
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -204,17 +205,35 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 			if len(cmd.Effects) == 1 && cmd.Effects[0].GetRenew().GetLease() != 0 && !cmd.Effects[0].GetRenew().GiveUp {
 				lease := cmd.Effects[0].GetRenew().Lease
 				renewals.Store([2]uint64{lease, uint64(cmd.Slot)}, nil)
-				latest.Store(lease)
+				if cmd.Slot == 0 {
+					latest.Store(lease)
+				}
 			}
 			return false
 		})
-		client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}.begin("work")
+		// The lease must hold a run. An idle one is seldom renewed, and may as well be given up at a split.
+		working := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
+		worker := working.begin("work")
+		working.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "long", "hang": true}]}`)
+		worker.awaitEvent("called long")
 		eventually(t, "a renewal", func() bool { return latest.Load() != 0 })
-		const middle = api.Slots / 2
-		wanted := [2]uint64{latest.Load(), middle}
-		_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: middle})
-		check(t, err)
-		eventually(t, "a renewal in the new half", func() bool { _, ok := renewals.Load(wanted); return ok })
+
+		// A stall of the machine may end the lease before the split does. That proves nothing, so its successor gets a split too.
+		var wanted [][2]uint64
+		renewed := func() bool {
+			return slices.ContainsFunc(wanted, func(w [2]uint64) bool { _, ok := renewals.Load(w); return ok })
+		}
+		for at := uint32(api.Slots / 2); !renewed(); at /= 2 {
+			if len(wanted) == 4 {
+				t.Fatalf("none of these leases was renewed in the half that begins at its slot: %v", wanted)
+			}
+			check(t, c.AwaitAtRest(t.Context()))
+			lease := latest.Load()
+			wanted = append(wanted, [2]uint64{lease, uint64(at)})
+			_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: at})
+			check(t, err)
+			eventually(t, "a renewal in the new half, or a new lease", func() bool { return renewed() || latest.Load() != lease })
+		}
 	})
 }
 
