@@ -1373,6 +1373,8 @@ type RunInfo struct {
 	// The version of its workflow's code that it last ran under, and the lowest that can continue it.
 	Version      uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
+	// A worker was lost with it, and may have begun a call that is not recorded. So its next step keeps to that version.
+	Unsettled bool `protobuf:"varint,72,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// How many workers have lost their leases while they held it, since it last got on.
 	LostLeases uint32 `protobuf:"varint,60,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`
 	// Tells this run from others that have had the same id. It stays the same when the run continues as new.
@@ -1562,6 +1564,13 @@ func (x *RunInfo) GetNeedsVersion() uint32 {
 		return x.NeedsVersion
 	}
 	return 0
+}
+
+func (x *RunInfo) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
 }
 
 func (x *RunInfo) GetLostLeases() uint32 {
@@ -2210,7 +2219,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
-	"\tchild_uid\x182 \x01(\tR\bchildUid\"\x8c\a\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUid\"\xaa\a\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -2237,7 +2246,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\aheld_by\x18\x11 \x01(\v2\x11.keelson.v1.LimitR\x06heldBy\x12%\n" +
 	"\x0eunread_signals\x18\x12 \x03(\tR\runreadSignals\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
-	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12\x1f\n" +
+	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12\x1c\n" +
+	"\tunsettled\x18H \x01(\bR\tunsettled\x12\x1f\n" +
 	"\vlost_leases\x18< \x01(\rR\n" +
 	"lostLeases\x12\x10\n" +
 	"\x03uid\x182 \x01(\tR\x03uid\x12!\n" +

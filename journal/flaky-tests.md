@@ -108,3 +108,12 @@ Each of these failed once on a crowded machine, and neither log was kept.
   With fault tests on that core as well they took 10 s and more, and 2 of 24 ran out of time, at their runs 839 and 1,002, with no lease lost.
 - One of the two tests of a lease that is opened ahead of a split. Each passed 20 of 20 on that same core. `TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves` does fail if its process
   is stopped for 4 s, since a lease of 3 s then rightly ends. That such a pause was the cause is only a guess.
+
+## Two more from `make stress`
+
+Both were tests that took it for granted that a worker keeps its lease. In both the cause is inferred from the code, since the failed runs logged nothing of leases.
+
+- **`TestALeaseIsRenewedInBothHalvesOfASplit`** waited for an idle lease to be renewed in the new half. A lease without runs may lapse or be given up instead, which harms nobody.
+  The lease now holds a run, and if it is lost before the split, its successor gets a split too.
+- **The story `changing-code`** expected a blocked run to take the new path. If its first worker loses its lease, the run is unsettled, and must keep to the old one. A run's description now says
+  so, and `TestABlockedRunTakesTheNewPathOfTheCodeThatMendsIt` demands the new path of a run that is settled.

@@ -51,6 +51,7 @@ func runFields(run *api.RunInfo) []field {
 		{"generation", unlessZero(run.Generation)},
 		{"version", unlessZero(run.Version)},
 		{"needs version", unlessZero(run.NeedsVersion)},
+		{"next step keeps to its version", unlessZero(run.Unsettled)},
 		{"parent", run.ParentRunId},
 		{"uid", run.Uid},
 		{"replaces", run.PreviousUid},

@@ -189,6 +189,35 @@ func TestOldAndNewWorkersSideBySideNeedNoOperator(t *testing.T) {
 	})
 }
 
+// A worker that loses its lease just as it first runs the code leaves the run unsettled, and that rightly keeps it on the
+// old path. A stall of the machine can bring that about, so the test starts runs until one is blocked and settled.
+func TestABlockedRunTakesTheNewPathOfTheCodeThatMendsIt(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c := clustertest.Start(t, cluster.Options{Nodes: 1})
+		var replies firstReplies
+		place := with(with(newPlace(c), "namespace", api.DefaultNamespace), "addr", startProxy(t, c.Nodes[0].Addr, replies.lose).addr)
+		own, runs := client{startSubject(t, sdk), t, place}, apiconnect.NewWorkflowsClient(http.DefaultClient, "http://"+c.Nodes[0].Addr)
+		old, id := own.begin("work"), ""
+		for i := 0; ; i++ {
+			id = fmt.Sprint("r", i)
+			own.begin(`start {"run": %q, "steps": [{"op": "bug"}, {"op": "change", "count": 1}]}`, id).value()
+			awaitBlocked(own, id, "panic")
+			info, err := runs.Describe(t.Context(), &api.DescribeRun{RunId: id})
+			check(t, err)
+			if !info.Unsettled {
+				break
+			} else if i == 4 {
+				t.Fatal("five runs in a row were left unsettled by a worker that had made no call")
+			}
+		}
+		old.stop()
+		mended := own.begin(`work {"edition": 1}`)
+		own.begin(`result {"run": %q}`, id).want(`"mended new()"`)
+		mended.stop()
+	})
+}
+
 func TestARunThatWaitsForAVersionSaysSoOverHTTP(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 1})
