@@ -856,7 +856,9 @@ type Event struct {
 	SignalKey  string `protobuf:"bytes,50,opt,name=signal_key,json=signalKey,proto3" json:"signal_key,omitempty"`
 	DeadlineMs int64  `protobuf:"varint,51,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Only for a wait: its result is that of a child, and not a signal's payload.
-	FromChild     bool `protobuf:"varint,52,opt,name=from_child,json=fromChild,proto3" json:"from_child,omitempty"`
+	FromChild bool `protobuf:"varint,52,opt,name=from_child,json=fromChild,proto3" json:"from_child,omitempty"`
+	// Only for a wait that a signal ended: the signal's name, unless that is the step's name too.
+	Signal        string `protobuf:"bytes,53,opt,name=signal,proto3" json:"signal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +989,13 @@ func (x *Event) GetFromChild() bool {
 		return x.FromChild
 	}
 	return false
+}
+
+func (x *Event) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -1944,7 +1953,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xe3\x03\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xfb\x03\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -1963,7 +1972,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\vdeadline_ms\x183 \x01(\x03R\n" +
 	"deadlineMs\x12\x1d\n" +
 	"\n" +
-	"from_child\x184 \x01(\bR\tfromChild\"\xb5\x01\n" +
+	"from_child\x184 \x01(\bR\tfromChild\x12\x16\n" +
+	"\x06signal\x185 \x01(\tR\x06signal\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

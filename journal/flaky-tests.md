@@ -78,6 +78,10 @@ Someone who had written none of the changes compared each test, checker and harn
 | `moat.deafen`; the warm-up of two stale reads; the TypeScript test that runs alone; leases of an hour; `nodetest.AddNode` | as strict: only the set-up differs |
 | `TestOneEntrysRepliesAreBounded`; the test of a fork's cancel; the removed tests of a run that is too large, of a lone node's old folder, and of version markers | The behaviour changed on purpose, and tests of the new behaviour ask at least as much. |
 
+With the simulator's workload restored, seed 43 failed. A terminate had set aside a signal, which the checker did not yet know that it may. Once taught, the checker found a bug there: a signal
+was set aside under the name of its wait. The SDKs give both the same name, but with another worker the dead letter had the wrong one, and a repeat of the lost signal was called a duplicate.
+The wait's event now keeps the signal's name if it differs (`TestASignalIsSetAsideUnderItsOwnNameAndNotThatOfItsWait`).
+
 The review also planted 29 bugs, one at a time, in what had never been seen to fail without its fix.
 
 | subject | planted | caught by |

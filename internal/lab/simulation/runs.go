@@ -46,6 +46,8 @@ type run struct {
 	signaled []time.Duration
 	// A copy was told that it was too late, or that it was a duplicate.
 	signaledLate, signaledAgain bool
+	// setAside is the wait whose signal became a dead letter after all, when the run was terminated.
+	setAside *step
 }
 
 type stepKind int
@@ -225,6 +227,13 @@ func (r *run) stepNamed(name string) *step {
 // sawEvent judges an event that a worker or the audit has been shown.
 func (t *task) sawEvent(r *run, event *api.Event) {
 	c, s := t.c, r.stepNamed(event.Name)
+	if event.Kind == api.StepKind_STEP_KIND_SET_ASIDE {
+		// A planned run decodes every signal, so only a terminate can take one back, and only from the run's last step.
+		read := s.kind == awaitSignal && s.event != nil && s.event.Failure == nil && event.Place.Number == s.event.Place.Number+1
+		c.require(read && r.terminated && (r.setAside == nil || r.setAside == s), signalsOnce, "%s has recorded %v after %v", r.id, event, s.event)
+		r.setAside = s
+		return
+	}
 	if s.event != nil {
 		c.require(proto.Equal(s.event, event), stepsOnce, "%s has recorded %v, and also %v", r.id, s.event, event)
 		return

@@ -51,6 +51,11 @@ func (t *task) auditRuns() {
 			}
 		}
 		kept := recorded - int(history.Run.Generation)*len(r.prologue)
+		if r.setAside != nil {
+			kept++
+			last := history.Events[len(history.Events)-1]
+			c.require(last.Kind == api.StepKind_STEP_KIND_SET_ASIDE, signalsOnce, "%s set aside its signal, and then recorded %v", r.id, last)
+		}
 		c.require(kept == len(history.Events), durability, "%s has recorded %d steps, and its history has %d", r.id, kept, len(history.Events))
 		c.auditSignal(r, undelivered[r.id])
 		delete(undelivered, r.id)
@@ -106,7 +111,7 @@ func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 	c.require(unread <= 1, requestsOnce, "%s accepted one signal %d times", r.id, unread)
 	for _, s := range r.steps {
 		switch {
-		case s.kind != awaitSignal || s.event == nil:
+		case s.kind != awaitSignal || s.event == nil || s == r.setAside:
 		case s.event.Failure == nil:
 			unread--
 			c.require(unread == 0, requestsOnce, "%s read a signal more often than it accepted it", r.id)
@@ -115,6 +120,9 @@ func (c *cluster) auditSignal(r *run, undelivered []*api.Job) {
 		}
 	}
 	c.require(len(undelivered) == unread, signalsOnce, "%s left %d signals unread, and its dead letters are %v", r.id, unread, undelivered)
+	for _, letter := range undelivered {
+		c.require(letter.Undelivered.Signal == "go", signalsOnce, "the dead letter of %s is not of its signal: %v", r.id, letter)
+	}
 	c.require(!r.signaledAgain || len(r.signaled) == 1, signalsOnce, "%s called a signal a duplicate, and never accepted it", r.id)
 	c.require(!r.signaledLate || unread == len(r.signaled), signalsOnce, "%s read its signal, and called a copy too late", r.id)
 	c.counts["undelivered signals"] += unread

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -104,6 +105,9 @@ func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, re
 	if read = event.Failure == nil; read {
 		r.rememberKey(r.SignalKeys, o.Step.Signal, signal.Key)
 		event.SignalKey = signal.Key
+		if o.Step.Signal != o.Step.Name {
+			event.Signal = o.Step.Signal
+		}
 		if o.Relative {
 			event.DeadlineMs = max(o.Step.WakeAtMs, o.Doubt.GetLogMs())
 		}
@@ -125,10 +129,13 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 	return r.outcome(event), nil
 }
 
+// signalOf names the signal that has ended a wait.
+func signalOf(wait *api.Event) string { return cmp.Or(wait.Signal, wait.Name) }
+
 func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undelivered_Reason) *api.Event {
-	r.forgetKey(wait.Name, wait.SignalKey)
+	r.forgetKey(signalOf(wait), wait.SignalKey)
 	r.UndeliveredSignals++
-	signal := &api.Signal{RunId: r.id, Name: wait.Name, Key: wait.SignalKey, Payload: wait.Result}
+	signal := &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result}
 	undeliveredSignal(r.tx, signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
 	event := newEvent(r.tx, step)
 	r.record(event)
@@ -154,7 +161,7 @@ func (r *run) setAsideUnusedSignals(copied int) {
 		if !r.isNext(next.Branch, next.Number) || r.openAt(next) != nil || r.hasBranchesAt(next) {
 			continue
 		}
-		why := fmt.Sprintf("run %q was terminated before its code had acted on the signal %q", r.id, wait.Name)
+		why := fmt.Sprintf("run %q was terminated before its code had acted on the signal %q", r.id, signalOf(wait))
 		r.recordSetAside(wait, &api.Step{
 			Place: next, Name: wait.Name, Kind: api.StepKind_STEP_KIND_SET_ASIDE, Compensating: wait.Compensating,
 			Failure: failure(api.Failure_KIND_TERMINATED, why),

@@ -178,6 +178,18 @@ func TestASignalThatIsSetAsideBecomesADeadLetterAndCanBeSentAgain(t *testing.T) 
 	want(t, "read", h.read("2")+" "+h.read("3"), "other bad")
 }
 
+// The SDKs name a wait after its signal, but the protocol does not demand that.
+func TestASignalIsSetAsideUnderItsOwnNameAndNotThatOfItsWait(t *testing.T) {
+	c, _, h := story(t)
+	c.send(keyed(h.id(), "bad"))
+	wait, aside := signalOr("s", minute), setAside()
+	wait.Step.Name, aside.Step.Name = "another", "another"
+	h.step("0", wait)
+	h.step("1", aside)
+	want(t, "the dead letter's signal", c.undelivered()[0].Undelivered.Signal, "s")
+	want(t, "sent again", c.send(keyed(h.id(), "bad")), "accepted")
+}
+
 func TestManyUnreadSignalsLeaveOverSeveralEntries(t *testing.T) {
 	c, w, h := story(t)
 	for i := range api.MaxUnreadSignals {
