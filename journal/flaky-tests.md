@@ -40,7 +40,7 @@ Pebble that sleeps 100 ms in every sync.
 In one run the checker found two live leases on one job. By the wall clock that run took 35.9 s, and by the monotonic clock 30.9 s: the virtual machine had been suspended.
 A new leader rightly counted the five seconds toward the leases, and the record, which used the monotonic clock, did not. It now takes the later of the two clocks.
 The benchmark's TypeScript worker mixed the two clocks as well, which we infer was why its audit once found timers early by 10 to 19 ms.
-The record of `make verify` still uses the monotonic clock alone.
+The record of `make verify` [counts suspensions too](verify.md#the-second-round-of-promises).
 
 ## Mistakes of the tests themselves
 

@@ -33,6 +33,26 @@ histories, whatever was canceled, forked or restored.
   that there were when its wait began, with the same limit, and after it has spoiled a disk only for that node's. The narrow check had hidden [a real bug](bugs.md#a-saturated-leader-rebuilt-its-replicas-too-slowly).
 - That a proxy is transparent while its node starts. It accepts connections first, so founding has to be repeated.
 
+## The second round of promises
+
+The checks of signals, run ids, deploys and abandoned pops were also written from the documents alone. They found no fault in Keelson. Its code was read once, after the third break below.
+
+**Suspensions are put back in when the record is loaded.** The chaos test takes the later of the two clocks, which works within one process. Here workers start at any time, and one that
+starts after the wall clock was set back would disagree with the rest about the order of events. So lines keep their monotonic times, each process notes its first reading after a jump, and the
+earliest note of any process says where the jump goes. No order changes, and a clock that is set back adds nothing. A schedule may skip times around a suspension, as around a slow write.
+
+**The audit's resumes did hide something.** It had always resumed every paused run, because clients pause runs and may lose their resume. That would also have mended a run that was wrongly blamed for crashes,
+or whose acknowledged resume was lost. It still resumes them, so that the other checks have ended runs to judge, but each is now judged too.
+
+| a run broke | why |
+|---|---|
+| 8c, 10b and 11a | The Go SDK had just begun to store a result such as the text `2` in quotes, as the protocol says, and the audit read histories as raw bytes. |
+| 1h | A new rule, that no sound request is refused as `invalid`, forgot forks from a step that their source has not reached. The rule is there because a new workload had been refused whole, and so had checked nothing. |
+| 11a | A signal from an outbox waits for a run that has not started, which no document said. The guide now does, and the audit starts those runs, so that each such signal must still be accounted for. |
+
+In the first of those runs a job became a dead letter that nobody saw, and only by luck was it not judged. The proxy holds back the end of a closed connection during any cut, so the node could not know
+of a hang-up. The guarantees allow that, and so does the check now.
+
 ## What it does not see
 
 It takes the time of a worker's lease check from the SDK's observer, since no clock of its own can tell a late start from a frozen one.
