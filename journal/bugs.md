@@ -986,6 +986,7 @@ Without the fix, 10 of its first 300 seeds leave a run that never ends, and with
 Three relatives:
 
 - **A visit whose end the site had lost ended a second time**, and home took that for the refusal of a later attempt. The step was then applied twice, or its run was paused for nothing. Such a visit now asks home
-  for a probe instead. `TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt`.
+  for a probe instead. `TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt`. Our first version of that paused the run if its home had been recovered too, even with nothing lost, and
+  `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` failed. `TestARunIsNotPausedOverAVisitWhenHomeAndSiteAreBothRecovered`.
 - **A second visit at one place was written as a new row**, though after a recovery the first can still be there. The store takes the writer's word for that, so the old row could have come back from disk. `TestAVisitTakesThePlaceOfOneWhoseEndWasLost`.
 - **A parent that had lost the start of its child was told that the id was taken**, by that very child. It now follows the child. `TestAParentThatStartsItsChildAgainFindsIt`.

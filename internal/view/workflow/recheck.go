@@ -118,11 +118,23 @@ func askForProbe(tx *state.Tx, step *api.Step) {
 	sendProbe(tx, api.NameSlot(tx.Namespace, step.Hold.RunId), &pb.Probe{Step: step})
 }
 
+// takeAskForProbe is for a visit that a recovered site has ended. If home was recovered too, a probe would pause the
+// run, although the visit proves that the step has had no effects. So home then takes the visit's end as a refusal.
+func takeAskForProbe(tx *state.Tx, step *api.Step, execute Executor) {
+	var recheck pb.Recheck
+	tx.Load(recheckKey, &recheck)
+	if r := load(tx, step.Hold.RunId); recheck.LostEntries || r.openAt(step.Place).GetDoubtful() {
+		takeOutcome(tx, visitRefusal(step), execute)
+	} else {
+		r.probe(false)
+	}
+}
+
 // passProbe turns a probe around at the site, or ends its way at home.
 func passProbe(tx *state.Tx, probe *pb.Probe, execute Executor) {
 	id := probe.Step.Hold.RunId
 	if probe.Number == 0 {
-		load(tx, id).probe(false)
+		takeAskForProbe(tx, probe.Step, execute)
 		return
 	}
 	if probe.Returning {

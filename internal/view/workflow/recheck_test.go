@@ -201,6 +201,25 @@ func TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt(t *testing.T) {
 	c.wantStatus(h.id(), running)
 }
 
+// That the site still has the visit proves that the step has had no effects there.
+func TestARunIsNotPausedOverAVisitWhenHomeAndSiteAreBothRecovered(t *testing.T) {
+	for _, ending := range []string{"before the recheck", "by the probe"} {
+		t.Run("the visit ends "+ending, func(t *testing.T) {
+			c, _, h, _ := visiting(t)
+			c.recoverFrom(home, c.copyOf(home))
+			c.recoverFrom(site, c.copyOf(site))
+			if ending == "before the recheck" {
+				c.pass(2 * second)
+				c.carry(site, home)
+			}
+			c.hearOfRecovery()
+			c.settle()
+			c.pass(longLease + 1)
+			c.wantStatus(h.id(), ready)
+		})
+	}
+}
+
 func TestAVisitTakesThePlaceOfOneWhoseEndWasLost(t *testing.T) {
 	c, w, h := story(t)
 	h.step("0", openAt(site))

@@ -85,6 +85,9 @@ func refuseVisit(tx *state.Tx, key state.Key, visit *pb.Visit, execute Executor)
 		askForProbe(tx, visit.Step)
 		return
 	}
-	refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
-	sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
+	sendHome(tx, visitRefusal(visit.Step), execute)
+}
+
+func visitRefusal(step *api.Step) *pb.Outcome {
+	return &pb.Outcome{Step: step, Refusal: api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")}
 }
