@@ -20,6 +20,9 @@ func (wf Workflow[In, Out]) StartChild(run *Run, name, id string, input In, opti
 	if err := run.worker.sealer.sealWrite(start); err != nil {
 		run.branch.Bug(fmt.Sprintf("the step %q: %v", name, err))
 	}
+	if id == run.ID() && start.effect.GetStart().GetIfRunning() == api.IdPolicy_ID_POLICY_USE_EXISTING {
+		run.branch.Bug(fmt.Sprintf("the step %q would make the run its own child, which it could wait for without end: give the child another id", name))
+	}
 	event := run.branch.Record(api.StepKind_STEP_KIND_CHILD, name, nil, start.effect)
 	if err := decodeFailure(event.Failure); err != nil {
 		return Child[Out]{name: name, id: id, err: err}, err

@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -88,7 +89,9 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 	if err != nil || kv.Version == 0 {
 		return Entry[T]{Key: key}, err
 	}
-	return k.entry(tx.client.sealer, kv)
+	entry, err := k.entry(tx.client.sealer, kv)
+	tx.unreadable = cmp.Or(tx.unreadable, err)
+	return entry, err
 }
 
 // Put sets a key.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"strconv"
 	"strings"
 	"testing"
@@ -379,5 +380,96 @@ func TestWhatAGoroutineDoesTooLateIsReportedByName(t *testing.T) {
 	received(f, left)
 	if len(lines) == 0 || !strings.Contains(<-lines, "run=r step=forgotten") {
 		t.Error("the late step was not logged")
+	}
+}
+
+func TestACancelDuringTheLastCallIsCompensatedThoughTheRunWouldContinueAsNew(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	flow := keelson.NewWorkflow[bool, bool]("renewing")
+	serve(f, "renewing", func(run *keelson.Run, renewed bool) (bool, error) {
+		if renewed {
+			return true, keelson.Sleep(run, "rest", time.Hour)
+		}
+		run.Compensate(func(run *keelson.Run) error {
+			return run.Commit("undo", func(tx *keelson.Tx) error { return accounts.PutTx(tx, "undone", 1) })
+		})
+		if err := run.Call("last", func(ctx context.Context, _ string) error { return f.client.CancelRun(ctx, "r", "") }); err != nil {
+			return false, err
+		}
+		return false, flow.ContinueAsNew(true)
+	})
+	f.fails(errorOf(flow.Execute(f.ctx, f.client, "r", false)), keelson.ErrCanceled)
+	f.gives(int64(1))(accounts.Get(f.ctx, f.client, "undone"))
+}
+
+func TestAFailedReadFailsItsTransactionEvenIfTheErrorIsDropped(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	texts := keelson.NewKeys[string]("")
+	f.ok(texts.Put(f.ctx, f.client, "a", "no number"))
+	increment := func(key string) func(*keelson.Tx) error {
+		return func(tx *keelson.Tx) error {
+			numbers := keelson.NewKeys[int]("")
+			n, _ := numbers.GetTx(tx, key)
+			return numbers.PutTx(tx, key, n+1)
+		}
+	}
+	flow := serve(f, "careless", func(run *keelson.Run, key string) (bool, error) {
+		return true, run.Commit("step", increment(key), keelson.StepOptions{MaxAttempts: 1})
+	})
+	for _, err := range []error{f.client.Transact(f.ctx, increment("a")), errorOf(flow.Execute(f.ctx, f.client, "r", "a"))} {
+		if !strings.Contains(fmt.Sprint(err), "one of its reads has failed") {
+			t.Errorf("got %v", err)
+		}
+	}
+	f.gives("no number")(texts.Get(f.ctx, f.client, "a"))
+	f.ok(f.client.Transact(f.ctx, increment("absent")))
+}
+
+func TestTheValuesOfAMapAreNotStoredEmpty(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	type account struct{ Balance big.Int }
+	five := big.NewInt(5)
+	f.fails(keelson.NewKeys[map[string]big.Int]("").Put(f.ctx, f.client, "a", map[string]big.Int{"x": *five}), keelson.ErrInvalid)
+	f.fails(keelson.NewKeys[map[string]account]("").Put(f.ctx, f.client, "a", map[string]account{"x": {*five}}), keelson.ErrInvalid)
+	f.ok(keelson.NewKeys[map[string]*big.Int]("").Put(f.ctx, f.client, "a", map[string]*big.Int{"x": five}))
+	f.ok(keelson.NewKeys[map[string]time.Time]("").Put(f.ctx, f.client, "a", map[string]time.Time{"x": time.Now()}))
+}
+
+func TestARunCannotBeItsOwnChild(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	flow := keelson.NewWorkflow[string, string]("selfish")
+	serve(f, "selfish", func(run *keelson.Run, _ string) (string, error) {
+		_, err := flow.StartChild(run, "child", run.ID(), "", keelson.StartOptions{IfRunning: keelson.IDUseExisting})
+		return "", err
+	})
+	f.ok(errorOf(flow.Start(f.ctx, f.client, "r", "")))
+	if err := f.trouble("r"); !strings.Contains(fmt.Sprint(err), "its own child") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStepWithoutAResultIsNotReplayedAsAString(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	flow, called := keelson.NewWorkflow[string, string]("changing"), make(chan struct{}, 16)
+	old := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+	flow.Handle(old, func(run *keelson.Run, _ string) (string, error) {
+		_ = run.Call("a", func(context.Context, string) error { return nil })
+		run.Now()
+		called <- struct{}{}
+		return keelson.NewSignal[string]("go").Wait(run, time.Hour)
+	})
+	stop := f.background(old.Run)
+	f.ok(errorOf(flow.Start(f.ctx, f.client, "r", "")))
+	received(f, called)
+	stop()
+	serve(f, "changing", func(run *keelson.Run, _ string) (string, error) {
+		text, _ := keelson.Call(run, "a", func(context.Context, string) (string, error) { return "{}", nil })
+		run.Now()
+		_, err := keelson.NewSignal[string]("go").Wait(run, time.Hour)
+		return text, err
+	})
+	f.ok(errorOf(keelson.NewSignal[string]("go").Send(f.ctx, f.client, "r", "")))
+	if err := f.trouble("r"); !strings.Contains(fmt.Sprint(err), "does not fit the code") {
+		t.Errorf("got %v", err)
 	}
 }

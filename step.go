@@ -149,7 +149,13 @@ func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
 		return value, run.openFailure(event.Failure)
 	}
 	result := run.open(event.Result)
-	if value, err = decodePlain[T](result); err != nil {
+	value, err = decodePlain[T](result)
+	// The text "{}" would have been recorded in quotes. What a wait gives was written by others, who need not quote it.
+	if reflect.TypeFor[T]() == reflect.TypeFor[string]() && string(result) == nothing &&
+		(event.Kind == api.StepKind_STEP_KIND_CALL || event.Kind == api.StepKind_STEP_KIND_COMMIT) {
+		err = errors.New("the step had no result, and the code expects a string")
+	}
+	if err != nil {
 		run.branch.Mismatch(fmt.Sprintf("step %s: the result of %q in its history does not fit the code: %v",
 			worker.PlaceName(event.Place), event.Name, err))
 	}

@@ -30,6 +30,8 @@ const hint = api.Consistency_CONSISTENCY_HINT
 // the start, so it must do nothing but use the Tx. A Tx is for one goroutine, and only until the
 // function returns.
 //
+// A read that fails other than with [ErrNotFound], as for a value that does not decode, fails the whole transaction.
+//
 // A write that fails, such as a swap whose key has changed, fails the whole transaction, whatever the
 // function does with the error. To choose between writes, read first. A write through the Client from
 // inside the function is refused, and fails the transaction too. So does overwriting a key that the function
@@ -56,6 +58,7 @@ type Tx struct {
 	answers    *answers // shared with the run's Pendings, and nil until it has one
 	err        error    // the first operation that could not be carried out
 	unmet      error    // the first write whose own condition did not hold
+	unreadable error    // the first value that was read and could not be decoded
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
 
@@ -145,7 +148,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	tx.effects = nil
 	tx.sent = nil
 	tx.answers = nil
-	tx.err, tx.unmet = nil, nil
+	tx.err, tx.unmet, tx.unreadable = nil, nil, nil
 	tx.turn, tx.readBusyKey = nil, false
 	returned := false
 	defer func() {
@@ -162,6 +165,9 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	tx.err = cmp.Or(tx.checkClientUse(), tx.err)
 	if tx.err != nil {
 		return nil, tx.err
+	}
+	if failure == nil && tx.unreadable != nil {
+		failure = fmt.Errorf("%s cannot commit after one of its reads has failed: %w", tx.describe(), tx.unreadable)
 	}
 	if failure == nil && tx.unmet != nil {
 		failure = fmt.Errorf("%s cannot commit after one of its writes has failed, so read first to choose between writes: %w", tx.describe(), tx.unmet)

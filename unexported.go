@@ -36,7 +36,7 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	case reflect.Interface:
 		return true
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return hasDroppedField(t.Elem(), seen)
+		return kind == reflect.Map && needsAddress(t.Elem()) || hasDroppedField(t.Elem(), seen)
 	case reflect.Struct:
 		for field := range t.Fields() {
 			if !isNoData(field) && (isDropped(field) || hasDroppedField(field.Type, seen)) {
@@ -95,6 +95,11 @@ func lostField(v reflect.Value) string {
 			if lost := lostField(element); lost != "" {
 				return lost
 			}
+			if v.Kind() == reflect.Map {
+				if lost := emptiedWithin(element); lost != "" {
+					return lost
+				}
+			}
 		}
 	}
 	return ""
@@ -115,4 +120,43 @@ func emptied(v reflect.Value) string {
 		return "in " + t.String()
 	}
 	return ""
+}
+
+// needsAddress tells whether t is or directly contains a struct whose own JSON is declared on a pointer. The values
+// of a map have no address, so JSON skips that method there.
+func needsAddress(t reflect.Type) bool {
+	switch {
+	case t.Implements(reflect.TypeFor[json.Marshaler]()), t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+		return false
+	case t.Kind() == reflect.Array:
+		return needsAddress(t.Elem())
+	case t.Kind() != reflect.Struct:
+		return false
+	}
+	for field := range t.Fields() {
+		if !isNoData(field) && !isDropped(field) && needsAddress(field.Type) {
+			return true
+		}
+	}
+	return choosesItsFields(t)
+}
+
+// emptiedWithin is emptied for a value of a map, and for its fields and elements, which have no address either.
+func emptiedWithin(v reflect.Value) string {
+	if !needsAddress(v.Type()) {
+		return ""
+	}
+	lost := emptied(v)
+	if v.Kind() == reflect.Array {
+		for _, element := range v.Seq2() {
+			lost = cmp.Or(lost, emptiedWithin(element))
+		}
+		return lost
+	}
+	for field, value := range v.Fields() {
+		if !isNoData(field) && !isDropped(field) {
+			lost = cmp.Or(lost, emptiedWithin(value))
+		}
+	}
+	return lost
 }

@@ -61,6 +61,10 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 			r.branch.Bug(fmt.Sprintf("a run of %q cannot continue as the workflow %q: start that as a child", workflow, next.workflow))
 		}
 		result, err = next.input, nil
+		// The cancel would stop the next generation, which could no longer undo the steps of this one.
+		if len(r.undo) > 0 && r.branch.AwaitCanceled() {
+			result, err = nil, decodeFailure(worker.NewFailure(api.Failure_KIND_CANCELED, "the run was canceled"))
+		}
 	}
 	if err == nil {
 		result = r.seal(result)
@@ -84,8 +88,8 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 
 // ContinueAsNew makes the error that a run of this workflow returns to begin again with a new input
 // and an empty history. The run keeps its id and its unread signals, drops its compensations without
-// doing them, and gets new idempotency keys. A cancel that has come during its last Call is too late for the
-// steps so far, as it would be for a run that returns a result, and stops the first step after the new beginning.
+// doing them, and gets new idempotency keys. If the run has compensations, and a cancel has come before the end of
+// its last Call, it does them and ends as canceled instead. A later cancel stops the first step after the new beginning.
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	data, err := encodeForRun(input)
 	if err != nil {

@@ -942,6 +942,11 @@ that were given to a client with a codec, as values, inputs, results and failure
 | Go rounded a whole number beyond 2^53 that it decoded into `any`. | The read fails. | `TestAWholeNumberIsNotRoundedIntoAnInterface` |
 | Go stored an error, or another value with hidden data, as `{}` if it was in an interface. Likewise a `big.Int` field of a struct that was passed by value. | The first is refused, and the second is stored. | `TestAValueInAnInterfaceIsNotStoredEmpty`, `TestJSONThatIsDeclaredOnAPointerIsUsedForAValue` |
 | A transaction could overwrite a key that it had read through the client by a scan, or after 4,096 other reads. In both SDKs. | A scan counts as a read of every key that it could have found, and too many reads count as a read of all keys. | `TestNeitherAScanNorManyReadsHideAReadThroughTheClient`, and "neither a scan nor many reads" in `data.test.ts` |
+| A cancel during the last call before a continue-as-new ended the run as canceled, without that generation's compensations. In both SDKs. | A run with compensations records that call first. If it is canceled, it does them and ends. | `TestACancelDuringTheLastCallIsCompensatedThoughTheRunWouldContinueAsNew`, and "does not continue as new" in `workflows.test.ts` |
+| A transaction that dropped the error of a value that did not decode went on to overwrite it. In both SDKs. | The transaction fails. | `TestAFailedReadFailsItsTransactionEvenIfTheErrorIsDropped`, and "catches the error of a read" in `data.test.ts` |
+| Go stored the values of a `map[string]big.Int` as `{}`. | Refused. | `TestTheValuesOfAMapAreNotStoredEmpty` |
+| A run could start itself as its child, with `IDUseExisting`, and wait for itself. In both SDKs. | The start blocks the run. | `TestARunCannotBeItsOwnChild`, and "its own child" in `workflows.test.ts` |
+| In Go, a step that was changed from no result to a string replayed as the text `{}`. | The run is blocked. | `TestAStepWithoutAResultIsNotReplayedAsAString` |
 
 **Not fixed.**
 
@@ -949,7 +954,10 @@ that were given to a client with a codec, as values, inputs, results and failure
 - A function that nobody awaits, and that first waits for a timer or for I/O, is found out only when it acts. By then the rest of its transaction has applied, or its run has ended.
 - In Go, one `Tx` serves all attempts of a transaction, so a goroutine that outlives one attempt can write into the next. That is a data race, and a `Tx` for each attempt would cost allocations at every conflict.
 - A key that a transaction's function has seen through a watch, or that was read before the function began, does not count as read through the client.
-- Go reads a `null` *field* as its zero value, and skips a `MarshalJSON` that is declared on a pointer for the values of a typed map. Both are the ways of `encoding/json`.
+- Go reads a `null` *field* as its zero value, as `encoding/json` does. For the values of a map, that also skips a `MarshalJSON` that is declared on a pointer. Such a value is refused only if its type has no exported field.
+- A cancel that comes after a generation's last step is recorded, or that a step on another partition has not heard of, stops the next generation, without the compensations of this one.
+- Runs that wait for each other as children, through `IDUseExisting`, wait until one is canceled.
+- TypeScript replays a call that had no result as `undefined`, whatever type the new code declares.
 - Over HTTP, a `null` condition is none, as protobuf's JSON has it.
 - A client that speaks the SDKs' own protocol can still save an offset beyond a stream's end.
 

@@ -96,13 +96,21 @@ export class Keys<T> {
   /** Gives a key's value, or undefined if it is absent. Transactions that get and then write a busy key take turns. */
   async get(scope: ReadScope, key: string, options?: ReadOptions): Promise<T | undefined> {
     const stored = await scope.readKey(fullName(this.#prefix, key), false, options);
-    return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
+    try {
+      return stored.version ? decode(this.#codec, scope.sealer.open(stored.value), "the key", stored.key) : undefined;
+    } catch (error) {
+      return failRead(scope, error);
+    }
   }
 
   /** Gives a key with its version, or undefined. Of the transactions that look up a busy key, only one can win in each commit. */
   async lookup(scope: ReadScope, key: string, options?: ReadOptions): Promise<Entry<T> | undefined> {
     const stored = await scope.readKey(fullName(this.#prefix, key), true, options);
-    return stored.version ? this.#entry(stored, scope.sealer) : undefined;
+    try {
+      return stored.version ? this.#entry(stored, scope.sealer) : undefined;
+    } catch (error) {
+      return failRead(scope, error);
+    }
   }
 
   /** Sets a key, and answers with its new version. */
@@ -231,4 +239,9 @@ function versionOf(options: PutOptions<unknown>): bigint | undefined {
   const { ifVersion, ifValue } = options;
   if (ifVersion === undefined && ifValue === undefined && ("ifVersion" in options || "ifValue" in options)) return 0n;
   return ifVersion === Infinity ? UNCOMMITTED : whole("ifVersion", ifVersion);
+}
+
+function failRead(scope: ReadScope, error: unknown): never {
+  if ("failRead" in scope) scope.failRead(error);
+  throw error;
 }

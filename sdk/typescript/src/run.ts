@@ -8,10 +8,10 @@ import { failedWith, type Attempt, type Policy, type Product } from "./engine/at
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
 import { messageOf, refuse } from "./errors.js";
-import { Failure, isCancellation, isConflict, isMisuse, recordOf } from "./failure.js";
+import { Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
 import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
-import { Failure_Kind, StepKind } from "./gen/api/runs_pb.js";
+import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { Pending, recordedAnswerOf } from "./scope.js";
@@ -258,6 +258,9 @@ export class Run<In = never> {
     options: StartOptions = {},
   ): Promise<Child<Out>> {
     const sent = this.#orBlock(() => [this.#sealer.sealEffect(create(EffectSchema, { kind: workflow.startEffect(id, input, options) }))]);
+    const start = sent?.[0]?.kind;
+    if (id === this.id && start?.case === "start" && start.value.ifRunning === IdPolicy.USE_EXISTING)
+      return this.#branch.run.panic(`the step "${name}" would make the run its own child: give the child another id`);
     const event = await this.#branch.take(StepKind.CHILD, name, (step) => step.record({ sent }));
     await this.#outcome(event, json);
     const { name: recordedId, uid } = event.effects[0]!;
@@ -313,7 +316,8 @@ export class Run<In = never> {
   /**
    * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals, drops
    * its compensations without doing them, and gets new idempotency keys. In a branch of `parallel` it ends that branch, and takes
-   * effect once the others have ended, unless one of them has thrown.
+   * effect once the others have ended, unless one of them has thrown. If the run has compensations, and a cancel has come before the
+   * end of its last call, it throws as a canceled step does.
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
@@ -328,7 +332,11 @@ export class Run<In = never> {
     input: Codec<In>,
     code: (run: Run<In>) => Promise<Uint8Array>,
   ) {
-    const run = new Run(client, sealer, main, input, (value) => main.run.finish(main, { case: "continueAsNew", value }));
+    const run: Run<In> = new Run(client, sealer, main, input, (value) => {
+      // The cancel would stop the next generation, which could no longer undo the steps of this one.
+      if (main.run.canceled && run.#undo.length > 0) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
+      return main.run.finish(main, { case: "continueAsNew", value });
+    });
     try {
       return { case: "result", value: withinLimit(sealer.seal(await code(run))) } satisfies Finish["outcome"];
     } catch (thrown) {

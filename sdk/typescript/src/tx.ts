@@ -58,6 +58,8 @@ export interface Draft<T> {
  * has changed something that was read, the function runs again from the start, so it must do nothing but use the Tx.
  * Operations take effect in the order in which they were called, awaited or not.
  *
+ * A read that throws, as for a value that does not decode, fails the whole Tx, even if the function catches the error.
+ *
  * A write that fails, such as a swap whose key has changed, fails the whole Tx, even if the function catches the error or never awaits
  * it. To choose between writes, read first. A write through the client from inside the function is refused, and fails the Tx too.
  * So does overwriting a key that the function has read only through the client, since the commit could not check that read.
@@ -80,7 +82,7 @@ export class Tx {
   #turn?: Turn;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
-  /** The first write that failed. */
+  /** The first write that failed, or the first value that could not be decoded. */
   #failed?: { thrown: unknown };
   /** The refusal of a write that the function has made through the client. */
   #stray?: KeelsonError;
@@ -230,6 +232,11 @@ export class Tx {
   readKey(key: string, withVersion: boolean): Promise<KeyValue> {
     this.#contention.needsVersions ||= withVersion;
     return this.#inOrder(() => this.#keyAfter(key, this.#effects.length));
+  }
+
+  /** @internal Fails the Tx, since the function might go on to overwrite the value that it could not decode. */
+  failRead(thrown: unknown): void {
+    this.#failed ??= { thrown };
   }
 
   /** @internal */

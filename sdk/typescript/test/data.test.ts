@@ -135,6 +135,19 @@ describe("a client", { concurrency: true }, () => {
     assert.equal(await counts.get(client, "{a}1"), 1);
   });
 
+  test("fails a transaction that catches the error of a read", async (t) => {
+    const [client, texts, numbers] = [await open(t), keys("", text), keys<number>("")];
+    await texts.put(client, "a", "no number");
+    for (const read of [(tx: Tx) => numbers.get(tx, "a"), (tx: Tx) => numbers.lookup(tx, "a")]) {
+      const careless = client.transact(async (tx) => {
+        await read(tx).catch(() => {});
+        await numbers.put(tx, "a", 1);
+      });
+      await assert.rejects(careless, /the key/);
+    }
+    assert.equal(await texts.get(client, "a"), "no number");
+  });
+
   test("names the transaction whose Tx is used after the commit", async (t) => {
     let leaked!: Tx;
     await (await open(t)).transact((tx) => counts.put((leaked = tx), "{t}debit", 1));

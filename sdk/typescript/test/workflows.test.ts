@@ -168,6 +168,29 @@ describe("a workflow", { concurrency: true }, () => {
     });
   }
 
+  test("compensates, and does not continue as new, after a cancel during its last call", async (t) => {
+    const renewing = workflow("renewing", async (run, renewed: boolean) => {
+      if (renewed) return run.sleep("rest", 3_600_000);
+      run.compensate((run) => run.commit("undo", (tx) => counts.add(tx, "undone", 1)));
+      await run.call("last", () => client.runs.cancel("r"));
+      await run.continueAsNew(true);
+    });
+    const client: Client = await serve(t, [renewing]);
+    await assert.rejects(renewing.execute(client, "r", false), { kind: "canceled" });
+    assert.equal(await counts.get(client, "undone"), 1);
+  });
+
+  test("cannot be its own child", async (t) => {
+    const same = workflow("selfish", async () => {});
+    const selfish = workflow("selfish", async (run) => {
+      await run.startChild("child", same, run.id, undefined, { ifRunning: "use_existing" });
+    });
+    const client = await serve(t, [selfish]);
+    await selfish.start(client, "r", undefined);
+    const run = await until(client, "r", (run) => run.failure ?? run.status === "completed");
+    assert.match(run.failure?.message ?? "", /its own child/);
+  });
+
   test("gives up an attempt at its time-out, even if that does not listen", async (t) => {
     const signals: AbortSignal[] = [];
     const slow = workflow("slow", (run) =>
