@@ -121,3 +121,7 @@ Both were tests that took it for granted that a worker keeps its lease. In both 
   The lease now holds a run, and if it is lost before the split, its successor gets a split too.
 - **The story `changing-code`** expected a blocked run to take the new path. If its first worker loses its lease, the run is unsettled, and must keep to the old one. A run's description now says
   so, and `TestABlockedRunTakesTheNewPathOfTheCodeThatMendsIt` demands the new path of a run that is settled.
+
+A second reader found both replacements, and five other late changes, looser than they had to be, and each was tightened as it asked. The two tests above now try again only if a lease was seen to
+stall or to change. A backlog in the simulator has one deadline in proportion to its size. A signal may be set aside in `TestRandomRuns` only by a terminate, a refused resume must find its run no longer
+paused, `verify` unquotes only what has to be quoted, and a test of costly clients that had been replaced is back.

@@ -42,6 +42,26 @@ func TestCommandsBeyondAnEntrysBudgetApplyOnceLaterAndHoldUpNoOthers(t *testing.
 	want(t, "entry of the other client's push", d.answers[other].Index, d.answers[tags[1]].Index)
 }
 
+func TestACheapCommandDoesNotWaitForARoundOfCostlyClients(t *testing.T) {
+	const clients = 20
+	d := newDesk(t)
+	d.do(putLarge("large"))
+	flood := func() (first uint64) {
+		d.jam()
+		for client := range byte(clients) {
+			first = cmp.Or(first, d.send(d.from(3+client, costly())))
+			d.send(d.from(3+client, costly()))
+		}
+		return first
+	}
+	flood()
+	d.commit()
+	first := flood()
+	cheap := d.send(d.from(2, push()))
+	d.commit()
+	want(t, "the cheap command is in one of the first two entries", d.answers[cheap].Index <= d.answers[first].Index+1, true)
+}
+
 // The crowd has more commands than fit in an entry, and none of its clients has been seen before.
 func TestCheapCommandsDoNotWaitForARoundOfCostlyClients(t *testing.T) {
 	d := newDesk(t)

@@ -24,10 +24,10 @@ type queue struct {
 	len, bytes int
 	added      uint64
 
-	// costly names the clients whose commands have lately used up entries' budgets. It is forgotten once
-	// costlyEntries have been taken without a command being left out. entries counts those that were taken.
-	costly                 map[lineName]bool
+	// entries counts those that were taken, and lastExhausted is that count when one last used up its budget.
 	entries, lastExhausted uint64
+	// costlyUntil has the clients whose commands have lately used up budgets, each with the count at which that is forgotten.
+	costlyUntil map[lineName]uint64
 }
 
 type line struct {
@@ -100,8 +100,8 @@ func (q *queue) add(r *Request) {
 // noteCostly is given the commands of an entry that has used up its budget, and the work of those that it reached. One that
 // was left out is taken to be as costly as its like, or a crowd of clients would be found out only a few in each entry.
 func (q *queue) noteCostly(requests []*Request, work []int) {
-	if q.costly == nil || len(q.costly) > costlyClients {
-		q.costly = map[lineName]bool{}
+	if q.costlyUntil == nil || len(q.costlyUntil) > costlyClients {
+		q.costlyUntil = map[lineName]uint64{}
 	}
 	q.lastExhausted = q.entries
 	type likeness struct{ namespace, kind, name string }
@@ -115,7 +115,7 @@ func (q *queue) noteCostly(requests []*Request, work []int) {
 			like.kind, like.name = effects[0].Describe()
 		}
 		if reached := i < len(work); reached && work[i] >= costlyWork || !reached && costly[like] {
-			q.costly[r.line], costly[like] = true, true
+			q.costlyUntil[r.line], costly[like] = q.entries+costlyEntries, true
 		}
 	}
 }
@@ -148,11 +148,15 @@ func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= 
 // take removes one entry's requests. They are in the order in which they came, which turns count on.
 // Light requests still go into an entry that heavy ones have filled, or each would wait for a whole round of those.
 func (q *queue) take() []*Request {
+	if q.len == 0 {
+		return nil
+	}
 	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
+	deferring := q.beginEntry()
 	// While entries run out of budget, more of the costly clients' commands would only take the places of others'.
-	rationed, costly := q.fillsEntry() && len(q.costly) > 0 && q.entries-q.lastExhausted < undeferredEvery, 0
+	rationed, costly := deferring && q.fillsEntry() && q.entries-q.lastExhausted <= undeferredEvery, 0
 	fits := func(r *Request) bool {
-		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.costly[r.line])
+		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.isCostly(r))
 	}
 	var passed []*line // They keep their places.
 	for len(taken) < cap(taken) && len(q.order) > 0 {
@@ -166,7 +170,7 @@ func (q *queue) take() []*Request {
 			r := l.pop()
 			taken = append(taken, r)
 			size += r.weight
-			if rationed && q.costly[r.line] {
+			if rationed && q.isCostly(r) {
 				costly++
 			}
 		}
@@ -180,22 +184,28 @@ func (q *queue) take() []*Request {
 	q.len -= len(taken)
 	q.bytes -= size
 	slices.SortFunc(taken, func(a, b *Request) int { return cmp.Compare(a.turn(), b.turn()) })
-	q.deferCostly(taken)
+	if deferring {
+		q.deferCostly(taken)
+	}
 	return taken
 }
 
-// deferCostly moves the commands of costly clients to the end of an entry. Otherwise a cheap command would wait for
-// as many entries as there are such clients. Now and then it does not, so that those cannot be kept out for ever.
-func (q *queue) deferCostly(taken []*Request) {
+// beginEntry tells whether costly clients give way in the next entry. Now and then they do not, so that they cannot be kept out for ever.
+func (q *queue) beginEntry() (deferring bool) {
 	q.entries++
-	if q.entries-q.lastExhausted > costlyEntries {
-		q.costly = nil
+	if q.entries-q.lastExhausted >= costlyEntries {
+		q.costlyUntil = nil
 	}
-	if len(q.costly) == 0 || q.entries%undeferredEvery == 0 {
-		return
-	}
+	return len(q.costlyUntil) > 0 && q.entries%undeferredEvery != 0
+}
+
+func (q *queue) isCostly(r *Request) bool { return q.costlyUntil[r.line] > q.entries }
+
+// deferCostly moves the commands of costly clients to the end of an entry. Otherwise a cheap command would wait for
+// as many entries as there are such clients.
+func (q *queue) deferCostly(taken []*Request) {
 	rank := func(r *Request) int {
-		if q.costly[r.line] {
+		if q.isCostly(r) {
 			return 1
 		}
 		return 0

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -196,7 +197,15 @@ func TestABlockedRunTakesTheNewPathOfTheCodeThatMendsIt(t *testing.T) {
 	eachSDK(t, func(t *testing.T, sdk string) {
 		c := clustertest.Start(t, cluster.Options{Nodes: 1})
 		var replies firstReplies
-		place := with(with(newPlace(c), "namespace", api.DefaultNamespace), "addr", startProxy(t, c.Nodes[0].Addr, replies.lose).addr)
+		var firstLease, lastLease atomic.Uint64
+		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) bool {
+			if len(cmd.Effects) == 1 && cmd.Effects[0].GetClaim() != nil {
+				firstLease.CompareAndSwap(0, cmd.Effects[0].GetClaim().Lease)
+				lastLease.Store(cmd.Effects[0].GetClaim().Lease)
+			}
+			return replies.lose(cmd)
+		})
+		place := with(with(newPlace(c), "namespace", api.DefaultNamespace), "addr", p.addr)
 		own, runs := client{startSubject(t, sdk), t, place}, apiconnect.NewWorkflowsClient(http.DefaultClient, "http://"+c.Nodes[0].Addr)
 		old, id := own.begin("work"), ""
 		for i := 0; ; i++ {
@@ -207,8 +216,8 @@ func TestABlockedRunTakesTheNewPathOfTheCodeThatMendsIt(t *testing.T) {
 			check(t, err)
 			if !info.Unsettled {
 				break
-			} else if i == 4 {
-				t.Fatal("five runs in a row were left unsettled by a worker that had made no call")
+			} else if lease := lastLease.Load(); firstLease.Swap(lease) == lease {
+				t.Fatalf("run %s was left unsettled by a worker that has made no call, and has kept its lease", id)
 			}
 		}
 		old.stop()

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -201,12 +203,18 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 		c := clustertest.Start(t, cluster.Options{Nodes: 1})
 		var renewals sync.Map // of lease and slot
 		var latest atomic.Uint64
+		var renewedAt atomic.Pointer[time.Time]
+		var stalled atomic.Bool
 		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
 			if len(cmd.Effects) == 1 && cmd.Effects[0].GetRenew().GetLease() != 0 && !cmd.Effects[0].GetRenew().GiveUp {
 				lease := cmd.Effects[0].GetRenew().Lease
 				renewals.Store([2]uint64{lease, uint64(cmd.Slot)}, nil)
 				if cmd.Slot == 0 {
 					latest.Store(lease)
+					// A worker renews every second, and its lease lasts three.
+					if now := time.Now(); now.Sub(*cmp.Or(renewedAt.Swap(&now), &now)) > 2*time.Second {
+						stalled.Store(true)
+					}
 				}
 			}
 			return false
@@ -224,7 +232,7 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 			return slices.ContainsFunc(wanted, func(w [2]uint64) bool { _, ok := renewals.Load(w); return ok })
 		}
 		for at := uint32(api.Slots / 2); !renewed(); at /= 2 {
-			if len(wanted) == 4 {
+			if len(wanted) == 4 || len(wanted) > 0 && !stalled.Swap(false) {
 				t.Fatalf("none of these leases was renewed in the half that begins at its slot: %v", wanted)
 			}
 			check(t, c.AwaitAtRest(t.Context()))

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -149,7 +150,7 @@ func (a *actor) history(ctx context.Context, op *record.Op) error {
 
 // textOf undoes what docs/protocol.md says of an input or a result: a text that is empty, or is JSON itself, is stored as JSON.
 func textOf(stored []byte) (text string) {
-	if json.Unmarshal(stored, &text) != nil {
+	if !bytes.HasPrefix(stored, []byte(`"`)) || json.Unmarshal(stored, &text) != nil || text != "" && !json.Valid([]byte(text)) {
 		return string(stored)
 	}
 	return text

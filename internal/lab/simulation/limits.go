@@ -68,7 +68,8 @@ func (r *run) yetToBegin() bool { return r.started && r.epoch == 0 && !r.termina
 
 // awaitBacklog is for a burst of runs that their limits cannot let through in the time of one wait. It demands
 // the same pace as for a small backlog, which is mostHeld runs in each wait, and returns when so many are left.
-func (c *cluster) awaitBacklog() {
+// allowed is the time that all of them have at that pace.
+func (c *cluster) awaitBacklog() (allowed time.Duration) {
 	backlog := func() (held int) {
 		for _, r := range c.runs.all {
 			if r.yetToBegin() && !r.canceled {
@@ -77,6 +78,7 @@ func (c *cluster) awaitBacklog() {
 		}
 		return held
 	}
+	allowed = patience * time.Duration(max(backlog(), mostHeld)) / mostHeld
 	for len(c.limits.ceilings) > 0 && backlog() > mostHeld {
 		c.counts["waits for a backlog"]++
 		goal := max(backlog()-mostHeld, mostHeld)
@@ -87,6 +89,7 @@ func (c *cluster) awaitBacklog() {
 			return ""
 		})
 	}
+	return allowed
 }
 
 // setLimit returns when the limit is in force everywhere.

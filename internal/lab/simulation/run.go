@@ -102,8 +102,10 @@ func (c *cluster) windDown() {
 	c.winding = true
 	c.runWhile(c.unfinished)
 	c.Run(virtual.StraggleTime) // for requests that were given up
-	c.awaitBacklog()
+	began := c.Now()
+	allowed := c.awaitBacklog()
 	c.asAuditor((*task).awaitRuns)
+	c.require(c.Now()-began <= allowed, progress, "the runs took %v to end, and had %v", c.Now()-began, allowed)
 	c.asAuditor((*task).awaitCarts)
 	c.asAuditor((*task).drainJobs)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {

@@ -126,9 +126,11 @@ func (t *trial) resumeAll(client *keelson.Client) (open []keelson.RunInfo) {
 		t.check(err)
 		if run.Status == keelson.RunPaused {
 			t.Log("resume", run.ID, run.Err)
-			// The load's last resume may have landed since the list was read, and the run may have ended. The next list must show that.
+			// The load's last resume may have landed since the list was read, and the run may have ended.
 			if err := client.ResumeRun(t.ctx, run.ID); !errors.Is(err, keelson.ErrWrongStatus) {
 				t.check(err)
+			} else if now, unread := client.DescribeRun(t.ctx, run.ID); unread != nil || now.Status == keelson.RunPaused {
+				t.check(err, unread)
 			}
 		}
 		if slices.ContainsFunc(run.OpenSteps, func(step keelson.OpenStep) bool { return step.Signal == "nudge" }) {

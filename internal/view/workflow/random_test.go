@@ -229,6 +229,9 @@ func (s *simulation) note(incarnation []byte, events []*api.Event) {
 			s.read[at] = string(e.Result)
 		}
 		if e.Kind == api.StepKind_STEP_KIND_SET_ASIDE { // The signal before it must be a dead letter instead.
+			if e.Failure.GetKind() != api.Failure_KIND_TERMINATED {
+				s.t.Fatalf("place %s sets a signal aside, though the run was not terminated: %s", at, show(e))
+			}
 			delete(s.read, placeIn(incarnation, &api.Event{Place: &api.Place{Branch: e.Place.Branch, Number: e.Place.Number - 1}}))
 		}
 	}
