@@ -125,3 +125,9 @@ Both were tests that took it for granted that a worker keeps its lease. In both 
 A second reader found both replacements, and five other late changes, looser than they had to be, and each was tightened as it asked. The two tests above now try again only if a lease was seen to
 stall or to change. A backlog in the simulator has one deadline in proportion to its size. A signal may be set aside in `TestRandomRuns` only by a terminate, a refused resume must find its run no longer
 paused, `verify` unquotes only what has to be quoted, and a test of costly clients that had been replaced is back.
+
+## Two from the next 20 runs
+
+- **A backup failed just after a restart**, since the node had no replica of the newest partition. A parent that restarts repeats its last fork, and that stopped the new half for a moment even if it was
+  already serving. It is now left alone. This cause is inferred from the code. `TestARepeatedForkLeavesTheNewHalfRunning` forces the order.
+- **The kernel killed a simulated seed** that had grown to 5.9 GB, with eight of them on a machine of 32 GB. Seeds collect their garbage seldom, for speed, and now also have a soft limit of 2 GiB.

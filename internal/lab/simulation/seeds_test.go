@@ -50,7 +50,8 @@ const failurePrefix = "broken:"
 // playApart gives a seed a process of its own, since the source of Raft's jitter is global.
 func playApart(t *testing.T, seed uint64) (result Result, err error) {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeed$", "-test.v", "-test.timeout=5m", fmt.Sprint("-seed=", seed))
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	// Collecting seldom saves time. But without a limit, the garbage of a seed on each core can fill the machine.
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=2GiB")
 	out, err := cmd.CombinedOutput()
 	if _, failure, ok := bytes.Cut(out, []byte(failurePrefix+" ")); ok {
 		failure, _, _ = bytes.Cut(failure, []byte("\n--- FAIL"))

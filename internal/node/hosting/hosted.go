@@ -185,6 +185,13 @@ func (h *Hosted) MayFork(ctx context.Context, slot uint32) bool {
 	return h.call(ctx, func(l *loop) { answer <- l.partition.WillFork(slot) }) != nil || <-answer
 }
 
+// HasMember tells whether the replica is open, and its folder holds a member of its group.
+func (h *Hosted) HasMember(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	return h.Status(ctx).MemberId != 0
+}
+
 // Vouch passes on an operator's word for the disk.
 func (h *Hosted) Vouch(ctx context.Context) error {
 	h.await(ctx, func(l *loop) bool { return l != nil || !errors.Is(h.problem, errStarting) })

@@ -102,6 +102,10 @@ func (s *Set) deliver(ctx context.Context, child *replica.Offspring) error {
 		if p := layout.Partition(child.Group); p != nil && p.Recoveries < child.Recoveries() {
 			return nil
 		}
+		// A parent that restarts may repeat its fork. To stop the new half for that would cost an election, and any backup under way.
+		if running := s.running[child.Group]; running != nil && running.HasMember(ctx) {
+			return nil
+		}
 		s.stop(child.Group)
 		defer s.start(child.Group)
 		return child.Settle(s.configure(child.Group))
