@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,10 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/replica"
 )
 
 // watchDisk shows each operation on a node's disk to see, before it happens.
@@ -61,4 +65,40 @@ func TestReplicasAreFoundedSideBySide(t *testing.T) {
 			})
 		}
 	})})
+}
+
+// The parent's disk fails at the very end of its fork, so it is opened again and repeats that while the new half serves.
+func TestARepeatedForkLeavesTheNewHalfRunning(t *testing.T) {
+	t.Parallel()
+	var forks, opens atomic.Uint64
+	serving := make(chan struct{})
+	c := nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) {
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpRemoveAll || !strings.HasSuffix(op.Path, "fork-2") || forks.Add(1) > 1 {
+				return nil
+			}
+			select {
+			case <-serving:
+			case <-t.Context().Done():
+			}
+			return errorfs.ErrInjected
+		}))
+		cfg.Tune = func(cfg *replica.Config) {
+			if cfg.Group == 2 {
+				opens.Add(1)
+			}
+		}
+	}})
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
+	sure(admin.Split(t.Context(), &api.Split{Partition: 1, At: api.Slots / 2}))
+	c.Await("the new half to lead", func() bool {
+		return forks.Load() > 0 && slices.ContainsFunc(sure(admin.LocalStatus(t.Context(), &api.Empty{})).Replicas,
+			func(r *api.ReplicaStatus) bool { return r.Partition == 2 && r.Leads() })
+	})
+	before := opens.Load()
+	close(serving)
+	c.Await("the second fork", func() bool { return forks.Load() > 1 })
+	if opens.Load() != before {
+		t.Error("the new half was stopped, and opened again")
+	}
 }
