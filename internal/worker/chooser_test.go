@@ -25,7 +25,7 @@ type wideSite struct {
 }
 
 func newWideSite(t *testing.T) *wideSite {
-	s := site{Cluster: nodetest.Start(t, nodetest.Options{Partitions: wide})}.in(t, "default")
+	s := site{Cluster: nodetest.Start(t, nodetest.Options{Partitions: wide, Configure: nodetest.InMemory})}.in(t, "default")
 	ctx, cancel := context.WithTimeout(t.Context(), lessThanARound)
 	t.Cleanup(cancel)
 	return &wideSite{site: s, ctx: ctx}

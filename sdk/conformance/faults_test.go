@@ -232,7 +232,7 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 			return slices.ContainsFunc(wanted, func(w [2]uint64) bool { _, ok := renewals.Load(w); return ok })
 		}
 		for at := uint32(api.Slots / 2); !renewed(); at /= 2 {
-			if len(wanted) == 4 || len(wanted) > 0 && !stalled.Swap(false) {
+			if stalled.Store(false); len(wanted) == 4 {
 				t.Fatalf("none of these leases was renewed in the half that begins at its slot: %v", wanted)
 			}
 			check(t, c.AwaitAtRest(t.Context()))
@@ -240,7 +240,7 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 			wanted = append(wanted, [2]uint64{lease, uint64(at)})
 			_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: at})
 			check(t, err)
-			eventually(t, "a renewal in the new half, or a new lease", func() bool { return renewed() || latest.Load() != lease })
+			eventually(t, "a renewal in the new half", func() bool { return renewed() || stalled.Load() && latest.Load() != lease })
 		}
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
@@ -214,3 +216,7 @@ func (c *Cluster) close() {
 		os.RemoveAll(c.WitnessDir)
 	}
 }
+
+// InMemory is an Options.Configure that gives each node a disk in memory, which a restart empties. It is for a test that
+// counts attempts or must end within a period of the system's own, and that the syncs of other tests must not hold up.
+func InMemory(_ int, cfg *node.Config) { cfg.FS = vfs.NewMem() }
