@@ -132,9 +132,10 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
   already serving. It is now left alone. This cause is inferred from the code. `TestARepeatedForkLeavesTheNewHalfRunning` forces the order.
 - **The kernel killed a simulated seed** that had grown to 5.9 GB, with eight of them on a machine of 32 GB. Seeds collect their garbage seldom, for speed, and now also have a soft limit of 2 GiB.
 
-## Three from the round after that
+## Four from the round after that
 
 - **`TestALeaseIsRenewedInBothHalvesOfASplit`** took the sight of a second lease for the end of the first. But a worker opens one as soon as it hears of the new half. It now goes on waiting, unless renewals have stalled.
 - **`TestWorkersShareOutPartitionsAndTheLastTakesAll`** ran out of its 40 s beside the whole suite, at a time when another test's node took over two seconds to be founded. And in 2 of 20 runs,
   **`TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain`** saw a client come back to the silent node, as it must if the partition stalls and the others answer nothing either. We infer that both waited
   for the shared disk. Neither is about disks, so their nodes now have disks in memory. Their limits and assertions are the same.
+- **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It now allows one more for each lease that the worker reports lost.

@@ -196,11 +196,13 @@ describe("a workflow", { concurrency: true }, () => {
     const slow = workflow("slow", (run) =>
       run.call("hang", ({ signal }) => new Promise(() => signals.push(signal)), { timeoutMs: 20, maxAttempts: 2, firstDelayMs: 1 }),
     );
-    await assert.rejects(slow.execute(await serve(t, [slow]), "r", undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
-    assert.deepEqual(
-      signals.map(({ aborted }) => aborted),
-      [true, true],
-    );
+    // An attempt that is under way when a stall of the machine ends the lease is not recorded, and so is made again.
+    const said: string[] = [];
+    const client = await serve(t, [slow], { logger: { warn: (line) => said.push(line), error() {} } });
+    await assert.rejects(slow.execute(client, "r", undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
+    const lostLeases = said.filter((line) => line.includes("its runs will be claimed anew")).length;
+    assert.ok(signals.length >= 2 && signals.length <= 2 + lostLeases, `${signals.length} attempts, and ${lostLeases} lost leases`);
+    assert.ok(signals.every(({ aborted }) => aborted));
   });
 
   test("sees the same at a replay as the first time", async (t) => {
