@@ -137,5 +137,5 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
 - **`TestALeaseIsRenewedInBothHalvesOfASplit`** took the sight of a second lease for the end of the first. But a worker opens one as soon as it hears of the new half. It now goes on waiting, unless renewals have stalled.
 - **`TestWorkersShareOutPartitionsAndTheLastTakesAll`** ran out of its 40 s beside the whole suite, at a time when another test's node took over two seconds to be founded. And in 2 of 20 runs,
   **`TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain`** saw a client come back to the silent node, as it must if the partition stalls and the others answer nothing either. We infer that both waited
-  for the shared disk. Neither is about disks, so their nodes now have disks in memory. Their limits and assertions are the same.
-- **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It now allows one more for each lease that the worker reports lost.
+  for the shared disk. Neither is about disks, so their nodes now have disks in memory, as do those of `TestItLeavesANodeThatAnswersNothingButOverload`. Their limits and assertions are the same. The first fails in just that way if each sync takes 30 ms.
+- **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It still demands exactly two, of the first of three runs in which no lease is lost.

@@ -204,7 +204,7 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 		var renewals sync.Map // of lease and slot
 		var latest atomic.Uint64
 		var renewedAt atomic.Pointer[time.Time]
-		var stalled atomic.Bool
+		var stalled, everStalled atomic.Bool
 		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
 			if len(cmd.Effects) == 1 && cmd.Effects[0].GetRenew().GetLease() != 0 && !cmd.Effects[0].GetRenew().GiveUp {
 				lease := cmd.Effects[0].GetRenew().Lease
@@ -214,6 +214,7 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 					// A worker renews every second, and its lease lasts three.
 					if now := time.Now(); now.Sub(*cmp.Or(renewedAt.Swap(&now), &now)) > 2*time.Second {
 						stalled.Store(true)
+						everStalled.Store(true)
 					}
 				}
 			}
@@ -241,6 +242,10 @@ func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
 			_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: at})
 			check(t, err)
 			eventually(t, "a renewal in the new half", func() bool { return renewed() || stalled.Load() && latest.Load() != lease })
+			calls := slices.DeleteFunc(slices.Clone(worker.told()), func(l line) bool { return l.Event != "called long" })
+			if len(wanted) == 1 && !everStalled.Load() && len(calls) > 1 {
+				t.Fatal("the split has cost the worker its run, though nothing stalled")
+			}
 		}
 	})
 }

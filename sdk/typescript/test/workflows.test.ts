@@ -199,10 +199,16 @@ describe("a workflow", { concurrency: true }, () => {
     // An attempt that is under way when a stall of the machine ends the lease is not recorded, and so is made again.
     const said: string[] = [];
     const client = await serve(t, [slow], { logger: { warn: (line) => said.push(line), error() {} } });
-    await assert.rejects(slow.execute(client, "r", undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
-    const lostLeases = said.filter((line) => line.includes("its runs will be claimed anew")).length;
-    assert.ok(signals.length >= 2 && signals.length <= 2 + lostLeases, `${signals.length} attempts, and ${lostLeases} lost leases`);
-    assert.ok(signals.every(({ aborted }) => aborted));
+    for (const id of ["first", "second", "third"]) {
+      signals.length = said.length = 0;
+      await assert.rejects(slow.execute(client, id, undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
+      if (!said.some((line) => line.includes("its runs will be claimed anew"))) break;
+      assert.notEqual(id, "third", "the worker loses its lease in every run");
+    }
+    assert.deepEqual(
+      signals.map(({ aborted }) => aborted),
+      [true, true],
+    );
   });
 
   test("sees the same at a replay as the first time", async (t) => {
