@@ -139,3 +139,8 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
   **`TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain`** saw a client come back to the silent node, as it must if the partition stalls and the others answer nothing either. We infer that both waited
   for the shared disk. Neither is about disks, so their nodes now have disks in memory, as do those of `TestItLeavesANodeThatAnswersNothingButOverload`. Their limits and assertions are the same. The first fails in just that way if each sync takes 30 ms.
 - **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It still demands exactly two, of the first of three runs in which no lease is lost.
+
+## And one more
+
+**The tutorial** once lost all three nodes when it killed the first. From the error, `keelson dev` was still waiting for that node to answer its founding, and gave up on the whole cluster. It now goes on if a replica
+already takes part in its group. No test forces that order yet.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,7 +79,7 @@ func start(ctx context.Context, opts Options, nodes *nodes, founded bool) error 
 	}
 	first := admin(nodes.all[0].addr)
 	if !founded && status.ClusterId == "" {
-		if _, err := first.Init(ctx, opts.init()); err != nil {
+		if _, err := first.Init(ctx, opts.init()); err != nil && !isServing(ctx, nodes) {
 			return err
 		}
 	}
@@ -87,7 +88,21 @@ func start(ctx context.Context, opts Options, nodes *nodes, founded bool) error 
 			return err
 		}
 	}
-	return nodes.await(ctx, func() error { return hasLeaders(ctx, first) })
+	err := nodes.await(ctx, func() error { return hasLeaders(ctx, first) })
+	if stopped, ok := errors.AsType[exitError](err); ok && isServing(ctx, nodes) {
+		nodes.exited <- stopped.node // for Run to report
+		return nil
+	}
+	return err
+}
+
+// isServing tells whether some node has a replica that takes part in its group. Users can then be at work already, and
+// may kill a node before start is over, as the tutorial does. That must not take the other nodes down.
+func isServing(ctx context.Context, nodes *nodes) bool {
+	return slices.ContainsFunc(nodes.all, func(n *node) bool {
+		status, _ := admin(n.addr).LocalStatus(ctx, &api.Empty{})
+		return slices.ContainsFunc(status.GetReplicas(), (*api.ReplicaStatus).TakesPart)
+	})
 }
 
 func admin(addr string) apiconnect.ClusterClient {

@@ -120,7 +120,7 @@ func (ns *nodes) await(ctx context.Context, check func() error) error {
 		case n := <-ns.exited:
 			log, _ := os.ReadFile(n.dir + ".log") // the exit is the news, with or without its reason
 			lines := strings.Split(strings.TrimSpace(string(log)), "\n")
-			return fmt.Errorf("the node at %s did not start (%v): %s", n.addr, n.cmd.ProcessState, lines[len(lines)-1])
+			return exitError{fmt.Errorf("the node at %s did not start (%v): %s", n.addr, n.cmd.ProcessState, lines[len(lines)-1]), n}
 		case <-ctx.Done():
 			return fmt.Errorf("the cluster did not come up: %w", err)
 		}
@@ -138,4 +138,10 @@ func (ns *nodes) stop() {
 	signal(syscall.SIGTERM)
 	defer time.AfterFunc(stopTime, func() { signal(os.Kill) }).Stop()
 	ns.running.Wait()
+}
+
+// exitError ends a wait because a node has exited.
+type exitError struct {
+	error
+	node *node
 }
