@@ -165,3 +165,7 @@ var pointedTests = map[string]pointedTest{
 	"retention-counts-on-log-time": {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
 	"backup-copies-a-later-state":  {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }
+
+// firstSeeds says where the search begins for a bug that few seeds show, which saves minutes. If a change
+// to the simulator makes that seed play differently, the search simply goes on from there.
+var firstSeeds = map[string]int{"old-voters-have-no-say": 142}
