@@ -30,6 +30,9 @@ func RunID(truck, order string) string { return Truck(truck) + "/" + order }
 
 // Place asks for a booking. It is safe to repeat.
 func Place(ctx context.Context, c *keelson.Client, o Order) (job string, err error) {
+	if err := o.check(); err != nil {
+		return "", err
+	}
 	return Orders.Push(ctx, c, o, keelson.PushOptions{IdempotencyKey: o.ID, RunID: RunID(o.Trucks[0], o.ID)})
 }
 
@@ -45,6 +48,8 @@ type Service struct {
 	Gateway *gateway.Client
 	// Notices are what the shipper is told about an order.
 	Notices func(Order) [][]byte
+	// Inspect, if set, is shown the order each time that a worker begins or resumes its booking.
+	Inspect func(Order)
 	// GuardedAdd has the log judge each reservation, where otherwise the worker reads and swaps.
 	GuardedAdd bool
 	// Pay, if set, takes the place of the step that charges for the load, and Version numbers the code that results.
@@ -65,6 +70,12 @@ var (
 )
 
 func (s *Service) book(run *keelson.Run, o Order) (r Receipt, err error) {
+	if s.Inspect != nil {
+		s.Inspect(o)
+	}
+	if err := o.check(); err != nil {
+		return r, err
+	}
 	returned := 0
 	giveBack := func(run *keelson.Run) error {
 		for ; returned < int(r.Reserved); returned++ {

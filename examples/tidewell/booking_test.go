@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"path/filepath"
-	"reflect"
 	"testing"
 	"time"
 
@@ -86,18 +85,9 @@ func TestBooking(t *testing.T) {
 	}
 }
 
-func TestAnOrderSurvivesItsEncoding(t *testing.T) {
-	order := Order{"o1", "acme", []string{"a", "b"}, 4, time.UnixMilli(1e12), []byte("two\nlines")}
-	data, err := order.EncodeKeelson()
-	var got Order
-	if check(t, err, got.DecodeKeelson(data)); !reflect.DeepEqual(got, order) {
-		t.Errorf("got %+v, want %+v", got, order)
-	}
-	if got.DecodeKeelson(data[:8]) == nil {
-		t.Error("half an order was decoded")
-	}
-	order.Shipper = "two words"
-	if _, err := order.EncodeKeelson(); err == nil {
-		t.Error("a name with a space was encoded")
+func TestAnOrderWithoutATruckIsRefused(t *testing.T) {
+	env := keelsontest.New(t, keelsontest.Options{})
+	if _, err := Place(t.Context(), env.Client, Order{ID: "o1", Shipper: "acme", Pallets: 1}); err == nil {
+		t.Error("it was placed")
 	}
 }

@@ -1,34 +1,38 @@
 package tidewell
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 )
 
-// Order is what a shipper asks for.
+// Order is what a shipper asks for. Like a Receipt, it is stored as JSON, which the booking in TypeScript reads too.
 type Order struct {
-	ID       string
-	Shipper  string
-	Trucks   []string // one for each leg: one or two
-	Pallets  int64
-	Deadline time.Time // for a carrier to accept
-	Manifest []byte
+	ID       string    `json:"id"`
+	Shipper  string    `json:"shipper"`
+	Trucks   []string  `json:"trucks"` // one for each leg: one or two
+	Pallets  int64     `json:"pallets"`
+	Deadline time.Time `json:"deadline"` // for a carrier to accept
+	Manifest []byte    `json:"manifest"`
+}
+
+func (o Order) check() error {
+	if len(o.Trucks) == 0 || len(o.Trucks) > len(legs) || o.Pallets < 1 {
+		return fmt.Errorf("order %s has %d trucks and %d pallets, and needs one or two trucks and a load", o.ID, len(o.Trucks), o.Pallets)
+	}
+	return nil
 }
 
 // Receipt is how a booking ended.
 type Receipt struct {
-	Status Status
+	Status Status `json:"status"`
 	// Reserved counts the legs that were reserved. Unless the booking was paid, they were given back.
-	Reserved uint8
+	Reserved uint8 `json:"reserved"`
 	// Carrier is empty if none accepted in time.
-	Carrier string
+	Carrier string `json:"carrier,omitempty"`
 }
 
-// Status is one of the three ways in which a booking ends.
+// Status is one of the three ways in which a booking ends. In JSON it is a word.
 type Status uint8
 
 const (
@@ -37,56 +41,17 @@ const (
 	Declined
 )
 
-func (s Status) String() string { return [...]string{"unfinished", "paid", "full", "declined"}[s] }
+var statusNames = []string{"unfinished", "paid", "full", "declined"}
 
-// The rest is optional. Without these methods the SDK stores JSON, which costs more to read and
-// write, and makes the manifest a third larger.
+func (s Status) String() string { return statusNames[s] }
 
-var errMalformed = errors.New("it is malformed")
+func (s Status) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
-// EncodeKeelson writes the two numbers, a line of names, and the manifest.
-func (o *Order) EncodeKeelson() ([]byte, error) {
-	if len(o.Trucks) == 0 || len(o.Trucks) > len(legs) || o.Pallets < 1 {
-		return nil, fmt.Errorf("order %s has %d trucks and %d pallets, and needs one or two trucks and a load", o.ID, len(o.Trucks), o.Pallets)
+func (s *Status) UnmarshalText(text []byte) error {
+	i := slices.Index(statusNames, string(text))
+	if i < 0 {
+		return fmt.Errorf("the status %q is none of %v", text, statusNames)
 	}
-	data := make([]byte, 0, 64+len(o.Manifest))
-	data = binary.AppendVarint(binary.AppendVarint(data, o.Pallets), o.Deadline.UnixMilli())
-	for _, name := range append([]string{o.ID, o.Shipper}, o.Trucks...) {
-		if name == "" || strings.ContainsAny(name, " \n") {
-			return nil, fmt.Errorf("order %s: the name %q is not one word", o.ID, name)
-		}
-		data = append(append(data, name...), ' ')
-	}
-	data[len(data)-1] = '\n'
-	return append(data, o.Manifest...), nil
-}
-
-func (o *Order) DecodeKeelson(data []byte) error {
-	var numbers [2]int64
-	for i := range numbers {
-		number, size := binary.Varint(data)
-		if size <= 0 {
-			return errMalformed
-		}
-		numbers[i], data = number, data[size:]
-	}
-	line, manifest, _ := bytes.Cut(data, []byte{'\n'})
-	names := strings.Split(string(line), " ")
-	if len(names) < 3 || len(names) > 2+len(legs) {
-		return errMalformed
-	}
-	*o = Order{names[0], names[1], names[2:], numbers[0], time.UnixMilli(numbers[1]), bytes.Clone(manifest)}
-	return nil
-}
-
-func (r *Receipt) EncodeKeelson() ([]byte, error) {
-	return append([]byte{byte(r.Status), r.Reserved}, r.Carrier...), nil
-}
-
-func (r *Receipt) DecodeKeelson(data []byte) error {
-	if len(data) < 2 || Status(data[0]) > Declined {
-		return errMalformed
-	}
-	*r = Receipt{Status(data[0]), data[1], string(data[2:])}
+	*s = Status(i)
 	return nil
 }

@@ -3,10 +3,10 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"keelson.dev/keelson"
 )
@@ -14,61 +14,54 @@ import (
 const (
 	// maxConnections bounds one Client's charges under way. Further ones wait for their turn.
 	maxConnections = 4000
-	// chargeTimeout applies where the context has no deadline.
+	// chargeTimeout bounds one attempt, with that wait.
 	chargeTimeout = 30 * time.Second
+	// maxReasonBytes bounds what an error quotes of the gateway's answer.
+	maxReasonBytes = 1024
 )
 
 // ErrDeclined is final. After any other error, charge again with the same key.
 var ErrDeclined = keelson.NewError("declined", "the charge was declined")
 
 // Client is safe for concurrent use.
-type Client struct{ http fasthttp.HostClient }
+type Client struct {
+	url  string
+	http *http.Client
+}
 
 // NewClient talks to the gateway at host:port.
 func NewClient(addr string) *Client {
-	return &Client{fasthttp.HostClient{
-		Addr:                      addr,
-		MaxConns:                  maxConnections,
-		MaxConnWaitTimeout:        chargeTimeout,
-		MaxIdemponentCallAttempts: 1, // retrying is the workflow's job
-		ConnPoolStrategy:          fasthttp.LIFO,
-		NoDefaultUserAgentHeader:  true,
-		ReadBufferSize:            1024,
-		WriteBufferSize:           1024,
-	}}
+	// By default net/http keeps two idle connections to a host, and would open a new one for nearly every charge.
+	pool := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
+	return &Client{url: "http://" + addr, http: &http.Client{Transport: pool, Timeout: chargeTimeout}}
 }
 
 // Charge pays for something, at most once for each key.
 func (c *Client) Charge(ctx context.Context, key, reference string) error {
-	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
-	defer fasthttp.ReleaseRequest(request)
-	defer fasthttp.ReleaseResponse(response)
-	request.Header.SetMethod(http.MethodPost)
-	request.Header.SetHost(c.http.Addr)
-	request.Header.SetRequestURI("/charges")
-	request.Header.Set(keyHeader, key)
-	request.SetBodyString(reference)
-
-	deadline, ok := ctx.Deadline()
-	if !ok {
-		deadline = time.Now().Add(chargeTimeout)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+"/charges", strings.NewReader(reference))
+	if err != nil {
+		return err
 	}
-	if err := c.http.DoDeadline(request, response, deadline); err != nil {
+	request.Header.Set(keyHeader, key)
+	response, err := c.http.Do(request)
+	if err != nil {
 		return fmt.Errorf("charge: %w", err)
 	}
-	switch status := response.StatusCode(); status {
+	defer response.Body.Close()
+	switch response.StatusCode {
 	case http.StatusOK:
 		return nil
 	case http.StatusPaymentRequired:
 		return ErrDeclined
 	default:
-		return fmt.Errorf("charge: %d %s %s", status, http.StatusText(status), response.Body())
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxReasonBytes)) // the status says enough without it
+		return fmt.Errorf("charge: %s %s", response.Status, reason)
 	}
 }
 
 // Ledger visits every request that the gateway has handled, oldest first.
 func (c *Client) Ledger(ctx context.Context, visit func(Entry)) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.http.Addr+"/ledger", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/ledger", nil)
 	if err != nil {
 		return err
 	}

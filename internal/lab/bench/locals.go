@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -37,9 +38,12 @@ func (c *crew) startLocals() (err error) {
 		return err
 	}
 	newLocal := func(role part.Role, name string, args ...string) *local {
-		p := &process.Process{Name: name, Log: filepath.Join(r.folder, name+".log")}
+		p := &process.Process{Name: name, Log: filepath.Join(r.folder, name+".log"), Env: os.Environ()}
+		if role == part.Worker {
+			p.Env = slices.DeleteFunc(p.Env, tunesRuntime)
+		}
 		if r.Secure {
-			p.Env = append(os.Environ(), r.credentials.Environment()...)
+			p.Env = append(p.Env, r.credentials.Environment()...)
 		}
 		return &local{Process: p, args: append([]string{string(role), "--bench", c.listener.Addr().String()}, args...)}
 	}
@@ -54,6 +58,13 @@ func (c *crew) startLocals() (err error) {
 		c.workers = append(c.workers, worker)
 	}
 	return parallel.Each(c.locals(), (*local).start)
+}
+
+// tunesRuntime tells whether a NAME=value of the environment would make a worker other than plain.
+// To measure a tuned worker on purpose, start it through env with --worker-command.
+func tunesRuntime(variable string) bool {
+	name, _, _ := strings.Cut(variable, "=")
+	return slices.Contains([]string{"GOMAXPROCS", "GOGC", "GOMEMLIMIT", "GODEBUG", "NODE_OPTIONS", "UV_THREADPOOL_SIZE"}, name)
 }
 
 func (c *crew) locals() []*local {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func (s *story) play(i int) {
 func (s *story) audit() *Audit {
 	a := New(s.Schedule)
 	for i, receipt := range s.receipts {
-		result, _ := receipt.EncodeKeelson()
+		result, _ := json.Marshal(receipt)
 		a.noteRun(&api.RunInfo{RunId: a.runID(i), Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: result})
 	}
 	for _, id := range s.strays {

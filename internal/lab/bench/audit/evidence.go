@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"encoding/json"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -44,7 +45,7 @@ func (a *Audit) noteRun(run *api.RunInfo) {
 		return
 	}
 	var receipt tidewell.Receipt
-	if run.Status == api.RunStatus_RUN_STATUS_COMPLETED && receipt.DecodeKeelson(run.Result) == nil {
+	if run.Status == api.RunStatus_RUN_STATUS_COMPLETED && json.Unmarshal(run.Result, &receipt) == nil {
 		e := &a.bookings[booking]
 		e.status, e.reserved, e.carried = receipt.Status, receipt.Reserved, receipt.Carrier != ""
 		if e.carried && receipt.Carrier != part.Carrier {

@@ -50,6 +50,7 @@ func benchCommand() *cobra.Command {
 				result.PrintPhases(opts.Progress)
 				result.PrintHeadlines(opts.Progress)
 			}
+			fmt.Fprintln(opts.Progress, result.Summary())
 			return errors.Join(saveResult(result, out), verdict(result))
 		},
 	}

@@ -73,6 +73,27 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	line("time_to_reserve_p99_ms", f.TimeToReserve.P99)
 }
 
+// Summary is the whole run on one line, for comparisons that read only the end of the output.
+// The latencies are in milliseconds, and the CPU is in seconds for 1,000 steps.
+func (r *Result) Summary() string {
+	if r.Figures == nil {
+		return "summary audit=FAILED"
+	}
+	var line strings.Builder
+	fmt.Fprintf(&line, "summary audit=%s steps_per_s=%.0f p50=%.2f p99=%.2f p999=%.2f",
+		r.Audit, r.StepsPerS, r.TimeToReserve.P50, r.TimeToReserve.P99, r.TimeToReserve.P999)
+	for _, name := range stepKinds {
+		if step := r.Step[name]; step.Samples > 0 {
+			fmt.Fprintf(&line, " %s=%.1f", name, step.P99)
+		}
+	}
+	fmt.Fprintf(&line, " wake=%.1f gap=%.0f healthy=%t cpu_workers=%.4f", r.WakeLag.P99, r.LongestGap, r.Healthy, r.CPU.Workers)
+	if nodes := r.CPU.Nodes; nodes != nil {
+		fmt.Fprintf(&line, " cpu_nodes=%.4f cpu_both=%.4f", *nodes, *nodes+r.CPU.Workers)
+	}
+	return line.String()
+}
+
 func printFaults(w io.Writer, faults []Fault) {
 	if len(faults) == 0 {
 		return

@@ -57,9 +57,13 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 	if err := errors.Join(out.Encode(hello), in.Decode(&l.Assignment)); err != nil {
 		return fmt.Errorf("the benchmark at %s gave this %s no place: %w", bench, hello.Role, err)
 	}
-	defer runtime.KeepAlive(ballast())
-	if os.Getenv("GOMAXPROCS") == "" {
-		go fitThreads(ctx, hello.Role, runtime.GOMAXPROCS(0))
+	// The generator and the gateway are the measuring instrument, and are tuned so as not to be the limit.
+	// A worker is what is measured, so its runtime is left as a user's would be.
+	if hello.Role != Worker {
+		defer runtime.KeepAlive(ballast())
+		if os.Getenv("GOMAXPROCS") == "" {
+			go fitThreads(ctx, hello.Role, runtime.GOMAXPROCS(0))
+		}
 	}
 	go l.obey(in)
 

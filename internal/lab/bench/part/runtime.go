@@ -14,8 +14,8 @@ const (
 	calmTime  = time.Second
 )
 
-// threadsFor is how many threads a part needs to use so many cores. Those that a reservation waits
-// for have at least two, so that they go on while their collector has one. The gateway may have
+// threadsFor is how many threads a part needs to use so many cores. The generator, which a reservation waits
+// for, has at least two, so that it goes on while its collector has one. The gateway may have
 // one, which must be less busy for its queue to stay short.
 func threadsFor(role Role, cores float64) int {
 	if role == Gateway {

@@ -3,10 +3,10 @@
 
 import { bytes, counters, Failure, PermanentError, queue, signal, streams, text, workflow, type Run } from "keelson";
 import { DECLINED } from "./gateway.js";
-import { orderCodec, receiptCodec, type Order } from "./order.js";
+import type { Order, Receipt } from "./order.js";
 
-export const orders = queue("bookings", orderCodec);
-export const booking = workflow("booking", { queue: orders, output: receiptCodec });
+export const orders = queue<Order>("bookings");
+export const booking = workflow<Order, Receipt>("booking", { queue: orders });
 /** Carries the carrier's name. */
 export const accepted = signal("accepted", text);
 /** Free pallets, by truck. The braces in its keys make the truck their route. */
@@ -20,11 +20,13 @@ export interface Service {
   charge(key: string, reference: string): Promise<void>;
   /** What the shipper is told about an order. */
   notices(order: Order): Uint8Array[];
+  /** Is shown the order each time that a worker begins or resumes its booking. */
+  inspect?(order: Order): void;
   /** Has the log judge each reservation, where otherwise the worker reads and swaps. */
   guardedAdd: boolean;
 }
 
-export function book({ charge, notices, guardedAdd }: Service) {
+export function book({ charge, notices, inspect, guardedAdd }: Service) {
   /** A step that changes a truck's free pallets, but never to below zero. */
   const adjust = (run: Run, step: string, truck: string, pallets: number) =>
     run.commit(step, async (tx) => {
@@ -36,6 +38,7 @@ export function book({ charge, notices, guardedAdd }: Service) {
     });
 
   return booking.implement(async (run, order) => {
+    inspect?.(order);
     let [reserved, returned] = [0, 0];
     let carrier: string | undefined;
     const giveBack = async (run: Run) => {
@@ -48,7 +51,7 @@ export function book({ charge, notices, guardedAdd }: Service) {
       await run.commit("announce", async (tx) => void (await events.appendAll(tx, order.shipper, notices(order))));
 
       // With no carrier by the deadline, Tidewell carries the load itself.
-      carrier = await run.wait(accepted, { until: order.deadline });
+      carrier = await run.wait(accepted, { until: new Date(order.deadline) });
 
       // The gateway's failures are mostly brief, so the first retry is quick.
       await run.call("charge", ({ idempotencyKey }) => charge(idempotencyKey, order.id), { firstDelayMs: 1, maxDelayMs: 5000 });
