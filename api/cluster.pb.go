@@ -696,6 +696,8 @@ type ReplicaStatus struct {
 	FirstIndex   uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	CommitIndex  uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// A hash of every write to its state up to applied_index. Replicas of a partition have the same digest at the same index.
+	Digest uint64 `protobuf:"fixed64,90,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Why it takes no part in its group, if it does not.
 	Problem string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Commands applied since the process started.
@@ -807,6 +809,13 @@ func (x *ReplicaStatus) GetCommitIndex() uint64 {
 func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
 	}
 	return 0
 }
@@ -1999,7 +2008,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\x94\x06\n" +
+	"splitBytes\"\xac\x06\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2008,7 +2017,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x18\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06digest\x18Z \x01(\x06R\x06digest\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1a\n" +
 	"\bcommands\x18\t \x01(\x04R\bcommands\x12\x16\n" +
 	"\x06placed\x18\n" +

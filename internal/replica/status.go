@@ -36,6 +36,7 @@ type Status struct {
 
 	FirstIndex, LastIndex    uint64 // of the log
 	Commit, Applied, Flushed uint64
+	Digest                   uint64 // of the state at Applied
 
 	Waiting  string // what keeps it from full service, if anything
 	Mismatch string // set while its state is known to differ from a peer's
@@ -91,6 +92,9 @@ func (r *Replica) Status() Status {
 	if r.log != nil {
 		s.FirstIndex, s.LastIndex, s.Commit = r.firstIndex(), r.last().index, r.commit
 		s.LogBytes = r.log.BytesAfter(r.firstIndex() - 1)
+	}
+	if r.err == nil {
+		s.Digest = r.store.Digest()
 	}
 	if r.incoming != nil {
 		s.SnapshotFilesLeft = r.incoming.left()

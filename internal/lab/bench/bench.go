@@ -46,6 +46,8 @@ type Options struct {
 	Listen string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
 	WorkerCommand []string
+	// PowerCut cuts the power of all nodes after the drain, so that the audit sees only what they had synced.
+	PowerCut bool
 	// Dir is where to make a folder for data and logs. The logs of a run that fails are kept.
 	Dir string
 	// Profiles is a folder for CPU profiles of the first measured phase.
@@ -68,6 +70,9 @@ type run struct {
 	homes       []uint32 // each truck's partition
 	crew        *crew
 	audit       *audit.Audit
+
+	// inPowerCut lets a test change the nodes' disks while their power is off.
+	inPowerCut func() error
 
 	costs      []figures.Cost
 	footprints []figures.Footprint
@@ -98,7 +103,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
-	if err := r.checkFaults(); err != nil {
+	if err := errors.Join(r.checkFaults(), r.checkPowerCut()); err != nil {
 		return err
 	}
 	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {
@@ -133,10 +138,11 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	} else {
 		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
 		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
-		opts.Faulty = needsFaultyNodes(r.Workload)
+		opts.Faulty = needsFaultyNodes(r.Workload) || r.PowerCut
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}
+		src.CheckLogs = func() error { return cluster.CheckLogs(r.cluster.All()) }
 		addr, r.credentials = strings.Join(r.cluster.Addrs(), ","), r.cluster.Credentials
 	}
 	if r.reach, err = r.credentials.Client(); err != nil {
@@ -174,6 +180,11 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.PowerCut {
+		if err := r.cutPower(ctx); err != nil {
+			return nil, fmt.Errorf("the power cut before the audit: %w", err)
+		}
+	}
 	if err := r.audit.Judge(ctx, r.source, observed); err != nil {
 		return nil, fmt.Errorf("audit: %w", err)
 	}
@@ -183,7 +194,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	if result.Passed() {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{
-			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults,
+			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults, Workers: r.crew.workerNames(),
 			Costs: r.costs, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}

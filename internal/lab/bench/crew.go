@@ -107,6 +107,19 @@ func (c *crew) cost() (cost figures.Cost) {
 	return cost
 }
 
+// workerNames are in the order of the workers' numbers.
+func (c *crew) workerNames() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	names := make([]string, c.workerCount)
+	for name, s := range c.seats {
+		if s.role == part.Worker {
+			names[s.number] = name
+		}
+	}
+	return names
+}
+
 // awaitReady returns the gateway's address.
 func (c *crew) awaitReady(ctx context.Context) (string, error) {
 	err := c.await(ctx, func() bool {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/timeline"
 )
@@ -45,6 +46,7 @@ func (c *crew) serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	var report part.Report
+	heardUpTo := time.Now().UnixMicro()
 	for report.Stage != part.Finished {
 		cpuBefore := report.CPU
 		// Gob leaves out zeros, so whatever it decodes into must start clean.
@@ -53,7 +55,11 @@ func (c *crew) serve(ctx context.Context, conn net.Conn) error {
 		if err := in.Decode(&report); err != nil && hello.Role == part.Generator {
 			return fmt.Errorf("the generator has gone: %w", errors.Join(err, c.crash()))
 		} else if err != nil {
+			c.noteDeath(s, time.UnixMicro(heardUpTo))
 			return nil
+		}
+		for _, o := range report.Observations {
+			heardUpTo = max(heardUpTo, o.Micros)
 		}
 		if err := c.takeReport(s, &report, report.CPU-cpuBefore); err != nil {
 			return fmt.Errorf("%s: %w", hello.Name, err)
@@ -65,6 +71,15 @@ func (c *crew) serve(ctx context.Context, conn net.Conn) error {
 		}
 	}
 	return nil
+}
+
+// noteDeath tells the audit what a worker that has gone may have observed without reporting it.
+func (c *crew) noteDeath(s *seat, heardUpTo time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.role == part.Worker {
+		c.observed.Deaths = append(c.observed.Deaths, audit.Death{HeardUpTo: heardUpTo, Noticed: time.Now()})
+	}
 }
 
 // assign gives a part its seat and its Assignment. A worker has to wait for the gateway's address.
@@ -130,6 +145,7 @@ func (c *crew) takeReport(s *seat, report *part.Report, cpu time.Duration) error
 	}
 	steps := c.counts.steps + c.counts.jobs
 	for _, o := range report.Observations {
+		o.Worker = uint16(s.number)
 		first, err := c.observed.Timeline.Add(o)
 		if err != nil {
 			return err

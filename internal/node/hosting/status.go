@@ -48,7 +48,7 @@ func (l *loop) status() *api.ReplicaStatus {
 	s := l.partition.Status()
 	status := &api.ReplicaStatus{
 		Partition: l.cfg.Replica.Group, Role: string(s.Role), MemberId: s.Member, Term: s.Term,
-		FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied,
+		FirstIndex: s.FirstIndex, CommitIndex: s.Commit, AppliedIndex: s.Applied, Digest: s.Digest,
 		Problem: s.Waiting, Commands: l.partition.Commands(), Placed: s.Placed,
 		Leader: s.Leader, Led: publicWork(l.partition.Work()), EverApplied: appliedBounds(l.cfg.Progress),
 	}

@@ -9,11 +9,13 @@ import { parseArgs } from "node:util";
 import { connect, runWorker, type StepEvent } from "keelson";
 import { book } from "../examples/tidewell/booking.js";
 import { gateway } from "../examples/tidewell/gateway.js";
+import type { Order } from "../examples/tidewell/order.js";
 
 /** Bounds what a killed worker takes with it. */
 const REPORT_EVERY_MS = 10;
 const STEPS = ["take", "reserve", "second_leg", "announce", "accepted", "charge", "give_back_reserve", "give_back_second_leg"];
 const KINDS = ["starting", "acknowledged", "found", "waiting"];
+const INSPECTED = 4;
 const [PREPARING, READY, FINISHED] = [0, 1, 3];
 
 type Range = [number, number];
@@ -108,11 +110,25 @@ function observe({ phase, name, runId, failure, leaseCheckedMs }: StepEvent): vo
   );
 }
 
+const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
+  for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  return crc;
+});
+
+/** Reports the manifest's CRC-32, for the audit to compare. Node has its own only from version 20.15. */
+function inspect({ id, manifest }: Order): void {
+  const bytes = Buffer.from(manifest, "base64");
+  let crc = -1;
+  for (let at = 0; at < bytes.length; at++) crc = (crc >>> 8) ^ CRC_TABLE[(crc ^ bytes[at]!) & 255]!;
+  observations.push(`{"Kind":${INSPECTED},"Number":${bookingOf(id)},"Checksum":${~crc >>> 0}}`);
+}
+
 // One that starts during an outage sits it out.
 const client = await connect({ addr: assignment.Addrs[0], namespace: assignment.Namespace, signal: finish.signal });
 const implementation = book({
   charge: gateway(assignment.Gateway),
   notices: (order) => eventsOf(bookingOf(order.id), seed, assignment.Workload),
+  inspect,
   guardedAdd: assignment.Workload.reserve === "add",
 });
 stage = READY;

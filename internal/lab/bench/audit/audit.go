@@ -28,11 +28,14 @@ const (
 	chargedOnce   promise = "each paid booking was charged once, no other was, and each had one key"
 	leasesKeep    promise = "each leased job came back no earlier than its expiry, and was acked once"
 	clientsAgree  promise = "every request succeeded, repeats changed nothing, and no follower read went backward"
-	enoughWasSeen promise = "workers reported at least nine steps in ten"
+	allWasSeen    promise = "workers reported every step, but for those that a killed one took with it"
+	manifestsKeep promise = "each booking's code was given the manifest that was sent"
+	replicasAgree promise = "the replicas of each partition ended with the same state"
 )
 
 var promises = []promise{
-	oneBooking, capacityAdds, fullWasFull, eventsOnce, readersAgree, stepsOnce, timersKeep, chargedOnce, leasesKeep, clientsAgree, enoughWasSeen,
+	oneBooking, capacityAdds, fullWasFull, eventsOnce, readersAgree, stepsOnce, timersKeep, chargedOnce, leasesKeep, clientsAgree,
+	allWasSeen, manifestsKeep, replicasAgree,
 }
 
 // maxExamples is how many breaches of each promise are spelled out.

@@ -34,6 +34,22 @@ func (s *story) observe(kind timeline.Kind, step timeline.Step, number int, at t
 	}
 }
 
+func (s *story) inspect(booking int, manifest []byte) {
+	if _, err := s.Timeline.Add(timeline.Observation{Kind: timeline.Inspected, Number: uint32(booking), Checksum: timeline.ManifestChecksum(manifest)}); err != nil {
+		panic(err)
+	}
+}
+
+// kill has a worker die, and take with it what it observed between two times.
+func (s *story) kill(from, to time.Duration) {
+	s.Deaths = append(s.Deaths, Death{s.Timeline.Start.Add(from), s.Timeline.Start.Add(to)})
+}
+
+func withABitFlipped(data []byte) []byte {
+	data[len(data)/2] ^= 1
+	return data
+}
+
 // newStory plays the bookings faultlessly. Every third is declined.
 func newStory(t *testing.T) *story {
 	w, err := workload.Parse([]byte(`{"trucks": 1, "truck_pallets": 40, "shippers": 1, "second_leg_share": 0, "events": [2, 2],
@@ -79,6 +95,7 @@ func (s *story) play(i int) {
 			s.records = append(s.records, event)
 		}
 	}
+	s.inspect(i, s.Cargo(i))
 	at := b.Arrival
 	for _, step := range timeline.Path(&b, receipt, nil) {
 		s.observe(timeline.Started, step, i, at)
@@ -120,6 +137,8 @@ func TestAFaultlessStoryPasses(t *testing.T) {
 	}
 	// So it does if a killed worker took some of its observations with it.
 	s.Timeline.Bookings[s.full], s.Timeline.Bookings[s.declined] = timeline.Booking{}, timeline.Booking{}
+	s.kill(s.Arrival(s.full), s.Arrival(s.full))
+	s.kill(s.Arrival(s.declined), s.Booking(s.declined).Deadline)
 	if verdict := s.audit().Verdict(); verdict != "ok" {
 		t.Error(verdict)
 	}
@@ -166,7 +185,25 @@ func TestEachLieIsCaught(t *testing.T) {
 		"an acked job is back": {leasesKeep, func(s *story) { s.observe(timeline.JobPopped, 0, 0, hour) }},
 		"acked twice":          {leasesKeep, func(s *story) { s.observe(timeline.JobAcked, 0, 0, hour) }},
 		"a client's finding":   {clientsAgree, func(s *story) { s.Findings = []string{"a follower read went back"} }},
-		"a deaf observer":      {enoughWasSeen, func(s *story) { clear(s.Timeline.Bookings) }},
+		"a deaf observer":      {allWasSeen, func(s *story) { clear(s.Timeline.Bookings); s.kill(0, hour) }},
+		"one step unobserved":  {allWasSeen, func(s *story) { s.Timeline.Bookings[s.carried].Acked[timeline.Charge] = 0 }},
+		"unobserved long before a death": {allWasSeen, func(s *story) {
+			s.Timeline.Bookings[s.carried].Acked[timeline.Reserve] = 0
+			s.kill(hour, hour)
+		}},
+		"unobserved long after a death": {allWasSeen, func(s *story) {
+			s.Timeline.Bookings[s.timedOut].Acked[timeline.Wait] = 0
+			s.kill(0, s.Arrival(s.timedOut))
+		}},
+		"a changed manifest": {manifestsKeep, func(s *story) {
+			s.Timeline.Bookings[s.carried].Inspected = false
+			s.inspect(s.carried, withABitFlipped(s.Cargo(s.carried)))
+		}},
+		"a manifest that is wrong only once": {manifestsKeep, func(s *story) {
+			s.inspect(s.carried, withABitFlipped(s.Cargo(s.carried)))
+			s.inspect(s.carried, s.Cargo(s.carried))
+		}},
+		"a manifest that nobody saw": {manifestsKeep, func(s *story) { s.Timeline.Bookings[s.carried].Inspected = false }},
 	} {
 		s := newStory(t)
 		lie.tell(s)

@@ -36,6 +36,8 @@ type Source struct {
 	Namespace string
 	Gateway   *gateway.Client
 	Start     time.Time
+	// CheckLogs fails if a node has logged that replicas disagree. It is nil if the logs are out of reach.
+	CheckLogs func() error
 }
 
 // OutrunRetention reads runs and records before a short retention removes them, until the run has
@@ -100,7 +102,7 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 // Judge reads the rest of the evidence, after AwaitEnds, and checks it all. An error means that
 // there can be no Verdict.
 func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error {
-	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger}
+	reads := []func(context.Context, Source) error{a.readStreams, a.readTrucks, a.readQueues, a.readLedger, a.readReplicas}
 	err := parallel.Each(reads, func(read func(context.Context, Source) error) error { return read(ctx, src) })
 	if err == nil {
 		a.judge(observed)

@@ -18,6 +18,7 @@ type Observed struct {
 	Timeline *timeline.Timeline
 	Readings []timeline.Reading
 	Findings []string
+	Deaths   []Death
 }
 
 // judge checks the evidence, which must be complete.
@@ -43,14 +44,16 @@ func (a *Audit) judge(o Observed) {
 		receipt, _ := a.Outcome(i)
 		path := timeline.Path(&b, receipt, room[:])
 		steps += len(path)
-		unobserved += a.judgeSteps(i, path, seen)
+		a.judgeSteps(i, path, seen)
+		unobserved += a.judgeUnobserved(i, &b, path, o)
+		a.judgeManifest(i, seen)
 		a.judgeEffects(i, &b, e)
 		if e.status != tidewell.Full {
 			a.judgeWait(i, &b, e.carried, seen)
 		}
 	}
 	if unobserved > steps/10 {
-		a.breach(enoughWasSeen, "%d of %d steps went unobserved", unobserved, steps)
+		a.breach(allWasSeen, "%d of %d steps went unobserved, which is too many to judge by, whoever was killed", unobserved, steps)
 	}
 	a.judgeTrucks(held, unsettled)
 	a.judgeFull(o.Timeline)
@@ -67,13 +70,10 @@ func (a *Audit) judgeTrucks(held []int64, unsettled map[int]bool) {
 	}
 }
 
-// judgeSteps returns how many steps of the path no worker has reported.
-func (a *Audit) judgeSteps(booking int, path []timeline.Step, seen *timeline.Booking) (unobserved int) {
+func (a *Audit) judgeSteps(booking int, path []timeline.Step, seen *timeline.Booking) {
 	for step, name := range timeline.StepNames {
 		started, acked, onPath := seen.Started[step], seen.Acked[step], slices.Contains(path, timeline.Step(step))
 		switch {
-		case acked == 0 && onPath:
-			unobserved++
 		case acked != 0 && !onPath:
 			a.breach(stepsOnce, "booking %d took the step %s, which its outcome does not allow", booking, name)
 		case seen.Commits[step] > 1:
@@ -82,7 +82,18 @@ func (a *Audit) judgeSteps(booking int, path []timeline.Step, seen *timeline.Boo
 			a.breach(stepsOnce, "booking %d started %s at %s, and it was acknowledged at %s", booking, name, started.Duration(), acked.Duration())
 		}
 	}
-	return unobserved
+}
+
+func (a *Audit) judgeManifest(booking int, seen *timeline.Booking) {
+	switch sent := timeline.ManifestChecksum(a.schedule.Cargo(booking)); {
+	case seen.ManifestsDiffer:
+		a.breach(manifestsKeep, "booking %d was resumed with another manifest than it had before", booking)
+	case seen.Inspected && seen.Manifest != sent:
+		a.breach(manifestsKeep, "booking %d had a manifest with the checksum %08x, and the one sent has %08x", booking, seen.Manifest, sent)
+	case !seen.Inspected && slices.Max(seen.Acked[timeline.Reserve:]) != 0:
+		// A worker reports the manifest before any step of the booking's code, so no death explains this.
+		a.breach(manifestsKeep, "booking %d took steps, and no worker reported its manifest", booking)
+	}
 }
 
 func (a *Audit) judgeEffects(booking int, b *workload.Booking, e *evidence) {

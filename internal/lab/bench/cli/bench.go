@@ -58,6 +58,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&opts.Nodes, "nodes", 15, "node processes to start")
 	flags.IntVar(&opts.Partitions, "partitions", 5, "partitions to found, each with three replicas")
 	flags.BoolVar(&opts.Secure, "secure", false, "start the nodes with TLS and tokens; for a running cluster, set $KEELSON_CA and $KEELSON_TOKEN")
+	flags.BoolVar(&opts.PowerCut, "power-cut", false, "before the audit, cut the power of all nodes, so that they lose what they have not synced; the nodes run slower for it")
 	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")
 	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")
 	flags.StringVar(&opts.Dir, "dir", "", "a folder on the disk that the nodes should use (default: the one for temporary files)")

@@ -9,7 +9,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
-// grain is the resolution of gaps, and of the number in flight.
+// grain is the resolution of the number in flight.
 const grain = time.Millisecond
 
 // Run is a run that has passed its audit.
@@ -20,6 +20,8 @@ type Run struct {
 	Outcome func(booking int) (tidewell.Receipt, time.Duration)
 	// Home is the partition of the bookings whose first truck this is.
 	Home func(truck int) uint32
+	// Workers are the names that Faults use for them, in the order of their numbers.
+	Workers []string
 	// Costs has one reading at the start of each phase, and one at the end of the last.
 	Costs []Cost
 	// Faults have their times, and nothing yet of what came of them.
@@ -43,17 +45,17 @@ type tally struct {
 	phases   []window
 	measured window
 
-	flow       []int32 // for each grain, bookings taken less bookings ended
-	partitions map[uint32]*activity
-	longGaps   []gap
-	waves      map[waveName]waveTally
+	flow     []int32 // for each grain, bookings taken less bookings ended
+	links    map[link]activity
+	longGaps []gap
+	waves    map[waveName]waveTally
 }
 
 // Compute works out every figure.
 func Compute(run Run) *Result {
 	s := run.Schedule
 	t := &tally{
-		Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), partitions: map[uint32]*activity{}, waves: map[waveName]waveTally{},
+		Run: run, length: s.Length(), phases: make([]window, len(s.Phases)), links: map[link]activity{}, waves: map[waveName]waveTally{},
 	}
 	for i := range s.Len() {
 		t.addBooking(i)
@@ -71,7 +73,7 @@ func Compute(run Run) *Result {
 		inFlight += int(change)
 		t.at(time.Duration(i)*grain, func(w *window) { w.inFlight = max(w.inFlight, inFlight) })
 	}
-	for _, a := range t.partitions {
+	for _, a := range t.links {
 		a.gaps(func(from, length time.Duration) {
 			t.at(from, func(w *window) { w.gap = max(w.gap, length) })
 			if length >= minFaultGap {
@@ -112,7 +114,7 @@ func (t *tally) latency(m measure, due, took time.Duration) {
 func (t *tally) addBooking(i int) {
 	b, seen := t.Schedule.Booking(i), &t.Timeline.Bookings[i]
 	receipt, inGateway := t.Outcome(i)
-	home := t.activity(t.Home(b.Trucks()[0]))
+	home := t.Home(b.Trucks()[0])
 	payload, events := t.Schedule.PayloadBytes()
 	if receipt.Status != tidewell.Full {
 		payload += events
@@ -123,13 +125,14 @@ func (t *tally) addBooking(i int) {
 	})
 	t.sample(generatorLag, b.Arrival, seen.Sent)
 	t.sample(timeToReserve, b.Arrival, seen.Acked[timeline.Reserve])
-	home.add(b.Arrival, seen.Pushed)
+	t.acknowledge(link{home, shippers}, b.Arrival, seen.Pushed)
+	t.acknowledge(link{home, carriers}, b.SignalAt, seen.Signaled)
 	end := t.addSteps(&b, seen, receipt, inGateway, home)
 	t.addInFlight(b.Arrival, seen.Acked[timeline.Take], end)
 }
 
 // addSteps returns when the last of a booking's steps was acknowledged.
-func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt tidewell.Receipt, inGateway time.Duration, home *activity) time.Duration {
+func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt tidewell.Receipt, inGateway time.Duration, home uint32) time.Duration {
 	// A step is ready when the one before it is acknowledged.
 	ready, readyKnown := b.Arrival, true
 	var room [timeline.Steps]timeline.Step
@@ -163,7 +166,7 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 		}
 		if readyKnown {
 			t.latency(measure(min(step, timeline.GiveBack)), ready, took)
-			home.add(waitingSince, acked)
+			t.acknowledgeStep(home, seen, step, waitingSince)
 		}
 		ready, readyKnown = max(ready, acked.Duration()), true
 	}
@@ -183,13 +186,6 @@ func growTo[T any](grains []T, when time.Duration) []T {
 		return append(grains, make([]T, missing)...)
 	}
 	return grains
-}
-
-func (t *tally) activity(partition uint32) *activity {
-	if t.partitions[partition] == nil {
-		t.partitions[partition] = new(activity)
-	}
-	return t.partitions[partition]
 }
 
 func (t *tally) result() *Result {

@@ -21,7 +21,9 @@ func RunWorker(ctx context.Context, bench, name string) error {
 			return err
 		}
 		worker := keelson.NewWorker(clients[0], keelson.WorkerOptions{Name: name, Observe: l.observeStep})
-		NewService(l.Workload, l.Gateway).Register(worker)
+		service := NewService(l.Workload, l.Gateway)
+		service.Inspect = l.observeManifest
+		service.Register(worker)
 
 		ctx, stop := context.WithCancel(ctx)
 		go func() {
@@ -43,6 +45,15 @@ func NewService(w *workload.Workload, gatewayAddr string) *tidewell.Service {
 			return w.EventsOf(booking)
 		},
 	}
+}
+
+func (l *link) observeManifest(o tidewell.Order) {
+	booking, ok := workload.ParseBooking(o.ID)
+	if !ok {
+		l.reportWrong("a worker was given the order %q, which is none of a booking's", o.ID)
+		return
+	}
+	l.add(timeline.Observation{Kind: timeline.Inspected, Number: uint32(booking), Checksum: timeline.ManifestChecksum(o.Manifest)})
 }
 
 func (l *link) observeStep(e keelson.StepEvent) {

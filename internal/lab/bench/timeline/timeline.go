@@ -4,6 +4,7 @@ package timeline
 
 import (
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"keelson.dev/keelson/examples/tidewell"
@@ -47,13 +48,14 @@ func Path(b *workload.Booking, receipt tidewell.Receipt, into []Step) []Step {
 type Kind uint8
 
 const (
-	Started  Kind = iota // a worker passed its lease check for the step, no earlier than this
-	Acked                // a worker's commit of the step was acknowledged
-	Found                // a worker read the step's result in the run's history
-	Waiting              // a worker learned that the wait was opened
-	Sent                 // the generator began the push
-	Pushed               // the push was acknowledged
-	Signaled             // the signal was acknowledged
+	Started   Kind = iota // a worker passed its lease check for the step, no earlier than this
+	Acked                 // a worker's commit of the step was acknowledged
+	Found                 // a worker read the step's result in the run's history
+	Waiting               // a worker learned that the wait was opened
+	Inspected             // a worker began or resumed the booking, with a manifest that has this Checksum
+	Sent                  // the generator began the push
+	Pushed                // the push was acknowledged
+	Signaled              // the signal was acknowledged
 
 	// These are about a leased job, not a booking.
 	JobPopped // by a consumer
@@ -67,7 +69,15 @@ type Observation struct {
 	Failed bool   // the step's result is a failure
 	Number uint32 // of the booking or the job
 	Micros int64  // Unix time
+	// Checksum is ManifestChecksum, for Inspected.
+	Checksum uint32
+	// Worker is the number of the worker that reported it. The benchmark fills that in.
+	Worker uint16
 }
+
+// ManifestChecksum stands for a manifest's bytes. It is CRC-32, which costs a worker next to nothing, and
+// misses only one change in four billion.
+func ManifestChecksum(manifest []byte) uint32 { return crc32.ChecksumIEEE(manifest) }
 
 // Time counts from the start of the first phase, in units that keep a long run's Timeline small.
 // 0 means that nothing was observed.
@@ -84,6 +94,11 @@ type Booking struct {
 	Waiting, Sent, Pushed, Signaled Time
 	// Commits counts the observations of the kind Acked. The time of that name includes Found.
 	Commits [Steps]uint8
+	// By is the worker that made each observation in Acked.
+	By [Steps]uint16
+	// Manifest is the checksum that workers reported, if Inspected. ManifestsDiffer if they reported more than one.
+	Manifest                   uint32
+	Inspected, ManifestsDiffer bool
 }
 
 // Job is one of the workload's leased jobs.
@@ -111,7 +126,7 @@ func (t *Timeline) Add(o Observation) (first bool, err error) {
 	case ofJob && int(o.Number) < len(t.Jobs):
 		return t.Jobs[o.Number].add(o.Kind, at), nil
 	case !ofJob && int(o.Number) < len(t.Bookings) && o.Step < Steps:
-		return t.Bookings[o.Number].add(o.Kind, o.Step, at), nil
+		return t.Bookings[o.Number].add(o, at), nil
 	}
 	return false, fmt.Errorf("the observation %+v is about nothing in the schedule", o)
 }
@@ -125,15 +140,23 @@ func (j *Job) add(kind Kind, at Time) (first bool) {
 	return j.Acked.keepEarliest(at)
 }
 
-func (b *Booking) add(kind Kind, step Step, at Time) (first bool) {
-	switch kind {
+func (b *Booking) add(o Observation, at Time) (first bool) {
+	switch step := o.Step; o.Kind {
 	case Started:
 		b.Started[step] = max(b.Started[step], at)
-	case Acked:
-		b.Commits[step] = min(b.Commits[step]+1, 100)
-		return b.Acked[step].keepEarliest(at)
-	case Found:
-		return b.Acked[step].keepEarliest(at)
+	case Acked, Found:
+		if o.Kind == Acked {
+			b.Commits[step] = min(b.Commits[step]+1, 100)
+		}
+		if first = b.Acked[step].keepEarliest(at); b.Acked[step] == at {
+			b.By[step] = o.Worker
+		}
+		return first
+	case Inspected:
+		first = !b.Inspected
+		b.ManifestsDiffer = b.ManifestsDiffer || !first && b.Manifest != o.Checksum
+		b.Inspected, b.Manifest = true, o.Checksum
+		return first
 	case Waiting:
 		return b.Waiting.keepEarliest(at)
 	case Sent:
