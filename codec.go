@@ -2,8 +2,8 @@ package keelson
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -60,9 +60,9 @@ func encode[T any](value T) ([]byte, error) {
 	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
 		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
-	if mayLoseFields(reflect.TypeOf(value)) {
-		if lost := lostField(reflect.ValueOf(value)); lost != "" {
-			return nil, invalidf("a %T would be stored without its unexported field %s: export that, or tag it `json:\"-\"`", value, lost)
+	if mayLoseFields(reflect.TypeFor[T]()) {
+		if lost := lostField(reflect.ValueOf(&value).Elem()); lost != "" {
+			return nil, invalidf("a %T would be stored without %s", value, lost)
 		}
 	}
 	return data, nil
@@ -205,18 +205,15 @@ func decodePlain[T any](data []byte) (value T, err error) {
 	case *int64:
 		if *raw, err = strconv.ParseInt(string(data), 10, 64); err != nil {
 			*raw = 0
-			err = json.Unmarshal(data, raw)
+			err = decodeJSON(data, &value)
 		}
 	default:
 		if _, ok := any(*new(T)).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
 			value = reflect.New(reflect.TypeFor[T]().Elem()).Interface().(T)
 			err = any(value).(CustomEncoding).DecodeKeelson(data)
-		} else if err = json.Unmarshal(data, &value); err == nil {
-			err = checkNumbers(reflect.TypeFor[T](), data)
+		} else {
+			err = decodeJSON(data, &value)
 		}
-	}
-	if err == nil && string(data) == "null" && !holdsNull(reflect.TypeFor[T]()) {
-		err = errors.New("null would be read as the zero value: use a pointer if it may be absent")
 	}
 	if err != nil {
 		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
@@ -224,15 +221,12 @@ func decodePlain[T any](data []byte) (value T, err error) {
 	return value, nil
 }
 
-// holdsNull tells whether a t that is decoded from the bytes "null" loses nothing.
-func holdsNull(t reflect.Type) bool {
-	switch t.Kind() {
-	case reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice:
-		return true
+// decodeJSON fails where JSON would quietly give another value than the one that was written.
+func decodeJSON[T any](data []byte, into *T) error {
+	if err := json.Unmarshal(data, into); err != nil {
+		return err
 	}
-	own := reflect.PointerTo(t)
-	return t == reflect.TypeFor[string]() || t.Size() == 0 ||
-		own.Implements(reflect.TypeFor[json.Unmarshaler]()) || own.Implements(reflect.TypeFor[CustomEncoding]())
+	return cmp.Or(checkNumbers(reflect.TypeFor[T](), data), checkNulls(reflect.TypeFor[T](), data))
 }
 
 // timeOf gives the zero time for 0.

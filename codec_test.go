@@ -179,3 +179,61 @@ func TestJSONThatIsDeclaredOnAPointerIsUsedForAValue(t *testing.T) {
 		t.Errorf("it was stored as %s, with the error %v", data, err)
 	}
 }
+
+func TestANullFieldIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
+	type Stamp struct{ At time.Time }
+	type line struct {
+		Price float64 `json:"cost,omitempty"`
+		Note  *string
+	}
+	type order struct {
+		*Stamp
+		Price   *int
+		Title   string
+		Lines   []*line
+		Totals  map[string][2]int
+		Raw     json.RawMessage
+		Extra   any
+		Sum     Pending[int64]
+		Ignored int `json:"-"`
+	}
+	for data, where := range map[string]string{
+		`{"Title":null}`:                      ".Title",
+		`{"title": null}`:                     ".title",
+		`{"At":null}`:                         ".At",
+		`{"Lines":[null,{"cost":null}]}`:      ".Lines[1].cost",
+		`{"Totals":{"a":[1,null]}}`:           ".Totals.a[1]",
+		`{"Title":"null","Price":null}`:       "",
+		`{"Lines":[{"Note":null,"x":1e999}]}`: "",
+		`{"Lines":null,"Totals":null,"Raw":[null],"Extra":{"a":null},"Sum":null,"Ignored":null,"Unknown":null}`: "",
+	} {
+		if _, err := decodePlain[order]([]byte(data)); (err == nil) != (where == "") || err != nil && !strings.Contains(err.Error(), "at "+where+" ") {
+			t.Errorf("%s was read with the error %v", data, err)
+		}
+	}
+}
+
+// cents and price have their JSON on a pointer, and would look different without it.
+type (
+	cents int
+	price struct{ Amount int }
+)
+
+func (*cents) MarshalText() ([]byte, error) { return []byte("own"), nil }
+func (*price) MarshalJSON() ([]byte, error) { return []byte(`"own"`), nil }
+
+func TestJSONThatIsDeclaredOnAPointerIsNeverSkipped(t *testing.T) {
+	type item struct{ Prices [1]price }
+	for _, value := range []any{
+		map[string]price{"a": {1}}, map[string]cents{"a": 1}, map[string]item{"a": {}}, []any{price{1}}, []any{cents(1)}, price{1},
+	} {
+		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
+		}
+	}
+	for _, value := range []any{map[string]*price{"a": {1}}, map[string][]cents{"a": {1}}, []any{&price{1}}, &item{}} {
+		if data, err := encode(value); !strings.Contains(string(data), "own") {
+			t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
+		}
+	}
+}

@@ -251,7 +251,7 @@ type Change[T any] struct {
 // Watch is a position in the history of some keys. It holds no resources, and is for one goroutine.
 type Watch[T any] struct {
 	keys   Keys[T]
-	sealer sealer
+	client *Client
 	watch  *driver.Watch
 }
 
@@ -270,7 +270,7 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 	if err != nil {
 		return nil, publicError(err)
 	}
-	return &Watch[T]{k, c.sealer, watch}, nil
+	return &Watch[T]{k, c, watch}, nil
 }
 
 // Changes yields each change once, in order for each key, until ctx ends or another error is
@@ -278,12 +278,15 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 	return func(yield func(Change[T], error) bool) {
 		for raw, err := range w.watch.Changes(ctx) {
+			if err == nil {
+				w.client.noteRead(ctx, clientRead{key: raw.Key.Key})
+			}
 			change := Change[T]{Deleted: raw.GetDeleted()}
 			if change.Deleted {
 				change.Key = strings.TrimPrefix(raw.Key.Key, w.keys.prefix)
 				change.Version = raw.Key.Version
 			} else if err == nil {
-				change.Entry, err = w.keys.entry(w.sealer, raw.Key)
+				change.Entry, err = w.keys.entry(w.client.sealer, raw.Key)
 			}
 			if !yield(change, publicError(err)) || err != nil {
 				return

@@ -473,3 +473,42 @@ func TestAStepWithoutAResultIsNotReplayedAsAString(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestTheTxOfAnEarlierAttemptCannotWriteIntoTheNext(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	leaky := func(key string) func(*keelson.Tx) error {
+		var first *keelson.Tx
+		return func(tx *keelson.Tx) error {
+			_, err := accounts.LookupTx(tx, key)
+			if first == nil {
+				first = tx
+				return errors.Join(err, byRival(func() error { return accounts.Put(f.ctx, f.client, key, 1) }))
+			}
+			for _, stale := range []keelson.Writer{first, first.Outbox()} {
+				if late := accounts.PutTx(stale, "stale", 1); !strings.Contains(fmt.Sprint(late), "after its function had returned") {
+					t.Errorf("in the %s, a write through the first attempt's Tx got %v", key, late)
+				}
+			}
+			return errors.Join(err, accounts.PutTx(tx, key, 2))
+		}
+	}
+	f.ok(f.client.Transact(f.ctx, leaky("transaction")))
+	step := leaky("step")
+	flow := serve(f, "leaky", func(run *keelson.Run, _ string) (bool, error) { return true, run.Commit("step", step) })
+	f.gives(true)(flow.Execute(f.ctx, f.client, "r", ""))
+	f.gives([]string{"step=2", "transaction=2"})(gathered(accounts.Scan(f.ctx, f.client), func(e keelson.Entry[int64]) string {
+		return fmt.Sprint(e.Key, "=", e.Value)
+	}))
+}
+
+func TestAWatchDoesNotHideAReadThroughTheClient(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	watch, err := accounts.Watch(f.ctx, f.client)
+	f.ok(errors.Join(err, accounts.Put(f.ctx, f.client, "a", 1)))
+	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		for change, err := range watch.Changes(f.ctx) {
+			return errors.Join(err, accounts.PutTx(tx, "a", change.Value+1))
+		}
+		return nil
+	}), keelson.ErrInvalid)
+}

@@ -63,6 +63,8 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 	event := run.branch.Commit(name, policyOf(options), func(ctx context.Context, slot uint32) worker.Attempt {
 		if tx == nil {
 			tx = &Tx{client: run.worker.client, step: name}
+		} else {
+			tx = tx.next()
 		}
 		tx.ctx, tx.stepSlot = ctx, slot
 		var result []byte

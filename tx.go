@@ -28,7 +28,7 @@ const hint = api.Consistency_CONSISTENCY_HINT
 // It takes no locks. Writes are collected, and reads, which see those writes, become conditions of
 // the commit. If another client has changed something that was read, the function runs again from
 // the start, so it must do nothing but use the Tx. A Tx is for one goroutine, and only until the
-// function returns.
+// function returns. Each attempt gets a new one, and the old one refuses all that it is asked.
 //
 // A read that fails other than with [ErrNotFound], as for a value that does not decode, fails the whole transaction.
 //
@@ -47,8 +47,10 @@ type Tx struct {
 	// stepSlot is where a step's command will be sent.
 	stepSlot uint32
 
-	// What one run of the function has gathered.
-	running    bool
+	// running is true until the function has returned. A goroutine that has outlived the function may read it.
+	running atomic.Bool
+
+	// What the function has gathered.
 	keys       map[string]*api.KeyValue // as read, without the Tx's own writes
 	ends       map[string]uint64
 	conditions []*api.Condition
@@ -62,7 +64,11 @@ type Tx struct {
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
 
-	// What the next run knows of the last.
+	rerunState
+}
+
+// rerunState is what each attempt at a transaction passes on to the next.
+type rerunState struct {
 	contended     string // the key of the last conflict
 	needsVersions bool
 	losses        int
@@ -96,7 +102,14 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 			return publicError(err)
 		}
 		tx.awaitRerun(ctx, refusal)
+		tx = tx.next()
 	}
+}
+
+// next makes the Tx of the following attempt. If that used this one again, a goroutine that has outlived
+// this attempt could write into it.
+func (tx *Tx) next() *Tx {
+	return &Tx{client: tx.client, ctx: tx.ctx, step: tx.step, rerunState: tx.rerunState}
 }
 
 // onceKeys remember which idempotency keys of transactions have been used.
@@ -137,22 +150,14 @@ func (tx *Tx) describe() string {
 	return "a transaction"
 }
 
-// run calls fn from a clean slate, and returns the command that would commit what it did, with the
+// run is called once. It calls fn, and returns the command that would commit what it did, with the
 // outbox in tx.sent. If fn failed, the command only checks what it read. If the Tx itself failed,
 // say because a read did, there is no command.
 func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
-	clear(tx.keys)
-	clear(tx.ends)
-	tx.running = true
-	tx.conditions = nil
-	tx.effects = nil
-	tx.sent = nil
-	tx.answers = nil
-	tx.err, tx.unmet, tx.unreadable = nil, nil, nil
-	tx.turn, tx.readBusyKey = nil, false
+	tx.running.Store(true)
 	returned := false
 	defer func() {
-		tx.running = false
+		tx.running.Store(false)
 		if !returned {
 			_ = tx.checkClientUse() // to forget the goroutine
 		}
@@ -198,7 +203,7 @@ func (tx *Tx) Context() context.Context { return context.WithValue(tx.ctx, txKey
 
 // fail dooms this run of the function, unless err is nil.
 func (tx *Tx) fail(err error) error {
-	if !tx.running {
+	if !tx.running.Load() {
 		return tx.usedLate()
 	}
 	tx.err = cmp.Or(tx.err, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 // JSON leaves out a struct's unexported fields without a word. This file finds one that holds something, so that
 // the value can be refused. Values are walked only if their type has such a field, or an interface, which may hold one.
+// It likewise finds a value whose own MarshalJSON would be skipped.
 
 // lossyTypes remembers the answers of mayLoseFields. A program has only so many types.
 var lossyTypes sync.Map
@@ -36,7 +38,7 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	case reflect.Interface:
 		return true
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return kind == reflect.Map && needsAddress(t.Elem()) || hasDroppedField(t.Elem(), seen)
+		return kind == reflect.Map && skippedJSON(t.Elem()) != "" || hasDroppedField(t.Elem(), seen)
 	case reflect.Struct:
 		for field := range t.Fields() {
 			if !isNoData(field) && (isDropped(field) || hasDroppedField(field.Type, seen)) {
@@ -50,8 +52,7 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 // choosesItsFields is true of a type with its own JSON, and of a Protocol Buffers message, which hides only its bookkeeping.
 func choosesItsFields(t reflect.Type) bool {
 	p := reflect.PointerTo(t)
-	return p.Implements(reflect.TypeFor[json.Marshaler]()) || p.Implements(reflect.TypeFor[encoding.TextMarshaler]()) ||
-		p.Implements(reflect.TypeFor[proto.Message]())
+	return hasOwnJSON(p) || p.Implements(reflect.TypeFor[proto.Message]())
 }
 
 // isNoData is true of a field that its author has left out on purpose, and of a lock.
@@ -68,7 +69,7 @@ func isDropped(field reflect.StructField) bool {
 	return !field.IsExported() && (!field.Anonymous || t.Kind() != reflect.Struct)
 }
 
-// lostField names an unexported field in v that is not zero, or is "". JSON has accepted v, so it has no cycle.
+// lostField says what JSON would lose of v, and how to keep it, or is "". JSON has accepted v, so it has no cycle.
 func lostField(v reflect.Value) string {
 	if !v.IsValid() || !mayLoseFields(v.Type()) {
 		return ""
@@ -77,86 +78,68 @@ func lostField(v reflect.Value) string {
 	case reflect.Pointer:
 		return lostField(v.Elem())
 	case reflect.Interface:
-		return cmp.Or(lostField(v.Elem()), emptied(v.Elem()))
+		if v.IsNil() {
+			return ""
+		}
+		return cmp.Or(lostField(v.Elem()), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))
 	case reflect.Struct:
 		for field, value := range v.Fields() {
 			if isNoData(field) || value.IsZero() {
 				continue
 			}
 			if isDropped(field) {
-				return v.Type().String() + "." + field.Name
+				return fmt.Sprintf("its unexported field %v.%s: export that, or tag it `json:\"-\"`", v.Type(), field.Name)
 			}
 			if lost := lostField(value); lost != "" {
 				return lost
 			}
 		}
 	default: // It is a slice, an array or a map.
+		if v.Kind() == reflect.Map && v.Len() > 0 {
+			if lost := skippedJSON(v.Type().Elem()); lost != "" {
+				return lost
+			}
+		}
 		for _, element := range v.Seq2() {
 			if lost := lostField(element); lost != "" {
 				return lost
 			}
-			if v.Kind() == reflect.Map {
-				if lost := emptiedWithin(element); lost != "" {
-					return lost
-				}
+		}
+	}
+	return ""
+}
+
+// emptiedError is lostField for an error that has no fields at all, and so would be stored as {}.
+func emptiedError(t reflect.Type) string {
+	if t.Kind() != reflect.Struct || !t.Implements(reflect.TypeFor[error]()) || hasOwnJSON(t) ||
+		slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported) {
+		return ""
+	}
+	return fmt.Sprintf("the %v in it, which has no exported field: store its message", t)
+}
+
+// skippedJSON is lostField for a t that has no address, as in a map or an interface. JSON then skips a method that is
+// declared on a pointer, for t and for the fields and elements that lie within it. It would still call UnmarshalJSON.
+func skippedJSON(t reflect.Type) string {
+	switch {
+	case hasOwnJSON(t):
+	case hasOwnJSON(reflect.PointerTo(t)):
+		return fmt.Sprintf("the JSON that is declared on *%v, which is skipped for a value in a map or an interface: keep a pointer there", t)
+	case t.Kind() == reflect.Array:
+		return skippedJSON(t.Elem())
+	case t.Kind() == reflect.Struct:
+		for field := range t.Fields() {
+			if isNoData(field) || isDropped(field) {
+				continue
+			}
+			if lost := skippedJSON(field.Type); lost != "" {
+				return lost
 			}
 		}
 	}
 	return ""
 }
 
-// emptied names a value in an interface that JSON would store as {}, and that lostField lets pass: an error that
-// has no fields, or a struct such as a big.Int whose own JSON is used only through a pointer.
-func emptied(v reflect.Value) string {
-	if v.Kind() != reflect.Struct {
-		return ""
-	}
-	t := v.Type()
-	if t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]()) ||
-		slices.ContainsFunc(reflect.VisibleFields(t), reflect.StructField.IsExported) {
-		return ""
-	}
-	if t.Implements(reflect.TypeFor[error]()) || choosesItsFields(t) && !v.IsZero() {
-		return "in " + t.String()
-	}
-	return ""
-}
-
-// needsAddress tells whether t is or directly contains a struct whose own JSON is declared on a pointer. The values
-// of a map have no address, so JSON skips that method there.
-func needsAddress(t reflect.Type) bool {
-	switch {
-	case t.Implements(reflect.TypeFor[json.Marshaler]()), t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
-		return false
-	case t.Kind() == reflect.Array:
-		return needsAddress(t.Elem())
-	case t.Kind() != reflect.Struct:
-		return false
-	}
-	for field := range t.Fields() {
-		if !isNoData(field) && !isDropped(field) && needsAddress(field.Type) {
-			return true
-		}
-	}
-	return choosesItsFields(t)
-}
-
-// emptiedWithin is emptied for a value of a map, and for its fields and elements, which have no address either.
-func emptiedWithin(v reflect.Value) string {
-	if !needsAddress(v.Type()) {
-		return ""
-	}
-	lost := emptied(v)
-	if v.Kind() == reflect.Array {
-		for _, element := range v.Seq2() {
-			lost = cmp.Or(lost, emptiedWithin(element))
-		}
-		return lost
-	}
-	for field, value := range v.Fields() {
-		if !isNoData(field) && !isDropped(field) {
-			lost = cmp.Or(lost, emptiedWithin(value))
-		}
-	}
-	return lost
+func hasOwnJSON(t reflect.Type) bool {
+	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())
 }

@@ -41,7 +41,7 @@ func (e *Effect) Needs() Right {
 func (q *Query) Needs() Right {
 	switch q.Kind.(type) {
 	case *Query_Get, *Query_Scan, *Query_Changes, *Query_Read, *Query_DescribeStream, *Query_DescribeGroup,
-		*Query_DescribeQueue, *Query_ListDead, *Query_DescribeRun, *Query_History, *Query_ListRuns, *Query_ListSchedules,
+		*Query_DescribeQueue, *Query_ListDead, *Query_ListLeased, *Query_DescribeRun, *Query_History, *Query_ListRuns, *Query_ListSchedules,
 		*Query_ListQueues, *Query_ListStreams, *Query_ListGroups, *Query_CountRuns, *Query_ListLimits, *Query_ListUsage:
 		if q.Turn != Turn_TURN_UNSPECIFIED || q.EndsTurn != 0 { // a turn keeps writers waiting
 			return Right_RIGHT_WRITE

@@ -97,6 +97,9 @@ func (k *checker) queryKind(q *Query) {
 	case *Query_ListDead:
 		k.name("queue", kind.ListDead.Queue)
 		k.optionalJobID(kind.ListDead.After)
+	case *Query_ListLeased:
+		k.name("queue", kind.ListLeased.Queue)
+		k.optionalJobID(kind.ListLeased.After)
 	case *Query_DescribeRun:
 		k.uid(kind.DescribeRun.Uid)
 	case *Query_History:

@@ -1367,6 +1367,7 @@ type Query struct {
 	//	*Query_DescribeStream
 	//	*Query_DescribeGroup
 	//	*Query_ListDead
+	//	*Query_ListLeased
 	//	*Query_History
 	//	*Query_ListRuns
 	//	*Query_ListSchedules
@@ -1571,6 +1572,15 @@ func (x *Query) GetListDead() *ListDead {
 	return nil
 }
 
+func (x *Query) GetListLeased() *ListLeased {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListLeased); ok {
+			return x.ListLeased
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetHistory() *History {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_History); ok {
@@ -1696,6 +1706,10 @@ type Query_ListDead struct {
 	ListDead *ListDead `protobuf:"bytes,16,opt,name=list_dead,json=listDead,proto3,oneof"`
 }
 
+type Query_ListLeased struct {
+	ListLeased *ListLeased `protobuf:"bytes,33,opt,name=list_leased,json=listLeased,proto3,oneof"`
+}
+
 type Query_History struct {
 	History *History `protobuf:"bytes,17,opt,name=history,proto3,oneof"`
 }
@@ -1752,6 +1766,8 @@ func (*Query_DescribeGroup) isQuery_Kind() {}
 
 func (*Query_ListDead) isQuery_Kind() {}
 
+func (*Query_ListLeased) isQuery_Kind() {}
+
 func (*Query_History) isQuery_Kind() {}
 
 func (*Query_ListRuns) isQuery_Kind() {}
@@ -1793,6 +1809,7 @@ type Reply struct {
 	//	*Reply_Stream
 	//	*Reply_Group
 	//	*Reply_ListDead
+	//	*Reply_ListLeased
 	//	*Reply_History
 	//	*Reply_ListRuns
 	//	*Reply_ListSchedules
@@ -1962,6 +1979,15 @@ func (x *Reply) GetListDead() *ListDeadResult {
 	return nil
 }
 
+func (x *Reply) GetListLeased() *ListLeasedResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListLeased); ok {
+			return x.ListLeased
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetHistory() *HistoryResult {
 	if x != nil {
 		if x, ok := x.Kind.(*Reply_History); ok {
@@ -2088,6 +2114,10 @@ type Reply_ListDead struct {
 	ListDead *ListDeadResult `protobuf:"bytes,16,opt,name=list_dead,json=listDead,proto3,oneof"`
 }
 
+type Reply_ListLeased struct {
+	ListLeased *ListLeasedResult `protobuf:"bytes,33,opt,name=list_leased,json=listLeased,proto3,oneof"`
+}
+
 type Reply_History struct {
 	History *HistoryResult `protobuf:"bytes,17,opt,name=history,proto3,oneof"`
 }
@@ -2143,6 +2173,8 @@ func (*Reply_Stream) isReply_Kind() {}
 func (*Reply_Group) isReply_Kind() {}
 
 func (*Reply_ListDead) isReply_Kind() {}
+
+func (*Reply_ListLeased) isReply_Kind() {}
 
 func (*Reply_History) isReply_Kind() {}
 
@@ -2524,8 +2556,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\x12#\n" +
-	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\xd7\n" +
-	"\n" +
+	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x92\v\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2547,7 +2578,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edescribe_queue\x18\r \x01(\v2\x19.keelson.v1.DescribeQueueH\x00R\rdescribeQueue\x12E\n" +
 	"\x0fdescribe_stream\x18\x0e \x01(\v2\x1a.keelson.v1.DescribeStreamH\x00R\x0edescribeStream\x12B\n" +
 	"\x0edescribe_group\x18\x0f \x01(\v2\x19.keelson.v1.DescribeGroupH\x00R\rdescribeGroup\x123\n" +
-	"\tlist_dead\x18\x10 \x01(\v2\x14.keelson.v1.ListDeadH\x00R\blistDead\x12/\n" +
+	"\tlist_dead\x18\x10 \x01(\v2\x14.keelson.v1.ListDeadH\x00R\blistDead\x129\n" +
+	"\vlist_leased\x18! \x01(\v2\x16.keelson.v1.ListLeasedH\x00R\n" +
+	"listLeased\x12/\n" +
 	"\ahistory\x18\x11 \x01(\v2\x13.keelson.v1.HistoryH\x00R\ahistory\x123\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x14.keelson.v1.ListRunsH\x00R\blistRuns\x12B\n" +
 	"\x0elist_schedules\x18\x13 \x01(\v2\x19.keelson.v1.ListSchedulesH\x00R\rlistSchedules\x129\n" +
@@ -2562,7 +2595,7 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x126\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xad\t\n" +
+	"\x04kind\"\xee\t\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
@@ -2578,7 +2611,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05queue\x18\r \x01(\v2\x15.keelson.v1.QueueInfoH\x00R\x05queue\x120\n" +
 	"\x06stream\x18\x0e \x01(\v2\x16.keelson.v1.StreamInfoH\x00R\x06stream\x12-\n" +
 	"\x05group\x18\x0f \x01(\v2\x15.keelson.v1.GroupInfoH\x00R\x05group\x129\n" +
-	"\tlist_dead\x18\x10 \x01(\v2\x1a.keelson.v1.ListDeadResultH\x00R\blistDead\x125\n" +
+	"\tlist_dead\x18\x10 \x01(\v2\x1a.keelson.v1.ListDeadResultH\x00R\blistDead\x12?\n" +
+	"\vlist_leased\x18! \x01(\v2\x1c.keelson.v1.ListLeasedResultH\x00R\n" +
+	"listLeased\x125\n" +
 	"\ahistory\x18\x11 \x01(\v2\x19.keelson.v1.HistoryResultH\x00R\ahistory\x129\n" +
 	"\tlist_runs\x18\x12 \x01(\v2\x1a.keelson.v1.ListRunsResultH\x00R\blistRuns\x12H\n" +
 	"\x0elist_schedules\x18\x13 \x01(\v2\x1f.keelson.v1.ListSchedulesResultH\x00R\rlistSchedules\x12?\n" +
@@ -2713,37 +2748,39 @@ var file_api_command_proto_goTypes = []any{
 	(*DescribeStream)(nil),      // 67: keelson.v1.DescribeStream
 	(*DescribeGroup)(nil),       // 68: keelson.v1.DescribeGroup
 	(*ListDead)(nil),            // 69: keelson.v1.ListDead
-	(*History)(nil),             // 70: keelson.v1.History
-	(*ListRuns)(nil),            // 71: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 72: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 73: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 74: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 75: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 76: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 77: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 78: keelson.v1.ListUsage
-	(*Error)(nil),               // 79: keelson.v1.Error
-	(*StepOutcome)(nil),         // 80: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 81: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 82: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 83: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 84: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 85: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 86: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 87: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 88: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 89: keelson.v1.ListDeadResult
-	(*HistoryResult)(nil),       // 90: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 91: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 92: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 93: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 94: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 95: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 96: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 97: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 98: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 99: keelson.v1.Grant
-	(*Layout)(nil),              // 100: keelson.v1.Layout
+	(*ListLeased)(nil),          // 70: keelson.v1.ListLeased
+	(*History)(nil),             // 71: keelson.v1.History
+	(*ListRuns)(nil),            // 72: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 73: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 74: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 75: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 76: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 77: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 78: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 79: keelson.v1.ListUsage
+	(*Error)(nil),               // 80: keelson.v1.Error
+	(*StepOutcome)(nil),         // 81: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 82: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 83: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 84: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 85: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 86: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 87: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 88: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 89: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 90: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 91: keelson.v1.ListLeasedResult
+	(*HistoryResult)(nil),       // 92: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 93: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 94: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 95: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 96: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 97: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 98: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 99: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 100: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 101: keelson.v1.Grant
+	(*Layout)(nil),              // 102: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,   // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2812,44 +2849,46 @@ var file_api_command_proto_depIdxs = []int32{
 	67,  // 63: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
 	68,  // 64: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
 	69,  // 65: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	70,  // 66: keelson.v1.Query.history:type_name -> keelson.v1.History
-	71,  // 67: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	72,  // 68: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	73,  // 69: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	74,  // 70: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	75,  // 71: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	76,  // 72: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	77,  // 73: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	78,  // 74: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	79,  // 75: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,   // 76: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	80,  // 77: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	81,  // 78: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	82,  // 79: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	83,  // 80: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	84,  // 81: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	85,  // 82: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	86,  // 83: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	87,  // 84: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	88,  // 85: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	89,  // 86: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	90,  // 87: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	91,  // 88: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	92,  // 89: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	93,  // 90: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	94,  // 91: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	95,  // 92: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	96,  // 93: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	97,  // 94: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	98,  // 95: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	99,  // 96: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	100, // 97: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	99,  // 98: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	99,  // [99:99] is the sub-list for method output_type
-	99,  // [99:99] is the sub-list for method input_type
-	99,  // [99:99] is the sub-list for extension type_name
-	99,  // [99:99] is the sub-list for extension extendee
-	0,   // [0:99] is the sub-list for field type_name
+	70,  // 66: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
+	71,  // 67: keelson.v1.Query.history:type_name -> keelson.v1.History
+	72,  // 68: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	73,  // 69: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	74,  // 70: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	75,  // 71: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	76,  // 72: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	77,  // 73: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	78,  // 74: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	79,  // 75: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	80,  // 76: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 77: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	81,  // 78: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	82,  // 79: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	83,  // 80: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	84,  // 81: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	85,  // 82: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	86,  // 83: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	87,  // 84: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	88,  // 85: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	89,  // 86: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	90,  // 87: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	91,  // 88: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
+	92,  // 89: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	93,  // 90: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	94,  // 91: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	95,  // 92: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	96,  // 93: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	97,  // 94: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	98,  // 95: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	99,  // 96: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	100, // 97: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	101, // 98: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	102, // 99: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	101, // 100: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -2924,6 +2963,7 @@ func file_api_command_proto_init() {
 		(*Query_DescribeStream)(nil),
 		(*Query_DescribeGroup)(nil),
 		(*Query_ListDead)(nil),
+		(*Query_ListLeased)(nil),
 		(*Query_History)(nil),
 		(*Query_ListRuns)(nil),
 		(*Query_ListSchedules)(nil),
@@ -2945,6 +2985,7 @@ func file_api_command_proto_init() {
 		(*Reply_Stream)(nil),
 		(*Reply_Group)(nil),
 		(*Reply_ListDead)(nil),
+		(*Reply_ListLeased)(nil),
 		(*Reply_History)(nil),
 		(*Reply_ListRuns)(nil),
 		(*Reply_ListSchedules)(nil),

@@ -1289,10 +1289,8 @@ type ListDead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
 	// A job id from an earlier answer.
-	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// List the jobs that are leased instead. They have no index, so this reads all of the namespace's jobs.
-	Leased        bool `protobuf:"varint,40,opt,name=leased,proto3" json:"leased,omitempty"`
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,13 +1344,6 @@ func (x *ListDead) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
-}
-
-func (x *ListDead) GetLeased() bool {
-	if x != nil {
-		return x.Leased
-	}
-	return false
 }
 
 type ListDeadResult struct {
@@ -1416,6 +1407,130 @@ func (x *ListDeadResult) GetAfter() string {
 	return ""
 }
 
+// ListLeased lists one slot range's leased jobs by number. They have no index, so it reads all of the namespace's jobs.
+type ListLeased struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
+	// A job id from an earlier answer.
+	After         string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeased) Reset() {
+	*x = ListLeased{}
+	mi := &file_api_queues_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeased) ProtoMessage() {}
+
+func (x *ListLeased) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeased.ProtoReflect.Descriptor instead.
+func (*ListLeased) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListLeased) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *ListLeased) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListLeased) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListLeasedResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They lack their leases, with which any reader could ack them.
+	Jobs []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// As in a ListDeadResult.
+	More          bool   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeasedResult) Reset() {
+	*x = ListLeasedResult{}
+	mi := &file_api_queues_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeasedResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeasedResult) ProtoMessage() {}
+
+func (x *ListLeasedResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeasedResult.ProtoReflect.Descriptor instead.
+func (*ListLeasedResult) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListLeasedResult) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListLeasedResult) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *ListLeasedResult) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type ListQueuesResult_Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Queue string                 `protobuf:"bytes,1,opt,name=queue,proto3" json:"queue,omitempty"`
@@ -1429,7 +1544,7 @@ type ListQueuesResult_Entry struct {
 
 func (x *ListQueuesResult_Entry) Reset() {
 	*x = ListQueuesResult_Entry{}
-	mi := &file_api_queues_proto_msgTypes[19]
+	mi := &file_api_queues_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1556,7 @@ func (x *ListQueuesResult_Entry) String() string {
 func (*ListQueuesResult_Entry) ProtoMessage() {}
 
 func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[19]
+	mi := &file_api_queues_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,13 +1701,21 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x05Entry\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12)\n" +
 	"\x04jobs\x18\x02 \x01(\v2\x15.keelson.v1.QueueInfoR\x04jobs\x12-\n" +
-	"\x13oldest_pushed_at_ms\x18\x03 \x01(\x03R\x10oldestPushedAtMs\"d\n" +
+	"\x13oldest_pushed_at_ms\x18\x03 \x01(\x03R\x10oldestPushedAtMs\"L\n" +
 	"\bListDead\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06leased\x18( \x01(\bR\x06leased\"_\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
 	"\x0eListDeadResult\x12#\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"N\n" +
+	"\n" +
+	"ListLeased\x12\x14\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"a\n" +
+	"\x10ListLeasedResult\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05afterB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
@@ -1610,7 +1733,7 @@ func file_api_queues_proto_rawDescGZIP() []byte {
 }
 
 var file_api_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_queues_proto_goTypes = []any{
 	(Undelivered_Reason)(0),        // 0: keelson.v1.Undelivered.Reason
 	(*Job)(nil),                    // 1: keelson.v1.Job
@@ -1632,20 +1755,23 @@ var file_api_queues_proto_goTypes = []any{
 	(*ListQueuesResult)(nil),       // 17: keelson.v1.ListQueuesResult
 	(*ListDead)(nil),               // 18: keelson.v1.ListDead
 	(*ListDeadResult)(nil),         // 19: keelson.v1.ListDeadResult
-	(*ListQueuesResult_Entry)(nil), // 20: keelson.v1.ListQueuesResult.Entry
+	(*ListLeased)(nil),             // 20: keelson.v1.ListLeased
+	(*ListLeasedResult)(nil),       // 21: keelson.v1.ListLeasedResult
+	(*ListQueuesResult_Entry)(nil), // 22: keelson.v1.ListQueuesResult.Entry
 }
 var file_api_queues_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Job.undelivered:type_name -> keelson.v1.Undelivered
 	0,  // 1: keelson.v1.Undelivered.reason:type_name -> keelson.v1.Undelivered.Reason
 	1,  // 2: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
-	20, // 3: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
+	22, // 3: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
 	1,  // 4: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
-	15, // 5: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 5: keelson.v1.ListLeasedResult.jobs:type_name -> keelson.v1.Job
+	15, // 6: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_queues_proto_init() }
@@ -1660,7 +1786,7 @@ func file_api_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_queues_proto_rawDesc), len(file_api_queues_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

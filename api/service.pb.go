@@ -613,7 +613,7 @@ const file_api_service_proto_rawDesc = "" +
 	"ListGroups\x12\x16.keelson.v1.ListGroups\x1a\x1c.keelson.v1.ListGroupsResult\x12/\n" +
 	"\x06Retain\x12\x12.keelson.v1.Retain\x1a\x11.keelson.v1.Empty\x12?\n" +
 	"\tSyncGroup\x12\x15.keelson.v1.SyncGroup\x1a\x1b.keelson.v1.SyncGroupResult\x12A\n" +
-	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xa9\x04\n" +
+	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xed\x04\n" +
 	"\x06Queues\x120\n" +
 	"\x04Push\x12\x10.keelson.v1.Push\x1a\x16.keelson.v1.PushResult\x124\n" +
 	"\x03Pop\x12\x16.keelson.v1.PopRequest\x1a\x15.keelson.v1.PopResult\x12)\n" +
@@ -622,7 +622,9 @@ const file_api_service_proto_rawDesc = "" +
 	"\aRelease\x12\x13.keelson.v1.Release\x1a\x11.keelson.v1.Empty\x12<\n" +
 	"\x04List\x12\x16.keelson.v1.ListQueues\x1a\x1c.keelson.v1.ListQueuesResult\x12<\n" +
 	"\bDescribe\x12\x19.keelson.v1.DescribeQueue\x1a\x15.keelson.v1.QueueInfo\x12<\n" +
-	"\bListDead\x12\x14.keelson.v1.ListDead\x1a\x1a.keelson.v1.ListDeadResult\x129\n" +
+	"\bListDead\x12\x14.keelson.v1.ListDead\x1a\x1a.keelson.v1.ListDeadResult\x12B\n" +
+	"\n" +
+	"ListLeased\x12\x16.keelson.v1.ListLeased\x1a\x1c.keelson.v1.ListLeasedResult\x129\n" +
 	"\aRedrive\x12\x13.keelson.v1.Redrive\x1a\x19.keelson.v1.RedriveResult\x123\n" +
 	"\bEndLease\x12\x14.keelson.v1.EndLease\x1a\x11.keelson.v1.Empty2P\n" +
 	"\fTransactions\x12@\n" +
@@ -697,54 +699,56 @@ var file_api_service_proto_goTypes = []any{
 	(*ListQueues)(nil),          // 28: keelson.v1.ListQueues
 	(*DescribeQueue)(nil),       // 29: keelson.v1.DescribeQueue
 	(*ListDead)(nil),            // 30: keelson.v1.ListDead
-	(*Redrive)(nil),             // 31: keelson.v1.Redrive
-	(*EndLease)(nil),            // 32: keelson.v1.EndLease
-	(*Start)(nil),               // 33: keelson.v1.Start
-	(*Signal)(nil),              // 34: keelson.v1.Signal
-	(*DescribeRun)(nil),         // 35: keelson.v1.DescribeRun
-	(*History)(nil),             // 36: keelson.v1.History
-	(*ListRuns)(nil),            // 37: keelson.v1.ListRuns
-	(*CountRuns)(nil),           // 38: keelson.v1.CountRuns
-	(*Fork)(nil),                // 39: keelson.v1.Fork
-	(*Schedule)(nil),            // 40: keelson.v1.Schedule
-	(*ListSchedules)(nil),       // 41: keelson.v1.ListSchedules
-	(*Empty)(nil),               // 42: keelson.v1.Empty
-	(*CreateToken)(nil),         // 43: keelson.v1.CreateToken
-	(*RevokeToken)(nil),         // 44: keelson.v1.RevokeToken
-	(*Limit)(nil),               // 45: keelson.v1.Limit
-	(*ListLimits)(nil),          // 46: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 47: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 48: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 49: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 50: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 51: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 52: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 53: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 54: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 55: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 56: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 57: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 58: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 59: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 60: keelson.v1.PushResult
-	(*PopResult)(nil),           // 61: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 62: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 63: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 64: keelson.v1.ListDeadResult
-	(*RedriveResult)(nil),       // 65: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 66: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 67: keelson.v1.SignalResult
-	(*RunInfo)(nil),             // 68: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 69: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 70: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 71: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 72: keelson.v1.ListSchedulesResult
-	(*Rights)(nil),              // 73: keelson.v1.Rights
-	(*NewToken)(nil),            // 74: keelson.v1.NewToken
-	(*TokenList)(nil),           // 75: keelson.v1.TokenList
-	(*Revocation)(nil),          // 76: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 77: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 78: keelson.v1.ListUsageResult
+	(*ListLeased)(nil),          // 31: keelson.v1.ListLeased
+	(*Redrive)(nil),             // 32: keelson.v1.Redrive
+	(*EndLease)(nil),            // 33: keelson.v1.EndLease
+	(*Start)(nil),               // 34: keelson.v1.Start
+	(*Signal)(nil),              // 35: keelson.v1.Signal
+	(*DescribeRun)(nil),         // 36: keelson.v1.DescribeRun
+	(*History)(nil),             // 37: keelson.v1.History
+	(*ListRuns)(nil),            // 38: keelson.v1.ListRuns
+	(*CountRuns)(nil),           // 39: keelson.v1.CountRuns
+	(*Fork)(nil),                // 40: keelson.v1.Fork
+	(*Schedule)(nil),            // 41: keelson.v1.Schedule
+	(*ListSchedules)(nil),       // 42: keelson.v1.ListSchedules
+	(*Empty)(nil),               // 43: keelson.v1.Empty
+	(*CreateToken)(nil),         // 44: keelson.v1.CreateToken
+	(*RevokeToken)(nil),         // 45: keelson.v1.RevokeToken
+	(*Limit)(nil),               // 46: keelson.v1.Limit
+	(*ListLimits)(nil),          // 47: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 48: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 49: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 50: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 51: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 52: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 53: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 54: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 55: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 56: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 57: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 58: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 59: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 60: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 61: keelson.v1.PushResult
+	(*PopResult)(nil),           // 62: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 63: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 64: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 65: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 66: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 67: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 68: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 69: keelson.v1.SignalResult
+	(*RunInfo)(nil),             // 70: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 71: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 72: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 73: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 74: keelson.v1.ListSchedulesResult
+	(*Rights)(nil),              // 75: keelson.v1.Rights
+	(*NewToken)(nil),            // 76: keelson.v1.NewToken
+	(*TokenList)(nil),           // 77: keelson.v1.TokenList
+	(*Revocation)(nil),          // 78: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 79: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 80: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	8,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -775,80 +779,82 @@ var file_api_service_proto_depIdxs = []int32{
 	28, // 25: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
 	29, // 26: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
 	30, // 27: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
-	31, // 28: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
-	32, // 29: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
-	4,  // 30: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
-	33, // 31: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
-	34, // 32: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
-	35, // 33: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
-	6,  // 34: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
-	36, // 35: keelson.v1.Workflows.History:input_type -> keelson.v1.History
-	37, // 36: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
-	38, // 37: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
-	7,  // 38: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
-	7,  // 39: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
-	7,  // 40: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
-	7,  // 41: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
-	39, // 42: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	40, // 43: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	41, // 44: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	42, // 45: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
-	43, // 46: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
-	42, // 47: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
-	44, // 48: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	45, // 49: keelson.v1.Limits.Set:input_type -> keelson.v1.Limit
-	46, // 50: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	47, // 51: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	48, // 52: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	49, // 53: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	50, // 54: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	51, // 55: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	52, // 56: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 57: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 58: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	53, // 59: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	54, // 60: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	54, // 61: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	55, // 62: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	56, // 63: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	57, // 64: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	42, // 65: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	58, // 66: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	59, // 67: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	60, // 68: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	61, // 69: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	42, // 70: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	42, // 71: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	42, // 72: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	62, // 73: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	63, // 74: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	64, // 75: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	65, // 76: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	42, // 77: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 78: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	66, // 79: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	67, // 80: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	68, // 81: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	68, // 82: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	69, // 83: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	70, // 84: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	71, // 85: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	42, // 86: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	42, // 87: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	42, // 88: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	42, // 89: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	42, // 90: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	42, // 91: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	72, // 92: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	73, // 93: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	74, // 94: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	75, // 95: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	76, // 96: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	42, // 97: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	77, // 98: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	78, // 99: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	52, // [52:100] is the sub-list for method output_type
-	4,  // [4:52] is the sub-list for method input_type
+	31, // 28: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
+	32, // 29: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
+	33, // 30: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
+	4,  // 31: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
+	34, // 32: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
+	35, // 33: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
+	36, // 34: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
+	6,  // 35: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
+	37, // 36: keelson.v1.Workflows.History:input_type -> keelson.v1.History
+	38, // 37: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
+	39, // 38: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
+	7,  // 39: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
+	7,  // 40: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
+	7,  // 41: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
+	7,  // 42: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
+	40, // 43: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	41, // 44: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	42, // 45: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	43, // 46: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
+	44, // 47: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
+	43, // 48: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
+	45, // 49: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
+	46, // 50: keelson.v1.Limits.Set:input_type -> keelson.v1.Limit
+	47, // 51: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	48, // 52: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	49, // 53: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	50, // 54: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	51, // 55: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	52, // 56: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	53, // 57: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 58: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 59: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	54, // 60: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	55, // 61: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	55, // 62: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	56, // 63: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	57, // 64: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	58, // 65: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	43, // 66: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	59, // 67: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	60, // 68: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	61, // 69: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	62, // 70: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	43, // 71: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	43, // 72: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	43, // 73: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	63, // 74: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	64, // 75: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	65, // 76: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	66, // 77: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	67, // 78: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	43, // 79: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 80: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	68, // 81: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	69, // 82: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	70, // 83: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	70, // 84: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	71, // 85: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	72, // 86: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	73, // 87: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	43, // 88: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	43, // 89: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	43, // 90: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	43, // 91: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	43, // 92: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	43, // 93: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	74, // 94: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	75, // 95: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	76, // 96: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	77, // 97: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	78, // 98: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	43, // 99: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	79, // 100: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	80, // 101: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	53, // [53:102] is the sub-list for method output_type
+	4,  // [4:53] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

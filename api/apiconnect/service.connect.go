@@ -93,6 +93,8 @@ const (
 	QueuesDescribeProcedure = "/keelson.v1.Queues/Describe"
 	// QueuesListDeadProcedure is the fully-qualified name of the Queues's ListDead RPC.
 	QueuesListDeadProcedure = "/keelson.v1.Queues/ListDead"
+	// QueuesListLeasedProcedure is the fully-qualified name of the Queues's ListLeased RPC.
+	QueuesListLeasedProcedure = "/keelson.v1.Queues/ListLeased"
 	// QueuesRedriveProcedure is the fully-qualified name of the Queues's Redrive RPC.
 	QueuesRedriveProcedure = "/keelson.v1.Queues/Redrive"
 	// QueuesEndLeaseProcedure is the fully-qualified name of the Queues's EndLease RPC.
@@ -721,10 +723,11 @@ type QueuesClient interface {
 	Ack(context.Context, *api.Ack) (*api.Empty, error)
 	Extend(context.Context, *api.Extend) (*api.Empty, error)
 	Release(context.Context, *api.Release) (*api.Empty, error)
-	// List, Describe, ListDead and Redrive cover all partitions.
+	// List, Describe, ListDead, ListLeased and Redrive cover all partitions.
 	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
+	ListLeased(context.Context, *api.ListLeased) (*api.ListLeasedResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter. A discard needs one of the two.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
 	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
@@ -789,6 +792,12 @@ func NewQueuesClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(queuesMethods.ByName("ListDead")),
 			connect.WithClientOptions(opts...),
 		),
+		listLeased: connect.NewClient[api.ListLeased, api.ListLeasedResult](
+			httpClient,
+			baseURL+QueuesListLeasedProcedure,
+			connect.WithSchema(queuesMethods.ByName("ListLeased")),
+			connect.WithClientOptions(opts...),
+		),
 		redrive: connect.NewClient[api.Redrive, api.RedriveResult](
 			httpClient,
 			baseURL+QueuesRedriveProcedure,
@@ -806,16 +815,17 @@ func NewQueuesClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 
 // queuesClient implements QueuesClient.
 type queuesClient struct {
-	push     *connect.Client[api.Push, api.PushResult]
-	pop      *connect.Client[api.PopRequest, api.PopResult]
-	ack      *connect.Client[api.Ack, api.Empty]
-	extend   *connect.Client[api.Extend, api.Empty]
-	release  *connect.Client[api.Release, api.Empty]
-	list     *connect.Client[api.ListQueues, api.ListQueuesResult]
-	describe *connect.Client[api.DescribeQueue, api.QueueInfo]
-	listDead *connect.Client[api.ListDead, api.ListDeadResult]
-	redrive  *connect.Client[api.Redrive, api.RedriveResult]
-	endLease *connect.Client[api.EndLease, api.Empty]
+	push       *connect.Client[api.Push, api.PushResult]
+	pop        *connect.Client[api.PopRequest, api.PopResult]
+	ack        *connect.Client[api.Ack, api.Empty]
+	extend     *connect.Client[api.Extend, api.Empty]
+	release    *connect.Client[api.Release, api.Empty]
+	list       *connect.Client[api.ListQueues, api.ListQueuesResult]
+	describe   *connect.Client[api.DescribeQueue, api.QueueInfo]
+	listDead   *connect.Client[api.ListDead, api.ListDeadResult]
+	listLeased *connect.Client[api.ListLeased, api.ListLeasedResult]
+	redrive    *connect.Client[api.Redrive, api.RedriveResult]
+	endLease   *connect.Client[api.EndLease, api.Empty]
 }
 
 // Push calls keelson.v1.Queues.Push.
@@ -890,6 +900,15 @@ func (c *queuesClient) ListDead(ctx context.Context, req *api.ListDead) (*api.Li
 	return nil, err
 }
 
+// ListLeased calls keelson.v1.Queues.ListLeased.
+func (c *queuesClient) ListLeased(ctx context.Context, req *api.ListLeased) (*api.ListLeasedResult, error) {
+	response, err := c.listLeased.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Redrive calls keelson.v1.Queues.Redrive.
 func (c *queuesClient) Redrive(ctx context.Context, req *api.Redrive) (*api.RedriveResult, error) {
 	response, err := c.redrive.CallUnary(ctx, connect.NewRequest(req))
@@ -916,10 +935,11 @@ type QueuesHandler interface {
 	Ack(context.Context, *api.Ack) (*api.Empty, error)
 	Extend(context.Context, *api.Extend) (*api.Empty, error)
 	Release(context.Context, *api.Release) (*api.Empty, error)
-	// List, Describe, ListDead and Redrive cover all partitions.
+	// List, Describe, ListDead, ListLeased and Redrive cover all partitions.
 	List(context.Context, *api.ListQueues) (*api.ListQueuesResult, error)
 	Describe(context.Context, *api.DescribeQueue) (*api.QueueInfo, error)
 	ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error)
+	ListLeased(context.Context, *api.ListLeased) (*api.ListLeasedResult, error)
 	// Without a job id or a limit, Redrive takes every dead letter. A discard needs one of the two.
 	Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error)
 	EndLease(context.Context, *api.EndLease) (*api.Empty, error)
@@ -980,6 +1000,12 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(queuesMethods.ByName("ListDead")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queuesListLeasedHandler := connect.NewUnaryHandlerSimple(
+		QueuesListLeasedProcedure,
+		svc.ListLeased,
+		connect.WithSchema(queuesMethods.ByName("ListLeased")),
+		connect.WithHandlerOptions(opts...),
+	)
 	queuesRedriveHandler := connect.NewUnaryHandlerSimple(
 		QueuesRedriveProcedure,
 		svc.Redrive,
@@ -1010,6 +1036,8 @@ func NewQueuesHandler(svc QueuesHandler, opts ...connect.HandlerOption) (string,
 			queuesDescribeHandler.ServeHTTP(w, r)
 		case QueuesListDeadProcedure:
 			queuesListDeadHandler.ServeHTTP(w, r)
+		case QueuesListLeasedProcedure:
+			queuesListLeasedHandler.ServeHTTP(w, r)
 		case QueuesRedriveProcedure:
 			queuesRedriveHandler.ServeHTTP(w, r)
 		case QueuesEndLeaseProcedure:
@@ -1053,6 +1081,10 @@ func (UnimplementedQueuesHandler) Describe(context.Context, *api.DescribeQueue) 
 
 func (UnimplementedQueuesHandler) ListDead(context.Context, *api.ListDead) (*api.ListDeadResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.ListDead is not implemented"))
+}
+
+func (UnimplementedQueuesHandler) ListLeased(context.Context, *api.ListLeased) (*api.ListLeasedResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Queues.ListLeased is not implemented"))
 }
 
 func (UnimplementedQueuesHandler) Redrive(context.Context, *api.Redrive) (*api.RedriveResult, error) {

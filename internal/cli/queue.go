@@ -179,7 +179,7 @@ func (g *globals) deadLetterVerb(name, short string, discard bool) *cobra.Comman
 func (g *globals) queueLeased() *cobra.Command {
 	return g.listVerb("leased QUEUE", cobra.ExactArgs(1), "List the jobs that are leased, and until when", "  keelson queue leased emails",
 		func(s *session, args []string, limit int) error {
-			jobs := s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: args[0], Limit: pageFor(limit), Leased: true})
+			jobs := s.LeasedJobs(s.ctx, s.namespace, &api.ListLeased{Queue: args[0], Limit: pageFor(limit)})
 			return printList(s, jobs, limit, []any{"JOB", "LEASED UNTIL", "ATTEMPT", "PAYLOAD"}, func(job *api.Job) []any {
 				return []any{job.Id, stamp(job.LeaseEndsAtMs), job.Attempt, brief(job.Payload)}
 			})
@@ -209,7 +209,7 @@ The attempt counts, so a job that was on its last one becomes a dead letter.`
 func (s *session) endAllLeases(queue string) error {
 	defer s.paced()()
 	var ended uint32
-	for job, err := range pace(s, s.DeadLetters(s.ctx, s.namespace, &api.ListDead{Queue: queue, Leased: true})) {
+	for job, err := range pace(s, s.LeasedJobs(s.ctx, s.namespace, &api.ListLeased{Queue: queue})) {
 		if err == nil {
 			end := &api.EndLease{Queue: queue, JobId: job.Id, FencingToken: job.FencingToken}
 			_, err = s.apply(&api.Effect{Kind: &api.Effect_EndLease{EndLease: end}})

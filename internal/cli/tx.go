@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"keelson.dev/keelson/api"
 )
@@ -22,7 +21,7 @@ func (g *globals) txCommand() *cobra.Command {
 				return err
 			}
 			var tx api.Transaction
-			if err := protojson.Unmarshal(text, &tx); err != nil {
+			if err := api.DecodeJSON(text, &tx); err != nil {
 				return fmt.Errorf("this is not a transaction: %w\nSee `keelson tx --help`", err)
 			}
 			reply, err := s.do(&api.Command{Conditions: tx.Conditions, Effects: tx.Effects})

@@ -162,18 +162,53 @@ func (d *Driver) DeadLetters(ctx context.Context, namespace string, list *api.Li
 }
 
 func (d *Driver) deadLetters(namespace string, list *api.ListDead) lister[*api.Job] {
+	return jobLister(namespace, list.After, list.Limit, func(ctx context.Context, s span, after string, limit uint32) (jobPage, error) {
+		part := &api.ListDead{Queue: list.Queue, After: after, Limit: limit}
+		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
+		return reply.GetListDead(), err
+	})
+}
+
+// ListLeased is one page of a queue's leased jobs, by number.
+func (d *Driver) ListLeased(ctx context.Context, namespace string, list *api.ListLeased) (*api.ListLeasedResult, error) {
+	p, err := d.leasedJobs(namespace, list).first(ctx, d)
+	return &api.ListLeasedResult{Jobs: p.items, More: p.more, After: p.next.GetId()}, err
+}
+
+// LeasedJobs is ListLeased, page after page.
+func (d *Driver) LeasedJobs(ctx context.Context, namespace string, list *api.ListLeased) iter.Seq2[*api.Job, error] {
+	return d.leasedJobs(namespace, list).all(ctx, d)
+}
+
+func (d *Driver) leasedJobs(namespace string, list *api.ListLeased) lister[*api.Job] {
+	return jobLister(namespace, list.After, list.Limit, func(ctx context.Context, s span, after string, limit uint32) (jobPage, error) {
+		part := &api.ListLeased{Queue: list.Queue, After: after, Limit: limit}
+		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListLeased{ListLeased: part}})
+		return reply.GetListLeased(), err
+	})
+}
+
+// jobPage is one partition's answer to a list of jobs.
+type jobPage interface {
+	pageEnd[string]
+	GetJobs() []*api.Job
+}
+
+// jobLister merges the pages that ask gives, by the jobs' numbers.
+func jobLister(
+	namespace, after string, limit uint32, ask func(ctx context.Context, s span, after string, limit uint32) (jobPage, error),
+) lister[*api.Job] {
 	number := func(job *api.Job) uint64 {
 		n, _, _ := api.ParseJobID(job.Id)
 		return n
 	}
 	return lister[*api.Job]{
-		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit),
+		span: spanOf(namespace, ""), limit: api.PageLimit(limit),
 		compare: func(a, b *api.Job) int { return cmp.Compare(number(a), number(b)) },
 		fetch: func(ctx context.Context, s span, last *api.Job, limit uint32) (page[*api.Job], error) {
-			return firstItems(cmp.Or(last.GetId(), list.After), func(after string) ([]*api.Job, pageEnd[string], error) {
-				part := &api.ListDead{Queue: list.Queue, After: after, Limit: limit, Leased: list.Leased}
-				reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListDead{ListDead: part}})
-				return reply.GetListDead().GetJobs(), reply.GetListDead(), err
+			return firstItems(cmp.Or(last.GetId(), after), func(after string) ([]*api.Job, pageEnd[string], error) {
+				part, err := ask(ctx, s, after, limit)
+				return part.GetJobs(), part, err
 			})
 		},
 	}

@@ -36,7 +36,7 @@ var routeNeeds = map[access.Need]string{
 		/grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo`,
 	access.Read: `Keys/Get Keys/Scan Keys/Poll Keys/Watch
 		Streams/Read Streams/Follow Streams/Describe Streams/DescribeGroup Streams/List Streams/ListGroups
-		Queues/List Queues/Describe Queues/ListDead Limits/List Limits/Usage
+		Queues/List Queues/Describe Queues/ListDead Queues/ListLeased Limits/List Limits/Usage
 		Workflows/Describe Workflows/Await Workflows/History Workflows/List Workflows/Count Workflows/ListSchedules`,
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
@@ -54,7 +54,7 @@ var routeNeeds = map[access.Need]string{
 // kindNeeds has the effects and the queries, by their field names.
 var kindNeeds = map[api.Right]string{
 	api.Right_RIGHT_READ: `get scan changes read describe_run describe_queue describe_stream describe_group history
-		list_dead list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
+		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
 	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step`,
 	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control fork set_limit`,

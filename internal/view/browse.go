@@ -70,6 +70,8 @@ func resumeAfter(q *api.Query, reply *api.Reply) {
 		q.GetRead().From = &api.Read_Offset{Offset: kind.Read.NextOffset}
 	case *api.Reply_ListDead:
 		q.GetListDead().After = kind.ListDead.After
+	case *api.Reply_ListLeased:
+		q.GetListLeased().After = kind.ListLeased.After
 	case *api.Reply_ListRuns:
 		q.GetListRuns().Page = kind.ListRuns.NextPage
 	case *api.Reply_ListSchedules:
@@ -98,6 +100,8 @@ func prependItems(earlier, next *api.Reply) {
 		kind.Read.Records = append(earlier.GetRead().Records, kind.Read.Records...)
 	case *api.Reply_ListDead:
 		kind.ListDead.Jobs = append(earlier.GetListDead().Jobs, kind.ListDead.Jobs...)
+	case *api.Reply_ListLeased:
+		kind.ListLeased.Jobs = append(earlier.GetListLeased().Jobs, kind.ListLeased.Jobs...)
 	case *api.Reply_ListRuns:
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
 	case *api.Reply_ListSchedules:

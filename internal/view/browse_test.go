@@ -57,7 +57,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.Changes{Key: "{a}", Prefix: true, After: new(uint64(0)), Limit: limit},
 			&api.Read{Stream: "s", From: &api.Read_Offset{Offset: 5}, Limit: limit},
 			&api.ListDead{Queue: "q", Limit: limit},
-			&api.ListDead{Queue: "leased", Limit: limit, Leased: true},
+			&api.ListLeased{Queue: "leased", Limit: limit},
 			&api.ListQueues{After: "{a}0003", Limit: limit},
 			&api.ListStreams{Prefix: "{a}", Limit: limit},
 			&api.ListGroups{Stream: "1", Limit: limit},

@@ -62,6 +62,8 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 		return &api.Reply{Kind: &api.Reply_ListGroups{ListGroups: stream.ListGroups(tx, slots, kind.ListGroups)}}, 0, nil
 	case *api.Query_ListDead:
 		return &api.Reply{Kind: &api.Reply_ListDead{ListDead: queue.ListDead(tx, slots, kind.ListDead)}}, 0, nil
+	case *api.Query_ListLeased:
+		return &api.Reply{Kind: &api.Reply_ListLeased{ListLeased: queue.ListLeased(tx, slots, kind.ListLeased)}}, 0, nil
 	case *api.Query_AwaitStep:
 		outcome, wait, err := workflow.AwaitStep(tx, kind.AwaitStep)
 		return &api.Reply{Kind: &api.Reply_Step{Step: outcome}}, wait, err

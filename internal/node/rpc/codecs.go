@@ -1,13 +1,12 @@
 package rpc
 
 import (
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
 
-// strictJSON refuses fields that it does not know. The usual codec drops them, and so would turn a
+// strictJSON refuses fields that it does not know, or that are null. The usual codec drops them, and so would turn a
 // swap with a misspelled condition into a plain put.
 type strictJSON string
 
@@ -19,7 +18,7 @@ func (strictJSON) Unmarshal(data []byte, m any) error {
 	if refusal := api.CheckJSONFields(data); refusal != nil {
 		return refusal
 	}
-	return protojson.Unmarshal(data, m.(proto.Message))
+	return api.DecodeJSON(data, m.(proto.Message))
 }
 
 // boundedProto holds a request to api.MaxFields. The cluster's own services do without, since a layout may have more.

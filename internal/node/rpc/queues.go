@@ -53,6 +53,11 @@ func (queues) ListDead(ctx context.Context, list *api.ListDead) (*api.ListDeadRe
 	return c.ListDead(ctx, c.namespace, list)
 }
 
+func (queues) ListLeased(ctx context.Context, list *api.ListLeased) (*api.ListLeasedResult, error) {
+	c := callerOf(ctx)
+	return c.ListLeased(ctx, c.namespace, list)
+}
+
 func (queues) Redrive(ctx context.Context, redrive *api.Redrive) (*api.RedriveResult, error) {
 	// An empty id cannot be told from none, so a script's unset variable would delete every dead letter.
 	if redrive.Discard && redrive.JobId == "" && redrive.Limit == 0 {

@@ -37,7 +37,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 		"Append": write, "SyncGroup": write, "Retain": admin,
 	})(apiconnect.NewStreamsHandler(streams{}, options...))
 	service(access.Methods{
-		"List": read, "Describe": read, "ListDead": read,
+		"List": read, "Describe": read, "ListDead": read, "ListLeased": read,
 		"Push": write, "Pop": write, "Ack": write, "Extend": write, "Release": write, "Redrive": admin, "EndLease": admin,
 	})(apiconnect.NewQueuesHandler(queues{}, options...))
 	service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))

@@ -311,3 +311,31 @@ func TestAGroupSavesNoPositionBeyondTheEndOfAStream(t *testing.T) {
 		}
 	}
 }
+
+func TestANullIsNotTakenForAFieldThatWasLeftOut(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	g := dial(t, addr)
+	for _, test := range []struct{ method, body, field string }{
+		{"Keys/Put", `{"key": "k", "ifVersion": null}`, "ifVersion"},
+		{"Keys/Put", `{"key": "k", "if_value" : null}`, "if_value"},
+		{"Keys/Delete", `{"key": "k", "ifVersion": null}`, "ifVersion"},
+		{"Keys/Add", `{"key": "k", "delta": -1, "min": null}`, "min"},
+		{"Streams/Append", `{"stream": "s", "records": ["YQ=="], "ifEnd": null}`, "ifEnd"},
+		{"Transactions/Commit", `{"conditions": null, "effects": [{"put": {"key": "k"}}]}`, "conditions"},
+		{"Transactions/Commit", `{"conditions": [{"key": {"key": "k", "atMost": 1, "atLeast": null}}], "effects": [{"put": {"key": "k"}}]}`, "atLeast"},
+		{"Workflows/Cancel", `{"runId": "r", "uid": null}`, "uid"},
+		{"Keys/Put", `{"key": "\": null", "value": "null"}`, ""},
+	} {
+		url := "http://" + addr + "/keelson.v1." + test.method
+		request := must(http.NewRequestWithContext(g.ctx, http.MethodPost, url, strings.NewReader(test.body)))(g)
+		request.Header.Set("Content-Type", "application/json")
+		response := must(g.http.Do(request))(g)
+		body := string(must(io.ReadAll(response.Body))(g))
+		response.Body.Close()
+		refused := response.StatusCode == http.StatusBadRequest && strings.Contains(body, test.field+`\" is null`)
+		if test.field == "" && response.StatusCode != http.StatusOK || test.field != "" && !refused {
+			t.Errorf("%s %s: %s, %s", test.method, test.body, response.Status, body)
+		}
+	}
+}

@@ -8,9 +8,6 @@ import (
 
 // ListDead lists some slots' dead letters by number.
 func ListDead(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
-	if q.Leased {
-		return listLeased(tx, slots, q)
-	}
 	after, _, _ := api.ParseJobID(q.After)
 	result := &api.ListDeadResult{After: q.After}
 	page := tx.Page(q.Limit)

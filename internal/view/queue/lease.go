@@ -87,10 +87,10 @@ func EndLease(tx *state.Tx, end *api.EndLease) *api.Error {
 	return nil
 }
 
-// listLeased lists some slots' leased jobs by number. It leaves out the leases themselves, with which any reader could ack.
-func listLeased(tx *state.Tx, slots state.Slots, q *api.ListDead) *api.ListDeadResult {
+// ListLeased lists some slots' leased jobs by number. It leaves out the leases themselves, with which any reader could ack.
+func ListLeased(tx *state.Tx, slots state.Slots, q *api.ListLeased) *api.ListLeasedResult {
 	after, _, _ := api.ParseJobID(q.After)
-	result := new(api.ListDeadResult)
+	result := new(api.ListLeasedResult)
 	var counts viewpb.QueueCounts
 	if tx.Load(countsKey(tx, q.Queue), &counts); counts.Leased == 0 || after >= tx.Last() {
 		return result

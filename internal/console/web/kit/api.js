@@ -49,9 +49,10 @@ export async function call(method, request, namespace, leaving) {
   const signal = AbortSignal.any([leaving, AbortSignal.timeout(patienceMs + (request.waitMs ?? 0))]);
   const headers = { "Content-Type": "application/json", "Keelson-Namespace": latin1(namespace) };
   if (session.token) headers.Authorization = `Bearer ${latin1(session.token)}`;
+  const json = JSON.stringify(request, (_, value) => value ?? undefined); // The API refuses null, which is what a page reads for a parameter that its address lacks.
   let response, body;
   try {
-    response = await fetch(`../keelson.v1.${method}`, { method: "POST", headers, body: JSON.stringify(request), signal });
+    response = await fetch(`../keelson.v1.${method}`, { method: "POST", headers, body: json, signal });
     body = await response.json();
   } catch {
     throw Object.assign(new Error(`No answer from ${location.host}. Any other node serves the same console.`), { unknown: true });

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/queues.proto.
  */
 export const file_api_queues: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIpUCCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDEiwKC3VuZGVsaXZlcmVkGDIgASgLMhcua2VlbHNvbi52MS5VbmRlbGl2ZXJlZCLGAgoLVW5kZWxpdmVyZWQSLgoGcmVhc29uGAEgASgOMh4ua2VlbHNvbi52MS5VbmRlbGl2ZXJlZC5SZWFzb24SDAoEa2luZBgCIAEoCRIOCgZ0YXJnZXQYAyABKAkSDgoGc2lnbmFsGAQgASgJEhIKCnNpZ25hbF9rZXkYBSABKAkSEAoId29ya2Zsb3cYBiABKAkSDQoFcXVldWUYByABKAkiowEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fVU5SRUFEEAESFAoQUkVBU09OX1JVTl9FTkRFRBACEhgKFFJFQVNPTl9ORVZFUl9TVEFSVEVEEAMSFgoSUkVBU09OX1VOREVDT0RBQkxFEAQSEwoPUkVBU09OX0lEX1RBS0VOEAUSEQoNUkVBU09OX0ZBSUxFRBAGIr4BCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJEhQKDGlucHV0X2RpZ2VzdBgyIAEoDCIcCgpQdXNoUmVzdWx0Eg4KBmpvYl9pZBgBIAEoCSJECgNQb3ASDQoFcXVldWUYASABKAkSDQoFbGltaXQYAiABKA0SEAoIbGVhc2VfbXMYAyABKAMSDQoFcm91dGUYBCABKAkiKgoJUG9wUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYiIfCg5MZWFzZUNvbmRpdGlvbhINCgVsZWFzZRgBIAEoCSIUCgNBY2sSDQoFbGVhc2UYASABKAkiKQoGRXh0ZW5kEg0KBWxlYXNlGAEgASgJEhAKCGxlYXNlX21zGAIgASgDIlsKB1JlbGVhc2USDQoFbGVhc2UYASABKAkSFQoIZGVsYXlfbXMYAiABKANIAIgBARINCgVlcnJvchgDIAEoCRIOCgZ1bnNlZW4YBCABKAhCCwoJX2RlbGF5X21zIkgKB1JlZHJpdmUSDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEg0KBWxpbWl0GAMgASgNEg8KB2Rpc2NhcmQYBCABKAgiKwoNUmVkcml2ZVJlc3VsdBIMCgRqb2JzGAEgASgNEgwKBG1vcmUYAiABKAgiQAoIRW5kTGVhc2USDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEhUKDWZlbmNpbmdfdG9rZW4YAyABKAQiHgoNRGVzY3JpYmVRdWV1ZRINCgVxdWV1ZRgBIAEoCSJ9CglRdWV1ZUluZm8SDQoFcmVhZHkYASABKAQSDwoHd2FpdGluZxgCIAEoBBIOCgZsZWFzZWQYAyABKAQSDAoEZGVhZBgEIAEoBBITCgtvdmVyY291bnRlZBgFIAEoCBIMCgRoZWxkGAYgASgEEg8KB2Ryb3BwZWQYMiABKAQiOgoKTGlzdFF1ZXVlcxIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0ivQEKEExpc3RRdWV1ZXNSZXN1bHQSMgoGcXVldWVzGAEgAygLMiIua2VlbHNvbi52MS5MaXN0UXVldWVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaWAoFRW50cnkSDQoFcXVldWUYASABKAkSIwoEam9icxgCIAEoCzIVLmtlZWxzb24udjEuUXVldWVJbmZvEhsKE29sZGVzdF9wdXNoZWRfYXRfbXMYAyABKAMiRwoITGlzdERlYWQSDQoFcXVldWUYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0SDgoGbGVhc2VkGCggASgIIkwKDkxpc3REZWFkUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIpUCCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDEiwKC3VuZGVsaXZlcmVkGDIgASgLMhcua2VlbHNvbi52MS5VbmRlbGl2ZXJlZCLGAgoLVW5kZWxpdmVyZWQSLgoGcmVhc29uGAEgASgOMh4ua2VlbHNvbi52MS5VbmRlbGl2ZXJlZC5SZWFzb24SDAoEa2luZBgCIAEoCRIOCgZ0YXJnZXQYAyABKAkSDgoGc2lnbmFsGAQgASgJEhIKCnNpZ25hbF9rZXkYBSABKAkSEAoId29ya2Zsb3cYBiABKAkSDQoFcXVldWUYByABKAkiowEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fVU5SRUFEEAESFAoQUkVBU09OX1JVTl9FTkRFRBACEhgKFFJFQVNPTl9ORVZFUl9TVEFSVEVEEAMSFgoSUkVBU09OX1VOREVDT0RBQkxFEAQSEwoPUkVBU09OX0lEX1RBS0VOEAUSEQoNUkVBU09OX0ZBSUxFRBAGIr4BCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJEhQKDGlucHV0X2RpZ2VzdBgyIAEoDCIcCgpQdXNoUmVzdWx0Eg4KBmpvYl9pZBgBIAEoCSJECgNQb3ASDQoFcXVldWUYASABKAkSDQoFbGltaXQYAiABKA0SEAoIbGVhc2VfbXMYAyABKAMSDQoFcm91dGUYBCABKAkiKgoJUG9wUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYiIfCg5MZWFzZUNvbmRpdGlvbhINCgVsZWFzZRgBIAEoCSIUCgNBY2sSDQoFbGVhc2UYASABKAkiKQoGRXh0ZW5kEg0KBWxlYXNlGAEgASgJEhAKCGxlYXNlX21zGAIgASgDIlsKB1JlbGVhc2USDQoFbGVhc2UYASABKAkSFQoIZGVsYXlfbXMYAiABKANIAIgBARINCgVlcnJvchgDIAEoCRIOCgZ1bnNlZW4YBCABKAhCCwoJX2RlbGF5X21zIkgKB1JlZHJpdmUSDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEg0KBWxpbWl0GAMgASgNEg8KB2Rpc2NhcmQYBCABKAgiKwoNUmVkcml2ZVJlc3VsdBIMCgRqb2JzGAEgASgNEgwKBG1vcmUYAiABKAgiQAoIRW5kTGVhc2USDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEhUKDWZlbmNpbmdfdG9rZW4YAyABKAQiHgoNRGVzY3JpYmVRdWV1ZRINCgVxdWV1ZRgBIAEoCSJ9CglRdWV1ZUluZm8SDQoFcmVhZHkYASABKAQSDwoHd2FpdGluZxgCIAEoBBIOCgZsZWFzZWQYAyABKAQSDAoEZGVhZBgEIAEoBBITCgtvdmVyY291bnRlZBgFIAEoCBIMCgRoZWxkGAYgASgEEg8KB2Ryb3BwZWQYMiABKAQiOgoKTGlzdFF1ZXVlcxIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0ivQEKEExpc3RRdWV1ZXNSZXN1bHQSMgoGcXVldWVzGAEgAygLMiIua2VlbHNvbi52MS5MaXN0UXVldWVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaWAoFRW50cnkSDQoFcXVldWUYASABKAkSIwoEam9icxgCIAEoCzIVLmtlZWxzb24udjEuUXVldWVJbmZvEhsKE29sZGVzdF9wdXNoZWRfYXRfbXMYAyABKAMiNwoITGlzdERlYWQSDQoFcXVldWUYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0iTAoOTGlzdERlYWRSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkiOQoKTGlzdExlYXNlZBINCgVxdWV1ZRgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJOChBMaXN0TGVhc2VkUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * @generated from message keelson.v1.Job
@@ -749,13 +749,6 @@ export type ListDead = Message<"keelson.v1.ListDead"> & {
    * @generated from field: uint32 limit = 3;
    */
   limit: number;
-
-  /**
-   * List the jobs that are leased instead. They have no index, so this reads all of the namespace's jobs.
-   *
-   * @generated from field: bool leased = 40;
-   */
-  leased: boolean;
 };
 
 /**
@@ -793,4 +786,66 @@ export type ListDeadResult = Message<"keelson.v1.ListDeadResult"> & {
  */
 export const ListDeadResultSchema: GenMessage<ListDeadResult> = /*@__PURE__*/
   messageDesc(file_api_queues, 18);
+
+/**
+ * ListLeased lists one slot range's leased jobs by number. They have no index, so it reads all of the namespace's jobs.
+ *
+ * @generated from message keelson.v1.ListLeased
+ */
+export type ListLeased = Message<"keelson.v1.ListLeased"> & {
+  /**
+   * @generated from field: string queue = 1;
+   */
+  queue: string;
+
+  /**
+   * A job id from an earlier answer.
+   *
+   * @generated from field: string after = 2;
+   */
+  after: string;
+
+  /**
+   * @generated from field: uint32 limit = 3;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message keelson.v1.ListLeased.
+ * Use `create(ListLeasedSchema)` to create a new message.
+ */
+export const ListLeasedSchema: GenMessage<ListLeased> = /*@__PURE__*/
+  messageDesc(file_api_queues, 19);
+
+/**
+ * @generated from message keelson.v1.ListLeasedResult
+ */
+export type ListLeasedResult = Message<"keelson.v1.ListLeasedResult"> & {
+  /**
+   * They lack their leases, with which any reader could ack them.
+   *
+   * @generated from field: repeated keelson.v1.Job jobs = 1;
+   */
+  jobs: Job[];
+
+  /**
+   * As in a ListDeadResult.
+   *
+   * @generated from field: bool more = 2;
+   */
+  more: boolean;
+
+  /**
+   * @generated from field: string after = 3;
+   */
+  after: string;
+};
+
+/**
+ * Describes the message keelson.v1.ListLeasedResult.
+ * Use `create(ListLeasedResultSchema)` to create a new message.
+ */
+export const ListLeasedResultSchema: GenMessage<ListLeasedResult> = /*@__PURE__*/
+  messageDesc(file_api_queues, 20);
 
