@@ -21,14 +21,34 @@ func (plainSocket) tryWrite([]byte) int { return 0 }
 func eager(socket net.Conn) eagerSocket {
 	if secured, ok := socket.(*tls.Conn); ok {
 		if c, ok := secured.NetConn().(*carrier); ok {
-			under := bare(unwrapped(c.Conn))
+			under := direct(unwrapped(c.Conn))
 			c.in, c.keeping = under, true
 			return &sealedSocket{eagerSocket: under, tls: secured, carrier: c}
 		}
 		return bare(socket)
 	}
-	return bare(unwrapped(socket))
+	return direct(unwrapped(socket))
 }
+
+// direct is bare, unless the socket has its own way to write without waiting, as those of the lab's delayed network do.
+func direct(socket net.Conn) eagerSocket {
+	if s, ok := socket.(tryWriter); ok {
+		return ownSocket{s}
+	}
+	return bare(socket)
+}
+
+type tryWriter interface {
+	net.Conn
+	TryWrite([]byte) int
+}
+
+type ownSocket struct{ tryWriter }
+
+func (s ownSocket) tryWrite(b []byte) int { return s.TryWrite(b) }
+
+// Bare gives a TCP socket the cheap system calls that a Conn makes. It allows one reader and one writer at a time.
+func Bare(socket net.Conn) net.Conn { return bare(socket) }
 
 // unwrapped looks below a listener's wrapper, which only watches a connection until it is taken over.
 func unwrapped(socket net.Conn) net.Conn {

@@ -44,6 +44,8 @@ type Options struct {
 	Secure bool
 	// Listen is where to wait for parts that are started by hand. Without it, they are started here.
 	Listen string
+	// GeneratorZone is one of Zones, or AwayFromLeader. Without it, the generator has the zone after the last worker's.
+	GeneratorZone string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
 	WorkerCommand []string
 	// PowerCut cuts the power of all nodes after the drain, so that the audit sees only what they had synced.
@@ -103,7 +105,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
-	if err := errors.Join(r.checkFaults(), r.checkPowerCut()); err != nil {
+	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork()); err != nil {
 		return err
 	}
 	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {
@@ -117,6 +119,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	for truck := range r.Workload.Trucks {
 		slot := api.NameSlot(r.source.Namespace, tidewell.Truck(workload.TruckName(truck)))
 		r.homes = append(r.homes, layout.Owner(slot).Id)
+	}
+	if err := r.placeGenerator(ctx); err != nil {
+		return err
 	}
 	r.audit = audit.New(r.schedule)
 	if r.crew, err = r.startCrew(ctx); err != nil {
@@ -138,7 +143,7 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 	} else {
 		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
 		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
-		opts.Faulty = needsFaultyNodes(r.Workload) || r.PowerCut
+		opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}

@@ -95,6 +95,37 @@ func TestSmokeWithWorkersInTypeScript(t *testing.T) {
 	}
 }
 
+// TestTheNetworkDelaysEveryReservation asserts only least times, which no machine, however fast or busy, can undercut.
+// Whatever the path, a push must reach a node, be committed, and reach a worker, whose swap must be committed and answered.
+func TestTheNetworkDelaysEveryReservation(t *testing.T) {
+	for name, c := range map[string]struct {
+		network    string
+		leastMs    float64
+		typeScript bool
+	}{
+		"round trips": {network: `{"round_trip_ms": 40}`, leastMs: 4 * 40},
+		"TypeScript":  {network: `{"round_trip_ms": 40}`, leastMs: 4 * 40, typeScript: true},
+		"zones":       {network: `{"zone_round_trip_ms": 60}`, leastMs: 2 * 60},
+		"syncs":       {network: `{"sync_ms": 60}`, leastMs: 2 * 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			opts := options(t, small+`, "trucks": 200, "network": `+c.network+`, "phases": [{"seconds": 2, "bookings_per_s": 10, "measure": true}]}`)
+			opts.Secure, opts.GeneratorZone = true, AwayFromLeader
+			if c.typeScript {
+				sdk, err := process.TypeScript()
+				if err != nil {
+					t.Fatal(err)
+				}
+				opts.WorkerCommand = []string{"node", filepath.Join(sdk, "dist", "test", "bench-worker.js")}
+			}
+			if got := pass(t, opts).TimeToReserve.P50; got < c.leastMs {
+				t.Errorf("half of the reservations took %.1f ms or less, and none can take less than %.0f", got, c.leastMs)
+			}
+		})
+	}
+}
+
 func TestEveryKindOfFault(t *testing.T) {
 	for name, faults := range map[string]string{
 		"network": `{"at_s": 1, "do": "isolate", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "isolate_one_way", "who": "leader", "for_s": 2},
@@ -103,6 +134,10 @@ func TestEveryKindOfFault(t *testing.T) {
 			{"at_s": 8, "do": "power_loss", "who": "all_nodes", "for_s": 1}`,
 		"files": `{"at_s": 2, "do": "rewind", "who": "leader", "for_s": 1}, {"at_s": 4, "do": "pause", "who": "worker", "for_s": 5},
 			{"at_s": 4, "do": "stop_gateway", "for_s": 1}, {"at_s": 8, "do": "wipe", "who": "follower", "for_s": 1}`,
+		"links": `{"at_s": 0.5, "do": "cut_link", "who": "two_leaders", "for_s": 1.5}, {"at_s": 3, "do": "cut_link", "who": "gateway_and_leader", "for_s": 1.5},
+			{"at_s": 5, "do": "isolate_from_outsiders", "who": "leader", "for_s": 2}, {"at_s": 8, "do": "isolate", "who": "zone", "for_s": 2}`,
+		"slowness": `{"at_s": 1, "do": "slow_link", "who": "leader", "by_s": 0.05, "for_s": 2}, {"at_s": 4, "do": "lossy_link", "who": "worker_node", "for_s": 4},
+			{"at_s": 8, "do": "slow_disk", "who": "leader", "by_s": 0.02, "for_s": 2}`,
 		"restarts": `{"at_s": 0, "do": "rolling_restart", "who": "all_leaders", "for_s": 0.5}`,
 		"processes": `{"at_s": 1, "do": "pause", "who": "leader", "for_s": 2}, {"at_s": 4, "do": "kill", "who": "all_workers", "for_s": 1},
 			{"at_s": 8, "do": "corrupt", "who": "leader", "for_s": 1}`,

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// slowSync is what slow_disk adds to every sync.
-	slowSync = 250 * time.Millisecond
+	// defaultSlowness is what slow_disk and slow_link add, unless they have a by_s.
+	defaultSlowness = 250 * time.Millisecond
+	// defaultLoss is the share of packets that lossy_link loses, unless it has one.
+	defaultLoss = 0.05
 	// rewindBy is the age of the copy that rewind restores.
 	rewindBy = 30 * time.Second
 	// aimTimeout is how long a fault may wait for an election, to learn who its target is.

@@ -19,6 +19,7 @@ type local struct {
 	*process.Process
 	program string // if not tidewell
 	args    []string
+	zone    string // none for the gateway, or if the cluster is somebody else's
 }
 
 func (l *local) start() error {
@@ -37,7 +38,7 @@ func (c *crew) startLocals() (err error) {
 	if c.gatewayPort, err = process.ReservePort(); err != nil {
 		return err
 	}
-	newLocal := func(role part.Role, name string, args ...string) *local {
+	newLocal := func(role part.Role, name, zone string, args ...string) *local {
 		p := &process.Process{Name: name, Log: filepath.Join(r.folder, name+".log"), Env: os.Environ()}
 		if role == part.Worker {
 			p.Env = slices.DeleteFunc(p.Env, tunesRuntime)
@@ -45,13 +46,18 @@ func (c *crew) startLocals() (err error) {
 		if r.Secure {
 			p.Env = append(p.Env, r.credentials.Environment()...)
 		}
-		return &local{Process: p, args: append([]string{string(role), "--bench", c.listener.Addr().String()}, args...)}
+		if r.cluster == nil {
+			zone = ""
+		} else if zone != "" {
+			p.Env = append(p.Env, "KEELSON_ZONE="+zone)
+		}
+		return &local{Process: p, zone: zone, args: append([]string{string(role), "--bench", c.listener.Addr().String()}, args...)}
 	}
-	c.generator = newLocal(part.Generator, "generator")
-	c.gateway = newLocal(part.Gateway, "gateway", "--listen", c.gatewayPort.Addr, "--ledger", r.ledger())
+	c.generator = newLocal(part.Generator, "generator", r.GeneratorZone)
+	c.gateway = newLocal(part.Gateway, "gateway", "", "--listen", c.gatewayPort.Addr, "--ledger", r.ledger())
 	for i := range r.Workload.Workers {
 		name := "worker" + strconv.Itoa(i+1)
-		worker := newLocal(part.Worker, name, "--name", name)
+		worker := newLocal(part.Worker, name, zoneInTurn(i), "--name", name)
 		if command := r.WorkerCommand; len(command) > 0 {
 			worker.program, worker.args = command[0], slices.Concat(command[1:], worker.args[1:])
 		}
@@ -72,6 +78,16 @@ func (c *crew) locals() []*local {
 		return nil
 	}
 	return append([]*local{c.generator, c.gateway}, c.workers...)
+}
+
+// localNamed is nil for a part that was started by hand.
+func (c *crew) localNamed(name string) *local {
+	for _, l := range c.locals() {
+		if l.Name == name {
+			return l
+		}
+	}
+	return nil
 }
 
 func (c *crew) crash() (err error) {

@@ -90,8 +90,15 @@ func (c *crew) assign(ctx context.Context, conn net.Conn, orders part.Encoder, h
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w, s := c.run.Workload, c.seats[hello.Name]
+	l := c.localNamed(hello.Name)
+	if err := c.announce(l, hello); err != nil {
+		return nil, err
+	}
 	if s == nil {
 		s = &seat{role: hello.Role, number: c.workerCount}
+		if l != nil { // Its node, like its zone, must not depend on who came first.
+			s.number = slices.Index(c.workers, l)
+		}
 		c.seats[hello.Name] = s
 		if hello.Role == part.Worker {
 			c.workerCount++

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -26,7 +29,7 @@ func (f *injection) aim(ctx context.Context) (targets []target, err error) {
 			return nil, err
 		}
 		for _, n := range nodes {
-			targets = append(targets, target{n.Name, n, func(ctx context.Context) (undo, error) { return f.harmNode(ctx, n) }})
+			targets = append(targets, target{n.Name, n, func(ctx context.Context) (undo, error) { return f.harmNode(ctx, n, nodes) }})
 		}
 	} else {
 		parts := f.crew.workers
@@ -42,7 +45,7 @@ func (f *injection) aim(ctx context.Context) (targets []target, err error) {
 	if len(targets) == 0 {
 		return nil, fmt.Errorf("%w: none is running", cluster.ErrMissed)
 	}
-	if f.Who == "any_node" || f.Who == "worker" {
+	if f.Who == "any_node" || f.Who == "worker_node" || f.Who == "worker" {
 		victim := f.Workload.Victim(f.number, len(targets))
 		return []target{targets[victim]}, nil
 	}
@@ -70,8 +73,69 @@ func (f *injection) findNodes(ctx context.Context) (nodes []*cluster.Node, err e
 			}
 		}
 		return nodes, nil
+	case "two_leaders":
+		return f.findTwoLeaders(ctx)
+	case "gateway_and_leader":
+		return f.findGatewayAndLeader(ctx)
+	case "worker_node":
+		return running(f.firstNodes(f.Workload.Workers)), nil
+	case "zone":
+		leader, err := f.cluster.Leader(ctx, f.busiest())
+		if err != nil {
+			return nil, err
+		}
+		return slices.DeleteFunc(running(f.cluster.Nodes), func(n *cluster.Node) bool { return n.Zone != leader.Zone }), nil
 	}
-	return slices.DeleteFunc(slices.Clone(f.cluster.Nodes), func(n *cluster.Node) bool { return !n.Up() }), nil
+	return running(f.cluster.Nodes), nil
+}
+
+func running(nodes []*cluster.Node) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *cluster.Node) bool { return !n.Up() })
+}
+
+// findTwoLeaders takes the leaders of the two busiest partitions. If one node leads both, it goes on down the list.
+func (f *injection) findTwoLeaders(ctx context.Context) (nodes []*cluster.Node, err error) {
+	for _, partition := range f.byLoad(f.At.Duration()) {
+		n, err := f.cluster.Leader(ctx, partition)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(nodes, n) {
+			nodes = append(nodes, n)
+		}
+		if len(nodes) == 2 {
+			return nodes, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: one node leads every partition", cluster.ErrMissed)
+}
+
+// findGatewayAndLeader draws the gateway from the nodes that reservations pass through: those of the workers
+// and of the generator's shippers. It prefers one outside the leader's group, so that Raft is left alone.
+func (f *injection) findGatewayAndLeader(ctx context.Context) ([]*cluster.Node, error) {
+	leader, err := f.cluster.Leader(ctx, f.busiest())
+	if err != nil {
+		return nil, err
+	}
+	const shippers = 1 // the first of the generator's clients
+	for _, excluded := range [][]*cluster.Node{f.cluster.Hosts(f.busiest()), {leader}} {
+		gateways := slices.DeleteFunc(running(f.firstNodes(f.Workload.Workers+shippers)), func(n *cluster.Node) bool {
+			return slices.Contains(excluded, n)
+		})
+		if len(gateways) > 0 {
+			return []*cluster.Node{gateways[f.Workload.Victim(f.number, len(gateways))], leader}, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the leader is the only node that the clients were given", cluster.ErrMissed)
+}
+
+// firstNodes are those that so many clients, counted as by addrsFor, were told to try first.
+func (f *injection) firstNodes(clients int) (nodes []*cluster.Node) {
+	for client := range clients {
+		first, _, _ := strings.Cut(f.crew.addrsFor(client), ",")
+		nodes = append(nodes, f.cluster.Nodes[slices.IndexFunc(f.cluster.Nodes, func(n *cluster.Node) bool { return n.Addr == first })])
+	}
+	return nodes
 }
 
 // inBusiest tells whether the target is a replica of the busiest partition.
@@ -86,14 +150,21 @@ func (f *injection) explain() string {
 }
 
 // busiest is the partition that is home to the most bookings around the time of the fault.
-func (f *injection) busiest() uint32 {
-	end := min(max(f.schedule.ArrivedBy(f.At.Duration()), busiestSample), f.schedule.Len())
+func (f *injection) busiest() uint32 { return f.byLoad(f.At.Duration())[0] }
+
+// byLoad orders the partitions by how many bookings they are home to around a time, with the most first.
+func (r *run) byLoad(at time.Duration) (partitions []uint32) {
+	end := min(max(r.schedule.ArrivedBy(at), busiestSample), r.schedule.Len())
 	bookings := map[uint32]int{}
 	for i := max(end-busiestSample, 0); i < end; i++ {
-		b := f.schedule.Booking(i)
-		bookings[f.homes[b.Trucks()[0]]]++
+		b := r.schedule.Booking(i)
+		bookings[r.homes[b.Trucks()[0]]]++
 	}
-	return slices.MaxFunc(f.cluster.Layout.DataPartitions(), func(a, b *api.Partition) int { return bookings[a.Id] - bookings[b.Id] }).Id
+	for _, p := range r.cluster.Layout.DataPartitions() {
+		partitions = append(partitions, p.Id)
+	}
+	slices.SortStableFunc(partitions, func(a, b uint32) int { return bookings[b] - bookings[a] })
+	return partitions
 }
 
 // harmPart kills for a power loss too, since a worker has no disk.
@@ -104,7 +175,8 @@ func (f *injection) harmPart(l *local) (undo, error) {
 	return func(ctx context.Context) error { return f.crew.restart(ctx, l) }, l.Kill()
 }
 
-func (f *injection) harmNode(ctx context.Context, n *cluster.Node) (undo, error) {
+// harmNode harms one of the fault's nodes, which are all given too.
+func (f *injection) harmNode(ctx context.Context, n *cluster.Node, all []*cluster.Node) (undo, error) {
 	switch f.Do {
 	case "pause":
 		return func(context.Context) error { return n.Resume() }, n.Pause()
@@ -118,10 +190,18 @@ func (f *injection) harmNode(ctx context.Context, n *cluster.Node) (undo, error)
 		return f.cluster.Partition(ctx, []*cluster.Node{n}, f.cluster.Nodes)
 	case "isolate_one_way":
 		return f.cluster.Cut(ctx, f.cluster.Nodes, []*cluster.Node{n})
+	case "isolate_from_outsiders":
+		return f.cluster.Seclude(ctx, n, f.cluster.Hosts(f.busiest()))
+	case "cut_link": // Each end loses what it sends to the other.
+		return f.cluster.Cut(ctx, []*cluster.Node{n}, all)
+	case "slow_link":
+		return n.Impose(ctx, fault.Conditions{SendDelay: cmp.Or(f.By.Duration(), defaultSlowness)})
+	case "lossy_link":
+		return n.Impose(ctx, fault.Conditions{Loss: cmp.Or(f.Share, defaultLoss)})
 	case "drop_replies":
 		return n.Impose(ctx, fault.Conditions{DropReplies: true})
 	case "slow_disk":
-		return n.Impose(ctx, fault.Conditions{SyncDelay: slowSync})
+		return n.Impose(ctx, fault.Conditions{SyncDelay: cmp.Or(f.By.Duration(), defaultSlowness)})
 	case "disk_full":
 		return n.Impose(ctx, fault.Conditions{DiskFull: true})
 	case "skew_clock":

@@ -17,6 +17,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/trust"
@@ -47,6 +48,9 @@ type Options struct {
 	WillGrow bool
 	// Zones are given to the founders in turn.
 	Zones []string
+	// Network adds delays between the nodes, and between them and the clients that AddClient names. It needs
+	// Linux. Unless it is zero, the nodes are faultynode too, but take no orders without Faulty.
+	Network delay.Network
 	// Secure turns on TLS and tokens.
 	Secure bool
 }
@@ -58,6 +62,8 @@ func (o Options) Zone(node int) string {
 	}
 	return o.Zones[node%len(o.Zones)]
 }
+
+func (o Options) needsFaultyNode() bool { return o.Faulty || o.Network != delay.Network{} }
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
@@ -92,7 +98,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context) (err error) {
 	opts := c.opts
 	program := process.Keelson
-	if opts.Faulty {
+	if opts.needsFaultyNode() {
 		program = process.FaultyNode
 	}
 	if c.program, err = process.Program(program); err != nil {
@@ -169,7 +175,7 @@ func (c *Cluster) newNode(zone string) (_ *Node, err error) {
 		Dir:     filepath.Join(c.opts.Dir, name),
 		Admin:   apiconnect.NewClusterClient(c.http, trust.URL(port.Addr)),
 		cluster: c,
-		zone:    zone,
+		Zone:    zone,
 		port:    port,
 	}
 	c.all = append(c.all, n)
@@ -210,6 +216,17 @@ func (c *Cluster) AddSpare(zone string) (*Node, error) {
 	}
 	return n, err
 }
+
+// AddClient makes the Network, and faults that cut clients off, apply to the connections that a process
+// opens from now on. Any other process, such as this one, reaches the nodes without delay.
+func (c *Cluster) AddClient(pid int, zone string) error {
+	return c.clients().Add(pid, c.zoneNumber(zone))
+}
+
+func (c *Cluster) clients() delay.Clients { return delay.Clients(filepath.Join(c.opts.Dir, "clients")) }
+
+// zoneNumber is 0 for no zone, and for any that no founder is in.
+func (c *Cluster) zoneNumber(zone string) int { return slices.Index(c.opts.Zones, zone) + 1 }
 
 // Close kills every node. Its error tells of nodes that had crashed.
 func (c *Cluster) Close() error {

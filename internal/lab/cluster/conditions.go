@@ -33,6 +33,16 @@ func (c *Cluster) Partition(ctx context.Context, these, those []*Node) (Heal, er
 	return impose(ctx, plan)
 }
 
+// Seclude leaves a node only its links with some others. It loses those with the rest, and with the
+// clients that AddClient has named.
+func (c *Cluster) Seclude(ctx context.Context, n *Node, spared []*Node) (Heal, error) {
+	rest := slices.DeleteFunc(c.All(), func(other *Node) bool { return slices.Contains(spared, other) })
+	plan := map[*Node]fault.Conditions{n: {DropClients: true}}
+	planCut(plan, []*Node{n}, rest)
+	planCut(plan, rest, []*Node{n})
+	return impose(ctx, plan)
+}
+
 // Cut loses what some nodes send to others, but not what comes back.
 func (c *Cluster) Cut(ctx context.Context, from, to []*Node) (Heal, error) {
 	plan := map[*Node]fault.Conditions{}

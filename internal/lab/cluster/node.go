@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 )
@@ -20,6 +21,7 @@ type Node struct {
 	*process.Process
 	Addr  string
 	Dir   string
+	Zone  string
 	Admin apiconnect.ClusterClient
 	// Program, if set, is another build for its next starts.
 	Program string
@@ -27,7 +29,6 @@ type Node struct {
 	Alone bool
 
 	cluster *Cluster
-	zone    string
 	certs   string // a folder, if the cluster is secure
 	port    *process.Port
 	control *process.Port // nil unless the node is faulty
@@ -76,20 +77,27 @@ func (n *Node) spawn() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	args := []string{"--dir", n.Dir, "--listen", n.Addr, "--witness-dir", n.witnessDir(), "--certs", n.certs}
-	if n.zone != "" {
-		args = append(args, "--zone", n.zone)
+	if n.Zone != "" {
+		args = append(args, "--zone", n.Zone)
 	}
 	if seeds := n.cluster.seeds(); len(seeds) > 0 && !n.Alone {
 		args = append(args, "--join", strings.Join(seeds, ","))
 	}
-	if n.control == nil {
-		return n.Process.Start(cmp.Or(n.Program, n.cluster.program), append([]string{"node"}, args...)...)
+	c := n.cluster
+	if !c.opts.needsFaultyNode() {
+		return n.Process.Start(cmp.Or(n.Program, c.program), append([]string{"node"}, args...)...)
 	}
-	if n.cluster.opts.ShortLog {
+	if c.opts.ShortLog {
 		args = append(args, "--short-log")
 	}
-	conditions, _ := json.Marshal(n.conditions()) // it has nothing that JSON cannot hold
-	return n.Process.Start(cmp.Or(n.Program, n.cluster.program), append(args, "--control", n.control.Addr, "--conditions", string(conditions))...)
+	// Neither of these has anything that JSON cannot hold.
+	host, _ := json.Marshal(delay.Host{Network: c.opts.Network, Zone: c.zoneNumber(n.Zone), Clients: c.clients()})
+	conditions, _ := json.Marshal(n.conditions())
+	args = append(args, "--host", string(host))
+	if n.control != nil {
+		args = append(args, "--control", n.control.Addr, "--conditions", string(conditions))
+	}
+	return n.Process.Start(cmp.Or(n.Program, c.program), args...)
 }
 
 // Kill sends SIGKILL, and returns once the process is gone. Writes that were not synced survive.

@@ -61,7 +61,7 @@ function eventsOf(booking: number, seed: bigint, { events, event_bytes }: Assign
 const { bench, name } = parseArgs({ options: { bench: { type: "string" }, name: { type: "string" } } }).values;
 const { hostname, port } = new URL(`http://${bench}`);
 const socket = createConnection(Number(port), hostname).on("close", () => process.exit());
-socket.write(JSON.stringify({ Role: "worker", Name: name }) + "\n");
+socket.write(JSON.stringify({ Role: "worker", Name: name, PID: process.pid }) + "\n");
 
 const orders = createInterface({ input: socket });
 const finish = new AbortController();

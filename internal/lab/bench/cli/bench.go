@@ -23,6 +23,7 @@ func benchCommand() *cobra.Command {
 		rate    float64
 		workers int
 		command string
+		network string
 	)
 	cmd := &cobra.Command{
 		Use:   "bench FILE",
@@ -30,6 +31,7 @@ func benchCommand() *cobra.Command {
 		Long:  "Run a workload file, as workloads/README.md describes. The exit code is 1 if the audit fails.",
 		Example: `  tidewell bench workloads/smoke.json --nodes 3 --partitions 2
   tidewell bench workloads/sprint.json --rate 24000 --json result.json --profiles profiles/
+  tidewell bench workloads/lone.json --network '{"zone_round_trip_ms": 20}' --generator-zone away
 
   # With a running cluster, and with the parts on other machines, whose clocks must agree:
   tidewell bench workloads/peak.json --addr db1:7420 --listen 0.0.0.0:7500
@@ -38,7 +40,7 @@ func benchCommand() *cobra.Command {
   tidewell worker --bench host:7500        # as many times as the file has workers`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if opts.Workload, err = readWorkload(args[0], rate, workers); err != nil {
+			if opts.Workload, err = readWorkload(args[0], rate, workers, network); err != nil {
 				return err
 			}
 			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
@@ -66,6 +68,9 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&out, "json", "", "a file for the full result")
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
+	flags.StringVar(&network, "network", "", `delays in place of all of the file's, such as '{"zone_round_trip_ms": 2}'`)
+	flags.StringVar(&opts.GeneratorZone, "generator-zone", "",
+		`"a", "b" or "c"; or "away", for one that the busiest partition's leader is not in (default: the next after the last worker's)`)
 	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
@@ -73,8 +78,8 @@ func benchCommand() *cobra.Command {
 	return cmd
 }
 
-// readWorkload overrides the file's rate and number of workers, unless they are 0.
-func readWorkload(file string, rate float64, workers int) (*workload.Workload, error) {
+// readWorkload overrides the file's rate, number of workers and network, unless they are 0 or empty.
+func readWorkload(file string, rate float64, workers int, network string) (*workload.Workload, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
@@ -87,6 +92,11 @@ func readWorkload(file string, rate float64, workers int) (*workload.Workload, e
 		w.Phases[i].BookingsPerS = cmp.Or(rate, w.Phases[i].BookingsPerS)
 	}
 	w.Workers = cmp.Or(workers, w.Workers)
+	if network != "" {
+		if w.Network, err = workload.ParseNetwork(network); err != nil {
+			return nil, fmt.Errorf("--network: %w", err)
+		}
+	}
 	return w, w.Check()
 }
 

@@ -53,6 +53,7 @@ func serve(ctx context.Context, bench string, hello Hello, work func(context.Con
 	l := &link{started: make(chan struct{}), finished: make(chan struct{})}
 	ctx, l.fail = context.WithCancelCause(ctx)
 	defer l.fail(nil)
+	hello.PID = os.Getpid()
 	out, in := gob.NewEncoder(conn), gob.NewDecoder(conn)
 	if err := errors.Join(out.Encode(hello), in.Decode(&l.Assignment)); err != nil {
 		return fmt.Errorf("the benchmark at %s gave this %s no place: %w", bench, hello.Role, err)

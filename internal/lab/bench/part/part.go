@@ -31,6 +31,7 @@ type Hello struct {
 	Role Role
 	Name string
 	Port int // the gateway's
+	PID  int // by which the nodes know its connections, if they are on its machine
 }
 
 // Assignment is all that a part needs to get ready.

@@ -19,6 +19,8 @@ const (
 	maxSkew       = 10
 	maxEvents     = 255
 	maxHelpers    = 10_000 // workers, or stream readers
+	maxDelayMs    = 10_000
+	maxLoss       = 0.9
 	// maxJobBytes leaves room for the rest of the order.
 	maxJobBytes = api.MaxValueBytes - 1024
 )
@@ -26,10 +28,11 @@ const (
 var (
 	nodeFaults = []string{
 		"kill", "power_loss", "pause", "isolate", "isolate_one_way", "drop_replies", "slow_disk", "disk_full",
-		"corrupt", "wipe", "rewind", "skew_clock", "rolling_restart",
+		"corrupt", "wipe", "rewind", "skew_clock", "rolling_restart", "slow_link", "lossy_link",
 	}
 	workerFaults  = []string{"kill", "power_loss", "pause"}
-	nodeTargets   = []string{"leader", "follower", "all_leaders", "any_node", "all_nodes"}
+	nodeTargets   = []string{"leader", "follower", "all_leaders", "any_node", "all_nodes", "zone", "worker_node"}
+	linkTargets   = []string{"two_leaders", "gateway_and_leader"}
 	workerTargets = []string{"worker", "all_workers"}
 )
 
@@ -58,6 +61,9 @@ func (w *Workload) Check() error {
 		within("leased_jobs.expire_at_s", float64(w.LeasedJobs.ExpireAt), 0, longest),
 		within("workers", w.Workers, 1, maxHelpers),
 		within("retention_s", float64(w.Retention), 0, api.MaxDuration.Seconds()),
+		within("network.round_trip_ms", float64(w.Network.RoundTrip), 0, maxDelayMs),
+		within("network.zone_round_trip_ms", float64(w.Network.ZoneRoundTrip), 0, maxDelayMs),
+		within("network.sync_ms", float64(w.Network.Sync), 0, maxDelayMs),
 		within("the seconds of all phases", w.Length().Seconds(), 0.001, longest),
 	}
 	for i, p := range w.Phases {
@@ -92,24 +98,39 @@ func (f Fault) check() error {
 		within("for_s", float64(f.For), 0, MaxLength.Seconds()),
 	)
 	switch {
-	case (f.Do == "skew_clock") != (f.By != 0):
-		return errors.New("skew_clock needs a by_s, and no other fault takes one")
+	case f.Do == "skew_clock" && f.By == 0:
+		return errors.New("skew_clock needs a by_s")
+	case f.Do == "slow_disk" || f.Do == "slow_link":
+		err = errors.Join(err, within("by_s", float64(f.By), 0, MaxLength.Seconds()))
+	case f.Do != "skew_clock" && f.By != 0:
+		return errors.New("only skew_clock, slow_disk and slow_link take a by_s")
+	}
+	if f.Do != "lossy_link" && f.Share != 0 {
+		return errors.New("only lossy_link takes a share")
+	}
+	err = errors.Join(err, within("share", f.Share, 0, maxLoss))
+	switch {
+	case f.Do == "cut_link":
+		return errors.Join(err, oneOf("who", f.Who, linkTargets))
 	case f.Do == "stop_gateway":
 		return errors.Join(err, oneOf("who", f.Who, []string{""}))
-	case f.Do == "split":
+	case f.Do == "split" || f.Do == "isolate_from_outsiders":
 		return errors.Join(err, oneOf("who", f.Who, []string{"leader"}))
 	case f.OnWorkers():
 		return errors.Join(err, oneOf("do, for a worker,", f.Do, workerFaults))
 	default:
-		return errors.Join(err, oneOf("do", f.Do, append(nodeFaults, "stop_gateway", "split")), oneOf("who", f.Who, slices.Concat(nodeTargets, workerTargets)))
+		return errors.Join(err, oneOf("do", f.Do, append(nodeFaults, "stop_gateway", "split", "cut_link", "isolate_from_outsiders")),
+			oneOf("who", f.Who, slices.Concat(nodeTargets, workerTargets)))
 	}
 }
 
 // OnWorkers tells whether the fault's targets are workers.
 func (f Fault) OnWorkers() bool { return slices.Contains(workerTargets, f.Who) }
 
-// OnNodes tells whether the fault's targets are nodes.
-func (f Fault) OnNodes() bool { return slices.Contains(nodeTargets, f.Who) }
+// OnNodes tells whether the fault's targets are nodes, or the link between two.
+func (f Fault) OnNodes() bool {
+	return slices.Contains(nodeTargets, f.Who) || slices.Contains(linkTargets, f.Who)
+}
 
 func within[T int | int64 | float64](field string, value, least, most T) error {
 	if value < least || value > most {

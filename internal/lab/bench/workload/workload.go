@@ -39,6 +39,7 @@ type Workload struct {
 	Workers   int     `json:"workers"`
 	Retention Seconds `json:"retention_s"`
 	Gateway   Gateway `json:"gateway"`
+	Network   Network `json:"network"`
 	Phases    []Phase `json:"phases"`
 	Faults    []Fault `json:"faults"`
 }
@@ -49,6 +50,19 @@ type Gateway struct {
 	FailBefore float64 `json:"fail_before"`
 	FailAfter  float64 `json:"fail_after"`
 	Decline    float64 `json:"decline"`
+}
+
+// Network is what is added to the machine's own times.
+type Network struct {
+	RoundTrip     Milliseconds `json:"round_trip_ms"`
+	ZoneRoundTrip Milliseconds `json:"zone_round_trip_ms"`
+	Sync          Milliseconds `json:"sync_ms"`
+}
+
+// ParseNetwork reads what a file would have as its network.
+func ParseNetwork(text string) (n Network, err error) {
+	err = decode([]byte(text), &n)
+	return n, err
 }
 
 // Phase is a stretch of the run. What it does not override, it has from the file.
@@ -69,12 +83,21 @@ type Fault struct {
 	Who string  `json:"who"`
 	For Seconds `json:"for_s"`
 	By  Seconds `json:"by_s"`
+	// Share is that of the packets that lossy_link loses.
+	Share float64 `json:"share"`
 }
 
 // Seconds is a time as the files write it.
 type Seconds float64
 
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Milliseconds is the time of a field that ends in _ms.
+type Milliseconds float64
+
+func (m Milliseconds) Duration() time.Duration {
+	return time.Duration(float64(m) * float64(time.Millisecond))
+}
 
 // Range is drawn uniformly.
 type Range [2]float64

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/nap"
 )
 
 // dyingTime is how long a node runs on with a disk that completes no more syncs, before the power
@@ -205,8 +207,8 @@ func (d *Disk) sync(do func() error, settle func(covered uint64, failed bool)) e
 	conditions := d.in.present()
 	if d.in.hit(slowSync, conditions.SyncDelay > 0) {
 		// A delay of an hour is a stall, which must end when the fault does.
-		for began := time.Now(); time.Since(began) < d.in.present().SyncDelay; {
-			time.Sleep(5 * time.Millisecond)
+		for began, left := time.Now(), conditions.SyncDelay; left > 0; left = d.in.present().SyncDelay - time.Since(began) {
+			nap.Sleep(min(left, 5*time.Millisecond))
 		}
 	}
 	if d.dying.Load() {

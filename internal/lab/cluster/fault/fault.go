@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 )
 
 // Conditions are what is wrong with one node. The zero value is health.
@@ -17,6 +19,12 @@ type Conditions struct {
 	SlowTo []string
 	// DropReplies loses all that the node sends to clients. Their requests still arrive and apply.
 	DropReplies bool
+	// DropClients loses all traffic, both ways, with the processes that delay.Clients lists.
+	DropClients bool
+	// SendDelay is added to all that the node sends, to peers and to clients.
+	SendDelay time.Duration
+	// Loss is the share of the packets that the node sends and that TCP must send again: see lossDelay.
+	Loss float64
 
 	SyncDelay time.Duration // added to every sync
 	DiskFull  bool          // no file can be created or written
@@ -32,6 +40,9 @@ func (c Conditions) And(d Conditions) Conditions {
 		DropFrom:    slices.Concat(c.DropFrom, d.DropFrom),
 		SlowTo:      slices.Concat(c.SlowTo, d.SlowTo),
 		DropReplies: c.DropReplies || d.DropReplies,
+		DropClients: c.DropClients || d.DropClients,
+		SendDelay:   c.SendDelay + d.SendDelay,
+		Loss:        max(c.Loss, d.Loss),
 		SyncDelay:   c.SyncDelay + d.SyncDelay,
 		DiskFull:    c.DiskFull || d.DiskFull,
 		FailSync:    c.FailSync || d.FailSync,
@@ -46,6 +57,9 @@ const (
 	droppedMessage kind = iota
 	slowWrite
 	droppedReply
+	droppedClient
+	delayedWrite
+	lostPacket
 	slowSync
 	refusedWrite
 	failedSync
@@ -70,6 +84,9 @@ func (h Hits) Of(c Conditions) (sum int64) {
 		droppedMessage: len(c.DropTo)+len(c.DropFrom) > 0,
 		slowWrite:      len(c.SlowTo) > 0,
 		droppedReply:   c.DropReplies,
+		droppedClient:  c.DropClients,
+		delayedWrite:   c.SendDelay > 0,
+		lostPacket:     c.Loss > 0,
 		slowSync:       c.SyncDelay > 0,
 		refusedWrite:   c.DiskFull,
 		failedSync:     c.FailSync,
@@ -85,6 +102,9 @@ func (h Hits) Of(c Conditions) (sum int64) {
 
 // Injector holds one node's present Conditions. The zero value is healthy.
 type Injector struct {
+	// Host is the network that the faults come on top of. It must be set before any use.
+	Host delay.Host
+
 	conditions atomic.Pointer[Conditions]
 	hits       [kinds]atomic.Int64
 	wire       atomic.Pointer[tripwire]

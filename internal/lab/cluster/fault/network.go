@@ -2,26 +2,62 @@ package fault
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"regexp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/node/member"
 )
 
 // Dial opens a connection to a peer. Every connection between nodes is dialed by one of them, so
 // dialers alone can cut any link, in either direction.
 func (in *Injector) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	conn, err := in.Host.Dial(ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}
-	return &peerConn{Conn: conn, in: in, addr: addr}, nil
+	return &peerConn{Conn: delay.Writes(conn, in.sendDelay), in: in, addr: addr}, nil
+}
+
+// sendDelay is how long the present Conditions hold up a write of so many bytes.
+func (in *Injector) sendDelay(bytes int) time.Duration {
+	c := in.present()
+	in.hit(delayedWrite, c.SendDelay > 0 && bytes > 0)
+	stall := lossDelay(bytes, c.Loss, rand.Float64)
+	in.hit(lostPacket, stall > 0)
+	return c.SendDelay + stall
+}
+
+const (
+	// packetBytes is what a TCP segment carries on Ethernet.
+	packetBytes = 1448
+	// firstResend is how long TCP takes to notice and repair a loss. It stands between a fast
+	// retransmit, which takes a round trip on a busy connection, and the 200 ms of a timeout.
+	firstResend = 10 * time.Millisecond
+	// longestResend is where the doubling of that time ends.
+	longestResend = time.Second
+)
+
+// lossDelay is a model of packet loss, since loopback drops nothing. A write is held up until all of its
+// packets have got through. Each is lost with the given chance, also when it is sent again, and each
+// further try waits twice as long. The congestion window, which real losses also shrink, is not modeled.
+func lossDelay(bytes int, loss float64, draw func() float64) (longest time.Duration) {
+	for ; loss > 0 && bytes > 0; bytes -= packetBytes {
+		var stall time.Duration
+		for resend := firstResend; draw() < loss; resend = min(2*resend, longestResend) {
+			stall += resend
+		}
+		longest = max(longest, stall)
+	}
+	return longest
 }
 
 // gap is one direction of a connection. Bytes vanish without a sign, as behind a pulled cable.
@@ -48,6 +84,22 @@ func (g *gap) write(conn net.Conn, b []byte, drop bool) (int, error) {
 	return len(b), nil
 }
 
+func (g *gap) read(conn net.Conn, b []byte, drop func() bool) (int, error) {
+	for {
+		n, err := conn.Read(b)
+		if n == 0 {
+			return 0, err
+		}
+		passes, broken := g.pass(drop())
+		if passes {
+			return n, err
+		}
+		if broken != nil {
+			return 0, broken
+		}
+	}
+}
+
 type peerConn struct {
 	net.Conn
 	in             *Injector
@@ -65,23 +117,15 @@ func (c *peerConn) Write(b []byte) (int, error) {
 }
 
 func (c *peerConn) Read(b []byte) (int, error) {
-	for {
-		n, err := c.Conn.Read(b)
-		if n == 0 {
-			return 0, err
-		}
-		passes, broken := c.received.pass(c.in.hit(droppedMessage, slices.Contains(c.in.present().DropFrom, c.addr)))
-		if passes {
-			return n, err
-		}
-		if broken != nil {
-			return 0, broken
-		}
-	}
+	return c.received.read(c.Conn, b, func() bool {
+		return c.in.hit(droppedMessage, slices.Contains(c.in.present().DropFrom, c.addr))
+	})
 }
 
-// Listen wraps a node's listener, so that replies can be dropped. It needs MarkCalls too.
-func (in *Injector) Listen(inner net.Listener) net.Listener { return listener{inner, in} }
+// Listen wraps a node's listener, so that what it sends can be delayed or dropped. It needs MarkCalls too.
+func (in *Injector) Listen(inner net.Listener) net.Listener {
+	return listener{in.Host.Listen(inner), in}
+}
 
 type listener struct {
 	net.Listener
@@ -93,7 +137,12 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &acceptedConn{Conn: conn, in: l.in}, nil
+	// Finding the peer takes some milliseconds, so it waits until a fault asks.
+	isClient := sync.OnceValue(func() bool {
+		_, found, _ := l.in.Host.Clients.ZoneOf(conn) // a fault that finds no client is reported as missed
+		return found
+	})
+	return &acceptedConn{Conn: delay.Writes(conn, l.in.sendDelay), in: l.in, isClient: isClient}, nil
 }
 
 // carriesCalls matches the paths of connections for clients' calls, be they from an SDK or forwarded by a peer.
@@ -111,9 +160,10 @@ func MarkCalls(next http.Handler) http.Handler {
 
 type acceptedConn struct {
 	net.Conn
-	in    *Injector
-	calls atomic.Bool
-	sent  gap
+	in             *Injector
+	calls          atomic.Bool
+	isClient       func() bool
+	sent, received gap
 }
 
 // localAddr is the one thing of a connection's that reaches its handlers through every layer.
@@ -125,5 +175,11 @@ type localAddr struct {
 func (c *acceptedConn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
 
 func (c *acceptedConn) Write(b []byte) (int, error) {
-	return c.sent.write(c.Conn, b, c.in.hit(droppedReply, c.calls.Load() && c.in.present().DropReplies))
+	return c.sent.write(c.Conn, b, c.isCut() || c.in.hit(droppedReply, c.calls.Load() && c.in.present().DropReplies))
+}
+
+func (c *acceptedConn) Read(b []byte) (int, error) { return c.received.read(c.Conn, b, c.isCut) }
+
+func (c *acceptedConn) isCut() bool {
+	return c.in.hit(droppedClient, c.in.present().DropClients && c.isClient())
 }

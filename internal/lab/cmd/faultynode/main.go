@@ -1,5 +1,5 @@
-// Command faultynode is `keelson node` with a disk, a network and a clock that fail on order. It is for the
-// lab only: whoever reaches its control address can destroy its data.
+// Command faultynode is `keelson node` with a disk, a network and a clock that can be slow, and that fail
+// on order. It is for the lab only: whoever reaches its control address can destroy its data.
 package main
 
 import (
@@ -12,7 +12,10 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/internal/cli"
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/replica"
@@ -20,16 +23,26 @@ import (
 )
 
 func main() {
-	var control, conditions string
+	var control, conditions, place string
 	var shortLog bool
 	cmd := cli.NodeCommand(func(cfg *node.Config) error {
 		if shortLog {
 			cfg.Tune = shortenLog
 		}
-		return makeFaulty(cfg, control, conditions)
+		var host delay.Host
+		if err := json.Unmarshal([]byte(place), &host); err != nil {
+			return fmt.Errorf("--host: %w", err)
+		}
+		if control == "" {
+			// Faults cost time even while there is none, so a node that takes no orders does without them.
+			cfg.FS, cfg.Dial, cfg.Listener = host.FS(vfs.Default), host.Dial, host.Listen(cfg.Listener)
+			return nil
+		}
+		return makeFaulty(cfg, host, control, conditions)
 	})
 	cmd.Use, cmd.SilenceUsage = "faultynode", true
-	cmd.Flags().StringVar(&control, "control", "127.0.0.1:0", "the address on which to take orders")
+	cmd.Flags().StringVar(&control, "control", "", "the address on which to take orders; without it, nothing fails")
+	cmd.Flags().StringVar(&place, "host", "{}", "the delays of the network and the disk, and the node's place among them, as JSON")
 	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
 	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
 	// A node that was killed as it heard of its removal refuses to start, and that is no crash.
@@ -44,12 +57,12 @@ func shortenLog(cfg *replica.Config) {
 	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCache = 128<<10, 32<<10, store.NewRowCache(64<<10)
 }
 
-func makeFaulty(cfg *node.Config, control, conditions string) error {
+func makeFaulty(cfg *node.Config, host delay.Host, control, conditions string) error {
 	var first fault.Conditions
 	if err := json.Unmarshal([]byte(conditions), &first); err != nil {
 		return fmt.Errorf("--conditions: %w", err)
 	}
-	in := new(fault.Injector)
+	in := &fault.Injector{Host: host}
 	in.Set(first)
 	disk, err := in.NewDisk(cfg.Dir + ".trash")
 	if err != nil {
@@ -60,7 +73,7 @@ func makeFaulty(cfg *node.Config, control, conditions string) error {
 		return err
 	}
 	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
-	cfg.FS, cfg.Now, cfg.Dial = disk, in.Now, in.Dial
+	cfg.FS, cfg.Now, cfg.Dial = host.FS(disk), in.Now, in.Dial
 	cfg.Listener, cfg.Wrap = in.Listen(cfg.Listener), fault.MarkCalls
 	cfg.Logger = slog.New(slog.NewTextHandler(tappedLog{in}, nil))
 	return nil
