@@ -130,6 +130,10 @@ func encodeResult[T any](value T, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// No result is no bytes. If it were {}, new code that expects a struct or a map would take it for an empty one.
+	if reflect.TypeFor[T]() == reflect.TypeFor[struct{}]() {
+		return nil, nil
+	}
 	return encodeForRun(value)
 }
 
@@ -152,8 +156,8 @@ func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
 	}
 	result := run.open(event.Result)
 	value, err = decodePlain[T](result)
-	// The text "{}" would have been recorded in quotes. What a wait gives was written by others, who need not quote it.
-	if reflect.TypeFor[T]() == reflect.TypeFor[string]() && string(result) == nothing &&
+	// An empty text would have been recorded in quotes. What a wait gives was written by others, who need not quote it.
+	if reflect.TypeFor[T]() == reflect.TypeFor[string]() && len(result) == 0 &&
 		(event.Kind == api.StepKind_STEP_KIND_CALL || event.Kind == api.StepKind_STEP_KIND_COMMIT) {
 		err = errors.New("the step had no result, and the code expects a string")
 	}

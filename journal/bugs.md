@@ -882,7 +882,7 @@ We read this journal, the limits in the docs and the code's comments for every k
 | A write through the client between a workflow's steps applied at every replay, and a read there could differ each time. | Either blocks the run. | `TestTheClientIsRefusedBetweenAWorkflowsSteps`, the story `mistakes` |
 | A transaction that read a key through the client, and put it through its `Tx`, could undo another's write. | It is refused. | `TestATransactionCannotOverwriteAKeyThatItReadThroughTheClient` |
 | The Go string `123`, as a run's input or a result, was a number in TypeScript, and an empty one was `undefined`. | Go stores such a string as JSON there. Keys, records and jobs are as they were, since TypeScript demands a codec for those. | `TestAStringInARunIsNeverStoredAsSomeOtherValueInJSON` |
-| A Go struct with some exported fields lost the others. | It is refused if one of those holds something, unless that is a lock or is tagged `json:"-"`. A struct behind an interface inside the value is not looked at. | `TestAnUnexportedFieldThatHoldsSomethingIsRefused` |
+| A Go struct with some exported fields lost the others. | It is refused if one of those holds something, unless that is a lock or is tagged `json:"-"`. | `TestAnUnexportedFieldThatHoldsSomethingIsRefused` |
 | TypeScript rounded a whole number beyond 2^53 inside an object. | It is an error. | "rounds no whole number inside an object" |
 | `PopFrom` returned a job whose lease had run out on its way. | It extends the lease first, as `Pop` does. | `TestPopFromReturnsNoJobWhoseLeaseRanOutOnItsWay` |
 | A stale read could miss a step that its client knew of from the run's end or history, or from a claim. Only a step's own answer had been [covered](#a-stale-read-could-miss-the-clients-own-step). | Those also send the next stale read in each partition to its leader. | `TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps` |
@@ -935,7 +935,7 @@ that were given to a client with a codec, as values, inputs, results and failure
 
 | the wrong answer | now | test |
 |---|---|---|
-| `SyncGroup` saved an offset beyond the stream's end, so the group would skip records. | `invalid` over HTTP and gRPC, also inside a transaction. The node reads each stream's end first, since the group's partition may not have the stream. The SDKs report only what they have read, and pay nothing. | `TestAGroupSavesNoPositionBeyondTheEndOfAStream` |
+| `SyncGroup` saved an offset beyond the stream's end, so the group would skip records. | `invalid` over HTTP and gRPC, also inside a transaction. The check has since [moved to the leader](#wrong-answers-in-the-sdks-that-had-only-been-written-down). | `TestAGroupSavesNoPositionBeyondTheEndOfAStream` |
 | A function that nobody awaited began a step after the run's code had returned, and the run completed without it. Go said nothing, and TypeScript gave a warning that any other could crowd out. | In TypeScript it blocks the run, if the function has waited only for promises that were ready. Otherwise, and in Go, the worker logs an error with the run and the step. | "a step just after the end" and "starts a step after its end" in `workflows.test.ts`, and `TestWhatAGoroutineDoesTooLateIsReportedByName` |
 | The error for a `Tx` that was used too late did not say which, and in Go it went to a goroutine that nobody listened to. | It names the step, or what the transaction wrote first. Go logs it too. | the same Go test, and "names the transaction" in `data.test.ts` |
 | In TypeScript, a step inside a call or a commit left the run "running" until the time-out. The worker waited for the outer step's code, which waited for a step that never settles. | The worker stops waiting for code that has blocked its own run. | "a step inside a call that has an hour" |
@@ -952,14 +952,28 @@ that were given to a client with a codec, as values, inputs, results and failure
 
 - A variable that a step's code sets, or that parallel branches share, can differ at a replay. The SDK cannot see variables.
 - A function that nobody awaits, and that first waits for a timer or for I/O, is found out only when it acts. By then the rest of its transaction has applied, or its run has ended.
-- In Go, one `Tx` serves all attempts of a transaction, so a goroutine that outlives one attempt can write into the next. That is a data race, and a `Tx` for each attempt would cost allocations at every conflict.
-- A key that a transaction's function has seen through a watch, or that was read before the function began, does not count as read through the client.
-- Go reads a `null` *field* as its zero value, as `encoding/json` does. For the values of a map, that also skips a `MarshalJSON` that is declared on a pointer. Such a value is refused only if its type has no exported field.
+- A key that was read before a transaction's function began does not count as read through the client.
 - A cancel that comes after a generation's last step is recorded, or that a step on another partition has not heard of, stops the next generation, without the compensations of this one.
 - Runs that wait for each other as children, through `IDUseExisting`, wait until one is canceled.
-- TypeScript replays a call that had no result as `undefined`, whatever type the new code declares.
-- Over HTTP, a `null` condition is none, as protobuf's JSON has it.
-- A client that speaks the SDKs' own protocol can still save an offset beyond a stream's end.
+- TypeScript's types are gone at run time, so a step without a codec replays whatever JSON it had. A step whose result is raw bytes cannot tell no result from an empty one.
+
+## Wrong answers in the SDKs that had only been written down
+
+The list of what was not fixed, above, used to be longer. Each test that is named here failed before its fix.
+
+| the wrong answer | now | test |
+|---|---|---|
+| In Go, one `Tx` served all attempts, so a goroutine that outlived one attempt could write into the next. | Each attempt has its own, and an old one refuses everything. The first attempt allocates one `Tx`, as before. | `TestTheTxOfAnEarlierAttemptCannotWriteIntoTheNext` |
+| Over HTTP and in `keelson tx`, a condition, a bound or a run's uid that was `null` did not count. | Any `null` field is `invalid`. A list of the fields that matter would have missed the next one, and a `null` delta or TTL is as wrong. | `TestANullIsNotTakenForAFieldThatWasLeftOut` |
+| The SDKs' own protocol saved a group's position beyond its stream's end. | The leader reads the ends before it logs the sync, for every protocol. | `TestTheSDKsProtocolSavesNoPositionBeyondTheEndOfAStream` |
+| A step that had no result replayed as an empty text in TypeScript, and as a struct of zeros in Go, which had recorded `{}`. | No result is no bytes in both SDKs, and code that expects a text or a struct is blocked. TypeScript has the codec `checked`, for a schema. | the story `step-results` |
+| Go read a `null` field or element as zero, so a NaN from JavaScript became 0. | An error that names the place. Data without the word `null` is only searched for it. Other data is parsed a second time. | `TestANullFieldIsReadOnlyByATypeThatCanHoldIt` |
+| Go skipped a `MarshalJSON` or `MarshalText` that is declared on a pointer, for a value in a map or an interface. | Refused. | `TestJSONThatIsDeclaredOnAPointerIsNeverSkipped` |
+| A transaction could overwrite a key that it had seen only through a watch. In both SDKs. | That counts as a read through the client. | `TestAWatchDoesNotHideAReadThroughTheClient`, and "lets no watch hide a read" in `data.test.ts` |
+
+A position cannot be judged in the log, because the stream may be in another partition than its group. The gateway does not decode commands, so the first place that all clients share is the leader's end of a link.
+The check costs a sync one read of its group, and one or two reads for each position that has moved. It has a price under faults too. If a member has read records whose partition then loses all of its replicas,
+its syncs fail until its lease ends. It then joins again at the saved positions, and handles the records since then a second time.
 
 ## A second look at old folders, counters and quarantine
 

@@ -65,6 +65,12 @@ type Request struct {
 	withdrawn bool
 }
 
+// Command is nil unless the request is a command that has passed its checks. It must not be changed.
+func (r *Request) Command() *api.Command { return r.command }
+
+// Refuse makes Submit answer the request with an error, for a check that needs more than this partition knows.
+func (r *Request) Refuse(refusal *api.Error) { r.command, r.refusal = nil, refusal }
+
 func waitOf(ms uint32) time.Duration {
 	return min(time.Duration(ms)*time.Millisecond, api.MaxWait)
 }

@@ -21,6 +21,7 @@ import (
 //	OP [ARGUMENTS] ~> ANSWER     The request is repeated until the answer fits.
 //	other OP ...                 The other subject is asked.
 //	work [ARGUMENTS]             The other subject runs a worker, in place of the last.
+//	own work [ARGUMENTS]         The subject that is asked all else does so.
 //	event NAME                   The worker must come to tell of this.
 //
 // An answer is JSON, after "error" for an error and after "any order" for such a list. An object may have more fields than are
@@ -81,6 +82,9 @@ func play(t *testing.T, file string, own, other client) {
 		case "work":
 			rest()
 			worker = other.begin("%s", request)
+		case "own":
+			rest()
+			worker = own.begin("%s", strings.TrimPrefix(request, "own "))
 		case "event":
 			worker.awaitEvent(event)
 		default:

@@ -41,6 +41,8 @@ type Config struct {
 	Progress *witness.Progress
 	// Gateway carries its messages to other partitions.
 	Gateway *gateway.Gateway
+	// Ask reads from any partition, as the node's own client.
+	Ask func(context.Context, *api.Query) (*api.Reply, error)
 	// Waiting is shared by all of the node's replicas.
 	Waiting *WaitingBudget
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.

@@ -109,9 +109,11 @@ func (l *loop) serveLink(link *transport.Conn) {
 		if err != nil {
 			break
 		}
-		requests := make([]*partition.Request, len(calls))
-		for i, call := range calls {
-			requests[i] = partition.Decode(caller, call)
+		requests := make([]*partition.Request, 0, len(calls))
+		for _, call := range calls {
+			if r := partition.Decode(caller, call); !l.holdForPositions(r) {
+				requests = append(requests, r)
+			}
 		}
 		l.bring(func() {
 			for _, r := range requests {

@@ -44,6 +44,9 @@ type loop struct {
 	failure         error // why the replica has stopped
 	waitingBytes    int   // what this replica has of Config.Waiting
 
+	// heldSyncs counts the commands that wait in holdForPositions.
+	heldSyncs atomic.Int32
+
 	peers map[uint32]*peer
 	// relays holds the callbacks of the batches that the gateway has not answered.
 	relays    map[uint64]func(*api.Error)

@@ -54,7 +54,7 @@ type Member struct {
 	Replicas *replicas.Set
 	Gossip   *gossip.Gossip
 	Keyring  *access.Keyring
-	// Driver carries the requests of gRPC and JSON clients, and trusted the node's own to the directory.
+	// Driver carries the requests of gRPC and JSON clients, and trusted the node's own, as to the directory.
 	Driver, trusted *driver.Driver
 	writer          directory.Writer
 
@@ -99,6 +99,8 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter,
+		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
+		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
 	m.Keyring = access.NewKeyring(identity.Layout, m.FetchLayout)
 	m.Gossip = gossip.New(gossip.Config{

@@ -62,6 +62,8 @@ type Config struct {
 	Node    uint32
 	Layouts Layouts
 	Gateway *gateway.Gateway
+	// Ask is that of hosting.Config.
+	Ask func(context.Context, *api.Query) (*api.Reply, error)
 	// DialPeer connects to a partition's replica on another node.
 	DialPeer func(ctx context.Context, node, partition uint32) (*transport.Conn, error)
 	// Started hears of each replica that has been started, and must not block.
@@ -169,6 +171,7 @@ func (s *Set) start(partition uint32) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: &s.waiting, Deliver: s.deliver,
+		Ask: s.cfg.Ask,
 		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
 			return s.cfg.DialPeer(ctx, node, partition)
 		},

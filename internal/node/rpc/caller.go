@@ -107,13 +107,6 @@ func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Eff
 	if refusal := cmd.Permitted(access.CallerOf(ctx).Grant()); refusal != nil {
 		return nil, refusal
 	}
-	for _, effect := range effects {
-		if sync := effect.GetSyncGroup(); sync != nil {
-			if err := c.checkPositions(ctx, sync); err != nil {
-				return nil, err
-			}
-		}
-	}
 	return c.Do(ctx, cmd)
 }
 

@@ -2,10 +2,8 @@ package rpc
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
 )
@@ -71,34 +69,6 @@ func (streams) Retain(ctx context.Context, retain *api.Retain) (*api.Empty, erro
 func (streams) SyncGroup(ctx context.Context, sync *api.SyncGroup) (*api.SyncGroupResult, error) {
 	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_SyncGroup{SyncGroup: sync}})
 	return result.GetSyncGroup(), err
-}
-
-// maxEndReads bounds how many streams' ends one sync reads at a time.
-const maxEndReads = 64
-
-// checkPositions refuses a position beyond its stream's end. A position never goes back, so the group would skip
-// the records up to it. The group's partition cannot judge this, since the streams may live in others. An end only
-// grows, so a position that passes here is still right when the sync applies.
-//
-// The SDKs need no such check, because they report only how far they have read.
-func (c *caller) checkPositions(ctx context.Context, sync *api.SyncGroup) error {
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxEndReads)
-	for _, position := range slices.Concat(sync.Holding, sync.Releasing) {
-		if position.GetOffset() == 0 {
-			continue
-		}
-		reads.Go(func() error {
-			describe := &api.DescribeStream{Stream: position.Stream}
-			reply, err := c.Ask(ctx, &api.Query{Namespace: c.namespace, Kind: &api.Query_DescribeStream{DescribeStream: describe}})
-			if end := reply.GetStream().GetEnd(); err == nil && position.Offset > end {
-				return api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the end of the stream %q, which is %d: "+
-					"give the offset after the last record that was handled", position.Offset, position.Stream, end)
-			}
-			return err
-		})
-	}
-	return reads.Wait()
 }
 
 func (streams) DescribeGroup(ctx context.Context, describe *api.DescribeGroup) (*api.GroupInfo, error) {

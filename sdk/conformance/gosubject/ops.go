@@ -322,6 +322,8 @@ func transact(ctx context.Context, c *keelson.Client, r request) (any, error) {
 			answer, err := apply(tx, step)
 			if step.Catch && errors.Is(err, keelson.ErrConflict) {
 				answer, err = now("conflict", nil)
+			} else if step.Catch && err != nil {
+				answer, err = now("caught", nil)
 			}
 			if answers = append(answers, answer); err != nil {
 				return err

@@ -88,10 +88,17 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		sum, err := result.Get()
 		return fmt.Sprint(sum), err
 	case "commit":
-		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) })
+		return keelson.Commit(run, step.Name, func(tx *keelson.Tx) (string, error) { return commit(tx, step) }, keelson.StepOptions{MaxAttempts: step.MaxAttempts})
 	case "call":
 		options := keelson.StepOptions{MaxAttempts: step.MaxAttempts, FirstDelay: cmp.Or(step.Ms, 1).duration(), Timeout: step.TimeoutMs.duration()}
 		return keelson.Call(run, step.Name, func(ctx context.Context, key string) (string, error) { return w.call(ctx, key, step) }, options)
+	case "echo":
+		text, err := keelson.Call(run, step.Name, func(context.Context, string) (string, error) { return step.Value, nil })
+		return "<" + text + ">", err
+	case "grow":
+		return "", w.grow(run, step)
+	case "quit":
+		return "", run.Call(step.Name, func(ctx context.Context, _ string) error { return w.client.CancelRun(ctx, run.ID(), "") })
 	case "sleep":
 		return "", keelson.Sleep(run, step.Name, step.Ms.duration())
 	case "wait":
@@ -169,6 +176,20 @@ func (w *worker) change(run *keelson.Run, step request) (string, error) {
 	}
 	answer, err := w.play(run, step.Old)
 	return "old(" + answer + ")", err
+}
+
+// grow is a call that has a result only in edition 1: an object if it has a Count, and otherwise a text.
+func (w *worker) grow(run *keelson.Run, step request) (err error) {
+	type counted struct{ Count int }
+	switch {
+	case w.Edition != 1:
+		err = run.Call(step.Name, func(context.Context, string) error { return nil })
+	case step.Count > 0:
+		_, err = keelson.Call(run, step.Name, func(context.Context, string) (counted, error) { return counted{step.Count}, nil })
+	default:
+		_, err = keelson.Call(run, step.Name, func(context.Context, string) (string, error) { return "text", nil })
+	}
+	return err
 }
 
 // amount waits for a signal whose payload is a number. From edition 1 on, it takes any text.

@@ -73,6 +73,23 @@ export const json: Codec<any> = {
   },
 };
 
+/**
+ * JSON that `parse` must accept, such as the `parse` of a schema. Types are gone at run time, so only this can tell that what older
+ * code stored does not fit the new. If `parse` throws, a read fails, a signal is set aside, and a step's recorded result blocks its run.
+ * It gets undefined for a step that had no result. A value that it would not accept back is not stored.
+ */
+export function checked<T>(parse: (value: unknown) => T): Codec<T> {
+  const decode = (data: Uint8Array) => parse(json.decode(data));
+  return {
+    encode(value) {
+      const data = json.encode(value);
+      decode(data);
+      return data;
+    },
+    decode,
+  };
+}
+
 /** Throws if valid JSON has, at any depth, a whole number that would not be written back with the same digits. */
 function refuseRounding(written: string): void {
   if (!/\d{16}/.test(written)) return;

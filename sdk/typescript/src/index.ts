@@ -8,7 +8,7 @@
  */
 
 export { connect, type Client, type ConnectOptions, type TraceContext } from "./client.js";
-export { bytes, json, text, type Codec, type Stored } from "./codec.js";
+export { bytes, checked, json, text, type Codec, type Stored } from "./codec.js";
 export type { ConsumeOptions } from "./consume.js";
 export type { StepKind } from "./engine/history.js";
 export { KeelsonError, type ErrorCode } from "./errors.js";

@@ -156,12 +156,13 @@ export class Keys<T> {
       get cursor() {
         return watcher.cursor;
       },
-      [Symbol.asyncIterator]: () => this.#changes(watcher, client.sealer, signal),
+      [Symbol.asyncIterator]: () => this.#changes(watcher, client, signal),
     };
   }
 
-  async *#changes(watcher: Watcher, sealer: Sealer, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
+  async *#changes(watcher: Watcher, { namespace, sealer }: Client, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
     for await (const { key: stored, deleted } of watcher.changes(signal)) {
+      enclosing.getStore()?.noteRead?.(namespace, stored!.key);
       if (deleted) yield { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
       else yield { ...this.#entry(stored!, sealer), deleted };
     }

@@ -146,7 +146,7 @@ export class Run<In = never> {
     const attempt = async (slot: number, current: Attempt): Promise<Product> => {
       const { outcome, ...draft } = await new Tx(this.#client!, contention, current, { name, slot }).draft(async (tx) => {
         const value = await code(tx);
-        return value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encode(codec, value);
+        return value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encodeResult(codec, value);
       });
       if ("value" in outcome) return Object.assign(draft, { result: outcome.value });
       const failed = failedWith(outcome.thrown);
@@ -172,7 +172,7 @@ export class Run<In = never> {
   call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options?: StepOptions): Promise<Stored<T>>;
   async call(name: string, code: (context: CallContext) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const [{ codec = json }, policy] = [options, policyOf(options)];
-    const attempt = async (key: string, current: Attempt) => ({ result: encode(codec, await code(new Context(key, current))) });
+    const attempt = async (key: string, current: Attempt) => ({ result: encodeResult(codec, await code(new Context(key, current))) });
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
   }
 
@@ -387,9 +387,12 @@ export class Run<In = never> {
   #outcome<T>(stored: Event, codec: Codec<T>): T | Promise<never> {
     const event = this.#opened(stored);
     if (!event) return never();
-    const { failure, result, place, name } = event;
+    const { failure, result, place, name, kind } = event;
     if (failure) throw new Failure(failure);
     try {
+      // A child's result was written by other code, which need not quote an empty text.
+      if (result.length === 0 && isText(codec) && kind !== StepKind.WAIT)
+        throw new Error("the step had no result, and the code expects a string");
       return codec.decode(result);
     } catch (error) {
       return this.#branch.run.mismatch(
@@ -412,6 +415,15 @@ class Context implements CallContext {
   get signal(): AbortSignal {
     return this.#attempt.signal;
   }
+}
+
+/** No bytes stand for no result, so an empty text is recorded in quotes. */
+function encodeResult(codec: Codec<unknown>, value: unknown): Uint8Array {
+  return encode(value === "" && isText(codec) ? json : codec, value);
+}
+
+function isText(codec: object): boolean {
+  return codec === text;
 }
 
 function isBug(thrown: unknown): boolean {

@@ -5,7 +5,7 @@ import { describe, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { inspect } from "node:util";
 import { runInNewContext } from "node:vm";
-import { bytes, connect, counters, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
+import { bytes, checked, connect, counters, KeelsonError, keys, queue, streams, text, type Leased, type Tx } from "keelson";
 import { eventually, open } from "./fixture.js";
 
 const counts = counters("");
@@ -133,6 +133,26 @@ describe("a client", { concurrency: true }, () => {
     });
     await assert.rejects(readsMuch, /more than 4096 reads/);
     assert.equal(await counts.get(client, "{a}1"), 1);
+  });
+
+  test("lets no watch hide a read through the client", async (t) => {
+    const client = await open(t);
+    const watch = await counts.watch(client);
+    await counts.put(client, "a", 1);
+    const overwrites = client.transact(async (tx) => {
+      for await (const { key } of watch) return counts.put(tx, key, 2);
+    });
+    await assert.rejects(overwrites, /through the client and then overwrote it/);
+  });
+
+  test("asks a schema about what it stores and reads", async (t) => {
+    const client = await open(t);
+    const positive = checked((value) => (assert.ok(typeof value === "number" && value > 0, "not positive"), value as number));
+    await counts.put(client, "a", -1);
+    await assert.rejects(keys("", positive).get(client, "a"), /not positive/);
+    await assert.rejects(keys("", positive).put(client, "a", 0), /not positive/);
+    await keys("", positive).put(client, "a", 1);
+    assert.equal(await keys("", positive).get(client, "a"), 1);
   });
 
   test("fails a transaction that catches the error of a read", async (t) => {

@@ -6,6 +6,7 @@ import { writeSync } from "node:fs";
 import { createInterface } from "node:readline";
 import {
   ApplicationError,
+  checked,
   connect,
   counters,
   Failure,
@@ -51,6 +52,8 @@ const orders = queue<Request[] | undefined>("orders", json);
 const textSignal = (name: string) => signal(name, text);
 const nudge = textSignal("nudge");
 const script = workflow("script", { queue: orders, output: text });
+
+const counted = checked((value) => ({ count: (value as { count: number }).count }));
 
 const conditionsOf = ({ ifVersion, ifValue }: Request) => ((ifVersion ?? ifValue) === undefined ? {} : { ifVersion, ifValue });
 const startOptions = ({ ifRunning, ifEnded, once }: Request) => ({ ifRunning, ifEnded, idempotencyKey: once });
@@ -222,7 +225,8 @@ async function transact(client: Client, r: Request, signal: AbortSignal): Promis
   const code = async (tx: Tx) => {
     const answers: unknown[] = [];
     for (const step of r.steps!) {
-      const forgive = (error: unknown) => (step.catch && (error as KeelsonError).code === "conflict" ? "conflict" : Promise.reject(error));
+      const forgive = (error: unknown) =>
+        !step.catch ? Promise.reject(error) : (error as KeelsonError).code === "conflict" ? "conflict" : "caught";
       answers.push(await apply(tx, step).catch(forgive));
     }
     return answers;
@@ -279,7 +283,7 @@ class Worker {
       case "add":
         return String(await run.commit(name, (tx) => numbers.add(tx, step.key, step.by, { min: step.min, max: step.max })));
       case "commit":
-        return run.commit(name, (tx) => commit(tx, step), { codec: text });
+        return run.commit(name, (tx) => commit(tx, step), { codec: text, maxAttempts: step.maxAttempts });
       case "call":
         return run.call(name, (context) => this.#call(step, context), {
           maxAttempts: step.maxAttempts,
@@ -287,6 +291,15 @@ class Worker {
           timeoutMs: step.timeoutMs,
           codec: text,
         });
+      case "echo":
+        return `<${await run.call(name, () => step.value, { codec: text })}>`;
+      case "grow":
+        // It has a result only in edition 1: an object if it has a count, and otherwise a text.
+        if (this.request.edition !== 1) return run.call(name, () => {});
+        if (step.count) return void (await run.call(name, () => ({ count: step.count }), { codec: counted }));
+        return void (await run.call(name, () => "text", { codec: text }));
+      case "quit":
+        return run.call(name, async () => void (await this.#client.runs.cancel(run.id)));
       case "sleep":
         return run.sleep(name, step.ms);
       case "wait": {

@@ -1,0 +1,111 @@
+package hosting
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
+)
+
+// A consumer group's position never goes back, so one beyond its stream's end would make the group skip records for
+// good. The log cannot judge this, since the stream may live in another partition. So the leader holds a command that
+// saves positions until it has read the streams' ends. Every client's commands come this way, whatever its protocol.
+// An end only grows, so a position that has passed is still right when the command applies.
+
+const (
+	// maxHeldSyncs bounds the commands that a replica holds in this way, and maxEndReads the reads for each at a time.
+	maxHeldSyncs = 4096
+	maxEndReads  = 64
+	// endReadTime is how long a command is held at most. Its client then sends it again.
+	endReadTime = 2 * time.Second
+)
+
+var errTooManySyncs = api.Errorf(api.Code_CODE_OVERLOADED, "too many consumer groups' positions are being checked: try again")
+
+// holdForPositions takes a request that saves positions, and submits it once they are checked. It reports false for any other.
+func (l *loop) holdForPositions(r *partition.Request) bool {
+	cmd := r.Command()
+	if !slices.ContainsFunc(cmd.GetEffects(), savesPositions) {
+		return false
+	}
+	if l.heldSyncs.Add(1) > maxHeldSyncs {
+		l.heldSyncs.Add(-1)
+		r.Refuse(errTooManySyncs)
+		return false
+	}
+	l.working.Go(func() {
+		defer l.heldSyncs.Add(-1)
+		if refusal := l.checkCommand(cmd); refusal != nil {
+			r.Refuse(refusal)
+		}
+		l.post(func() { l.partition.Submit(r) })
+	})
+	return true
+}
+
+func savesPositions(effect *api.Effect) bool {
+	sync := effect.GetSyncGroup()
+	return len(sync.GetHolding())+len(sync.GetReleasing()) > 0
+}
+
+func (l *loop) checkCommand(cmd *api.Command) *api.Error {
+	ctx, cancel := context.WithTimeout(l.ctx, endReadTime)
+	defer cancel()
+	for _, effect := range cmd.Effects {
+		if !savesPositions(effect) {
+			continue
+		}
+		err := l.checkPositions(ctx, cmd.Namespace, effect.GetSyncGroup())
+		if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.Code_CODE_INVALID {
+			return refusal
+		} else if err != nil {
+			return api.Errorf(api.Code_CODE_UNAVAILABLE, "the group's positions cannot be checked against its streams' ends: %v", err)
+		}
+	}
+	return nil
+}
+
+// checkPositions reads no end for a position that is saved already. So idle streams cost nothing, and a stream
+// whose partition is down does not keep a member from renewing its lease for the others.
+func (l *loop) checkPositions(ctx context.Context, namespace string, sync *api.SyncGroup) error {
+	reply, err := l.cfg.Ask(ctx, &api.Query{
+		Namespace: namespace, Consistency: api.Consistency_CONSISTENCY_HINT,
+		Kind: &api.Query_DescribeGroup{DescribeGroup: &api.DescribeGroup{Group: sync.Group}},
+	})
+	if err != nil {
+		return err
+	}
+	saved := map[string]uint64{}
+	for _, s := range reply.GetGroup().GetStreams() {
+		saved[s.Stream] = s.Offset
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxEndReads)
+	for _, position := range slices.Concat(sync.Holding, sync.Releasing) {
+		if position.Offset > saved[position.Stream] {
+			reads.Go(func() error { return l.checkPosition(ctx, namespace, position) })
+		}
+	}
+	return reads.Wait()
+}
+
+// checkPosition first asks any replica, which can answer without a leader. Only a linearizable read may refuse the position.
+func (l *loop) checkPosition(ctx context.Context, namespace string, position *api.Position) error {
+	var end uint64
+	for _, consistency := range []api.Consistency{api.Consistency_CONSISTENCY_STALE, api.Consistency_CONSISTENCY_LINEARIZABLE} {
+		reply, err := l.cfg.Ask(ctx, &api.Query{
+			Namespace: namespace, Consistency: consistency,
+			Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: position.Stream}},
+		})
+		if end = reply.GetStream().GetEnd(); err != nil || position.Offset <= end {
+			return err
+		}
+	}
+	return api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the end of the stream %q, which is %d: "+
+		"give the offset after the last record that was handled", position.Offset, position.Stream, end)
+}
