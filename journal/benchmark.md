@@ -11,7 +11,7 @@ A booking's trucks, shipper, sizes, times and payloads are a function of the see
 workers and the audit each work out what they need, and the audit compares every byte of every event without storing one.
 
 The parts keep no statistics. Every 10 ms they send the benchmark plain observations: this step of this booking started, or
-was acknowledged, at this time. It keeps 88 bytes for each booking, without pointers. Figures are computed after the audit,
+was acknowledged, at this time. It keeps 112 bytes for each booking, without pointers. Figures are computed after the audit,
 when it is known how each booking ended. Histograms in each worker would be cheaper, but a step can be begun by one worker
 and finished by another, and a run that is replayed would be counted twice.
 
@@ -23,7 +23,7 @@ and finished by another, and a run that is replayed would be counted twice.
 | wait | the acknowledgment of `announce` | that of the commit which opens the wait |
 | wake lag | the signal's due time if it won, or else the deadline | the worker that has the wait's result |
 | charge | the wait's result | its acknowledgment, less the time that the gateway's ledger shows for the booking |
-| gap | work that needs only its home partition: pushes, takes, reserves and waits that are due | the next acknowledgment of any work with that home |
+| gap | a client's work that needs only its home partition: pushes, signals, takes, reserves and waits that are due | the next acknowledgment, to that client, of any work with that home |
 | in flight | the take | the last step |
 
 Connecting to the gateway and backing off after a 503 thus count against the charge. With 1.5% of charges failing, the
@@ -33,6 +33,33 @@ A killed worker takes up to 10 ms of observations with it. Those steps are count
 and no latency; a run of `smoke.json` had 2. The other choice was to date such a step by the booking's next observation. That
 is a true upper bound, but the next one may come after a wait of minutes, and would become the run's worst time to reserve.
 A step that was committed and never acknowledged is not lost in this way: the next worker finds it, late, and it counts then.
+
+## A gap belongs to one client
+
+At first a gap ended with any acknowledgment from the partition. So a worker that was cut off showed no gap while the others were served, and neither did
+all workers together while pushes were answered. Now each pair of a client and a partition has its own gaps, and the longest counts. Two cases need care:
+
+- A worker that is cut off never gets its answer, because its lease ends and another worker takes the step. So when a reservation is acknowledged to another
+  worker than the one that took the job, the first counts as having waited until then. It may have waited longer, which the benchmark cannot see.
+- A worker that a fault has killed or paused waits for no partition, so that time is left out. It shows in the latencies.
+
+Acknowledgments are summed up for each 10 ms in which there are any, since a slot for each millisecond of each pair would take gigabytes in a long run.
+A gap of 10 ms or more is exact, and a shorter one may be missed.
+
+## Workers are plain
+
+Until `3728205` the benchmark's worker was one that no user has. In Go it held a ballast of 256 MiB, fitted its threads to its load, and called the gateway with
+`fasthttp`. In both languages it stored orders and receipts with a hand-written codec. Every booking figure from before that commit is that worker's.
+[client-cost.md](client-cost.md) has what the ballast and the threads gained.
+
+It is gone, and not kept behind a flag, because that would mean a second codec in two languages and a second HTTP client, in an example that users copy.
+To see what the runtime's settings are worth, use `--worker-command "env GOMAXPROCS=4 GOGC=400 bin/tidewell worker"`.
+
+Two settings stay. The charge backs off from 1 ms to 5 s, which is the application's own policy. And nodes that share a machine get their share of its cores in
+`GOMAXPROCS`, which is what `keelson dev` gives a user who runs several on one machine. It stands for the machine or container that each would have in production.
+
+`net/http` sends a request that has an `Idempotency-Key` again by itself, if a connection from its pool is dropped before the answer. So some of the gateway's lost
+answers are now retried without a back-off.
 
 ## Keeping the harness small
 
@@ -45,12 +72,10 @@ A step that was committed and never acknowledged is not lost in this way: the ne
 
 The generator now sleeps on a timerfd, which holds no thread meanwhile: see [client-cost.md](client-cost.md).
 
-**The parts do not run with Go's defaults.** Each holds 256 MiB that it never touches, so it collects about once for each
+**The generator and the gateway do not run with Go's defaults**, and the gateway serves with `fasthttp`. Each holds 256 MiB that it never touches, so it collects about once for each
 256 MiB of garbage. Each also runs on as few threads as its load needs: one more whenever they are 75% busy, and
-at least two. For the gateway that is 60% and one. `GOMAXPROCS` in the environment overrides this. The SDK changes neither setting, so a user's worker costs
-more until it does the same.
-
-The client's half of that charge is the worker's CPU, whose aim is 200 µs for a whole booking.
+at least two. For the gateway that is 60% and one. `GOMAXPROCS` in the environment overrides this. On a crowded machine the generator may not get enough CPU
+to look busy, and then falls behind: at a load of 50 to 78, its lag had a p99 of 11 s in `sprint.json`. So look at `generator_lag` before you trust a run.
 
 The generator's first profile had 17% in growing the stacks of new goroutines, and the second 11% in `select`'s locks, which
 we put down to every request waiting on one context. Senders now stay for the next request, and each has its own context.
@@ -70,8 +95,19 @@ and that load is in the figures.
 - **A signal that was acknowledged 100 ms before the deadline must win,** and one sent 100 ms after it must lose.
 - **A repeated push must return the first job's id.** Two jobs with one run id would become one run, and hide a double push.
 
-`audit_test.go` tells 32 lies, and each is caught. `bench_test.go` plants a double reservation, a second charge and a lost
-event in a real cluster.
+- **Every step must have been reported.** The audit used to allow one in ten to be missing, whatever the reason, so an SDK that kept quiet about its slowest steps would have
+  passed. We expected lost answers and lost leases to leave holes, and they do not: the next holder of the run reports the last step of its history. Runs of 44,848 bookings in Go and 22,510 in
+  TypeScript, with a killed leader, dropped replies, paused workers, an isolated leader and a power cut, had no step missing. Only a worker that dies with observations unsent loses any.
+  So a missing step is excused only if, within a second, it can have ended between a dead worker's last reported observation and its death. The cap of one in ten holds on top of that.
+- **A worker reports a CRC-32 of the manifest each time that it begins or resumes a booking**, as the booking's code is given it. Reading each run's input from the cluster
+  afterwards would not show what a claim had delivered. In `sprint.json` this check was 0.18% of the workers' CPU. Events were always compared byte by byte.
+- **Replicas are compared by the digests in their status**, at one index that none had passed when the audit began. The nodes' logs are searched too, since a replica that its peers
+  catch out is rebuilt, and would agree again by the end.
+- **`--power-cut` stops the workers before it cuts the power**, or they would do again whatever was lost. By then the cluster has been idle for a moment, so this finds
+  what is never synced, or is not recovered. To find an answer that comes just before its sync, use a `power_loss` fault under load.
+
+`audit_test.go` tells 38 lies, and each is caught. `bench_test.go` and `planted_test.go` do real damage to a real cluster: a double reservation, a second charge, a lost
+event, a flipped bit in a manifest, a stray row in one replica, and disks that lose synced writes.
 
 ### What it cannot see
 
@@ -79,7 +115,7 @@ event in a real cluster.
 - A timer that fires early, or a lease that ends early, by less than it takes to tell a client: a few milliseconds.
 - A wrong "full" on a truck that was nearly full anyway, with other bookings in flight. The bound is loosest under overload.
 - Two errors on one truck that cancel out, or a truck that was overbooked only for a while and that no follower read caught.
-- A replica that has diverged and is never read. That is for the replicas' digests.
+- A row that has changed on one replica's disk and is never read. A digest covers what was written, and not what is stored now.
 - Whether a write was synced before it was acknowledged, unless the workload cuts the power.
 - Anything finer than the difference between the clocks, when parts run on several machines.
 

@@ -87,7 +87,8 @@ func (r *Result) Summary() string {
 			fmt.Fprintf(&line, " %s=%.1f", name, step.P99)
 		}
 	}
-	fmt.Fprintf(&line, " wake=%.1f gap=%.0f healthy=%t cpu_workers=%.4f", r.WakeLag.P99, r.LongestGap, r.Healthy, r.CPU.Workers)
+	fmt.Fprintf(&line, " wake=%.1f generator_lag=%.1f gap=%.0f healthy=%t cpu_workers=%.4f",
+		r.WakeLag.P99, r.GeneratorLag.P99, r.LongestGap, r.Healthy, r.CPU.Workers)
 	if nodes := r.CPU.Nodes; nodes != nil {
 		fmt.Fprintf(&line, " cpu_nodes=%.4f cpu_both=%.4f", *nodes, *nodes+r.CPU.Workers)
 	}

@@ -45,7 +45,7 @@ type Load struct {
 type Figures struct {
 	Bookings map[string]int `json:"bookings"`
 	Load
-	// UnobservedSteps were committed, but the worker that knew when died before it told. They
+	// UnobservedSteps were committed, but the worker that knew when was killed before it told. They
 	// are in no rate and no latency.
 	UnobservedSteps int `json:"unobserved_steps"`
 	CPU             struct {
