@@ -106,7 +106,7 @@ func TestAStuckBookingIsFoundExplainedAndMoved(t *testing.T) {
 	s.do(chromedp.KeyEvent("der-1" + kb.Enter))
 	s.see("Waiting for the signal accepted until", "no:order-2")
 	s.press("{truck-1}/order-1")
-	s.see("Timeline", "reserve commit", "put free/{truck-1} version", "announce commit", "append shipper/acme at offset", "binary")
+	s.see("Timeline", "reserve commit", "put free/{truck-1} version", "announce commit", "append shipper/acme at offset", `"shipper": "acme"`)
 
 	s.press("Signal")
 	s.submit("Name", "acepted")

@@ -78,7 +78,13 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 				b.note(o)
 			}
 		}})
-		part.NewService(b.Workload, gatewayAddr).Register(worker)
+		service := part.NewService(b.Workload, gatewayAddr)
+		service.Inspect = func(order tidewell.Order) {
+			if o, err := part.ObserveManifest(order); err == nil { // otherwise the audit misses it
+				b.note(o)
+			}
+		}
+		service.Register(worker)
 		all.Go(func() { _ = worker.Run(ctx) }) // the audit finds what it leaves undone
 	}
 	send := func(kind timeline.Kind, booking int, at time.Duration, request func() error) {
@@ -165,7 +171,8 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	t.check(parallel.Each(t.All(), (*cluster.Node).Kill))
 	closeDown()
 	// All that was acknowledged before the backup's time must hold. Whatever came later may happen again.
-	b.timeline(time.UnixMilli(manifest.TimeMs))
+	forgotten := audit.Death{HeardUpTo: time.UnixMilli(manifest.TimeMs), Noticed: time.Now()}
+	b.timeline(forgotten.HeardUpTo)
 
 	restored := clustertest.Start(t, cluster.Options{Nodes: 4, Empty: true})
 	var addrs []string
@@ -183,7 +190,8 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 
 	books := audit.New(b.Schedule)
 	t.check(books.AwaitEnds(t.ctx, source, time.Now().Add(giveUp/2)))
-	t.check(books.Judge(t.ctx, source, audit.Observed{Timeline: b.timeline(time.Now())}), cluster.CheckLogs(restored.Nodes))
+	observed := audit.Observed{Timeline: b.timeline(time.Now()), Deaths: []audit.Death{forgotten}}
+	t.check(books.Judge(t.ctx, source, observed), cluster.CheckLogs(restored.Nodes))
 	if verdict := books.Verdict(); verdict != "ok" {
 		t.Error(verdict)
 	}

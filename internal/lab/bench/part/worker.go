@@ -47,13 +47,21 @@ func NewService(w *workload.Workload, gatewayAddr string) *tidewell.Service {
 	}
 }
 
-func (l *link) observeManifest(o tidewell.Order) {
-	booking, ok := workload.ParseBooking(o.ID)
-	if !ok {
-		l.reportWrong("a worker was given the order %q, which is none of a booking's", o.ID)
-		return
+func (l *link) observeManifest(order tidewell.Order) {
+	if o, err := ObserveManifest(order); err != nil {
+		l.reportWrong("%v", err)
+	} else {
+		l.add(o)
 	}
-	l.add(timeline.Observation{Kind: timeline.Inspected, Number: uint32(booking), Checksum: timeline.ManifestChecksum(o.Manifest)})
+}
+
+// ObserveManifest tells the audit which manifest a booking's code was given.
+func ObserveManifest(order tidewell.Order) (timeline.Observation, error) {
+	booking, ok := workload.ParseBooking(order.ID)
+	if !ok {
+		return timeline.Observation{}, fmt.Errorf("a worker was given the order %q, which is none of a booking's", order.ID)
+	}
+	return timeline.Observation{Kind: timeline.Inspected, Number: uint32(booking), Checksum: timeline.ManifestChecksum(order.Manifest)}, nil
 }
 
 func (l *link) observeStep(e keelson.StepEvent) {
