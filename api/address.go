@@ -181,7 +181,7 @@ func (q *Query) Name() (name string, ok bool) {
 	case *Query_Read:
 		return k.Read.GetStream(), true
 	case *Query_AwaitStep:
-		return k.AwaitStep.GetHold().GetRunId(), true
+		return k.AwaitStep.GetHold().GetRunId(), !k.AwaitStep.GetAtSite()
 	case *Query_DescribeRun:
 		return k.DescribeRun.GetRunId(), true
 	case *Query_DescribeStream:

@@ -105,6 +105,7 @@ func (k *checker) queryKind(q *Query) {
 	case *Query_History:
 		k.uid(kind.History.Uid)
 	case *Query_AwaitStep:
+		k.name("run id", kind.AwaitStep.Hold.GetRunId())
 		k.place(kind.AwaitStep.Place)
 	case *Query_ListRuns:
 		k.optionalName("workflow", kind.ListRuns.Workflow)

@@ -1354,7 +1354,12 @@ type AwaitStep struct {
 	Hold  *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	Place *Place                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
 	// The worker knows that the step is open at its site, and waits for what comes of that.
-	PastSite      bool `protobuf:"varint,3,opt,name=past_site,json=pastSite,proto3" json:"past_site,omitempty"`
+	PastSite bool `protobuf:"varint,3,opt,name=past_site,json=pastSite,proto3" json:"past_site,omitempty"`
+	// The step was too early. The answer is too_early for as long as it still would be, and empty after that.
+	Early bool `protobuf:"varint,4,opt,name=early,proto3" json:"early,omitempty"`
+	// An attempt has found the step not open at its site. This asks the site, whose slot the query names, and
+	// never waits. The answer is too_early while that is still so, and empty otherwise.
+	AtSite        bool `protobuf:"varint,5,opt,name=at_site,json=atSite,proto3" json:"at_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1411,20 @@ func (x *AwaitStep) GetPlace() *Place {
 func (x *AwaitStep) GetPastSite() bool {
 	if x != nil {
 		return x.PastSite
+	}
+	return false
+}
+
+func (x *AwaitStep) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+func (x *AwaitStep) GetAtSite() bool {
+	if x != nil {
+		return x.AtSite
 	}
 	return false
 }
@@ -2004,11 +2023,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04news\x18\x06 \x01(\x04R\x04news\x12 \n" +
 	"\fopen_at_site\x18\a \x01(\bR\n" +
 	"openAtSite\x12\x1b\n" +
-	"\ttoo_early\x18\b \x01(\bR\btooEarly\"w\n" +
+	"\ttoo_early\x18\b \x01(\bR\btooEarly\"\xa6\x01\n" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +
-	"\tpast_site\x18\x03 \x01(\bR\bpastSite\"\xbd\x01\n" +
+	"\tpast_site\x18\x03 \x01(\bR\bpastSite\x12\x14\n" +
+	"\x05early\x18\x04 \x01(\bR\x05early\x12\x17\n" +
+	"\aat_site\x18\x05 \x01(\bR\x06atSite\"\xbd\x01\n" +
 	"\x05Yield\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
 	"\awaiting\x18\x02 \x01(\x04H\x00R\awaiting\x12\x1d\n" +

@@ -1012,3 +1012,27 @@ Three relatives:
   `TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack` failed. `TestARunIsNotPausedOverAVisitWhenHomeAndSiteAreBothRecovered`.
 - **A second visit at one place was written as a new row**, though after a recovery the first can still be there. The store takes the writer's word for that, so the old row could have come back from disk. `TestAVisitTakesThePlaceOfOneWhoseEndWasLost`.
 - **A parent that had lost the start of its child was told that the id was taken**, by that very child. It now follows the child. `TestAParentThatStartsItsChildAgainFindsIt`.
+
+## Steps that waited for the relay kept it from catching up
+
+**Found by** seeds 253 and 256 of the simulator with tight limits, which did not end in five minutes. A stack showed a step that was too early again and again, so we first looked for a step that is
+never closed. There was none.
+
+**Cause.** A step can overtake two messages: the outcome of the step before it, and the opening of its own visit. The worker then sent it again after a pause, and each repeat was logged. The relay's batches waited in the
+same line of the leader's queue as those repeats. So once an outage had left a backlog, the steps that waited for it filled the queue, the batches were refused as overloaded, and still more steps came to wait.
+In seed 253, 1,200 messages stood in one outbox, which shrank by about three a second, while the partitions logged about 3,000 repeats a second.
+
+The simulated worker repeats sooner than the real ones, so we checked whether only the model was at fault. It was not. Each row is the same run of seed 253 up to the end of its outage, at 43 s, when it has 1,799 runs.
+
+| from then on | the backlog |
+|---|---|
+| as it was | 1,219 messages in the fullest outbox at 83 s |
+| pauses that grow to 250 ms, as both SDKs had them | 795 at 97 s |
+| a line of their own for the batches | 917 at 67 s |
+| those pauses, and the worker asks before it repeats | gone at 79 s, and the seed passes |
+| all three | gone at 71 s, and the seed passes |
+
+**Fix.** A worker repeats such a step once, since the message is usually just behind. After that it asks with `AwaitStep`, which is not logged, until the step would be in time. And the batches have a line of their own in the queue,
+with room even when that is full. A step still never overtakes a batch that came before it.
+
+**Tests.** `TestAStepThatIsAheadOfTheRelayAsksAndIsNotRepeated` for both SDKs, `TestAQueueFullOfStepsLetsTheRelayThrough`, and `TestAStepDoesNotOvertakeTheLastOnesOutcomeInACrowdedQueue`.

@@ -148,5 +148,3 @@ already takes part in its group. No test forces that order yet.
 ## Still open
 
 - **`TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent`** failed once in TypeScript, under `make stress`. Its log was not kept. It follows the worker's first lease only, so a stall that ends that one would explain it.
-- **Seeds 253 and 256 with `SIM_TIGHT=1` do not end within the five minutes that a seed has.** Their live heap reaches 2 GB, but without the soft limit they do not end in 200 s either. The stack of 253 showed a
-  step that was told many times in a row that it was too early, so a step that is never closed is not ruled out. The other 254 of the first 256 pass, as do the first 1,024 without tight limits.

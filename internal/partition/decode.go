@@ -28,7 +28,7 @@ func Decode(caller Caller, call *api.Call) *Request {
 			r.query, r.waitingWeight = query, waitingWeight(len(call.Query), needs.Fields)
 		}
 	case len(call.Relay) > 0:
-		r.isRelay, r.body, r.line = true, call.Relay, runsLine
+		r.isRelay, r.body, r.line = true, call.Relay, relayLine
 		r.weight, r.arrivals = len(r.body), view.Arrivals(call.Relay)
 	case len(call.Cut) > 0:
 		r.cutOrder = new(api.CutOrder)

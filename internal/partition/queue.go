@@ -16,6 +16,8 @@ import (
 //     So an overloaded partition finishes what it has begun, and new work waits where it is cheapest.
 //   - Workers' renewals have such a line too. If they waited among the steps a lease could lapse, and
 //     all of its runs would be claimed and replayed on top of the overload.
+//   - So have the relay's batches. A step that has overtaken a message is sent again and again until that
+//     has arrived. If batches waited among the steps, those repeats could keep out the very messages that end them.
 type queue struct {
 	// lines has none that is empty, and order has the same ones, by whose turn comes first.
 	lines map[lineName]*line
@@ -36,12 +38,13 @@ type line struct {
 	bytes    int
 }
 
-// lineName is a session, or one of the two shared lines.
+// lineName is a session, or one of the three shared lines.
 type lineName string
 
 const (
 	runsLine     lineName = "runs"
 	renewalsLine lineName = "renewals"
+	relayLine    lineName = "relay"
 )
 
 func lineOf(cmd *api.Command) lineName {
@@ -61,12 +64,15 @@ func lineOf(cmd *api.Command) lineName {
 
 // hasRoom bounds a line by how long its first request has waited. Clients' lines also get equal
 // shares of half the queue, which keeps the rest free for newcomers and the shared lines.
+// A queue that is full still has some room for the relay's batches, and beyond that for renewals.
 func (q *queue) hasRoom(r *Request, now time.Duration) bool {
 	l, shares := q.lines[r.line], 2*len(q.lines)
 	switch {
 	case l != nil && now-l.requests[0].since > queueDelay:
 		return false
 	case r.line == renewalsLine:
+		return q.len < queuedRequests+2*entryRequests && q.bytes < queuedBytes+6*api.MaxCommandBytes
+	case r.line == relayLine:
 		return q.len < queuedRequests+entryRequests && q.bytes < queuedBytes+2*api.MaxCommandBytes
 	case r.line == runsLine:
 		// It has no share to keep to.
@@ -162,12 +168,21 @@ func (q *queue) take() []*Request {
 	for len(taken) < cap(taken) && len(q.order) > 0 {
 		l := q.order[0]
 		q.order = q.order[1:]
-		if !fits(l.requests[0]) {
+		if !fits(q.nextInTurn(l).requests[0]) {
 			passed = append(passed, l)
 			continue
 		}
-		for n := q.share(l); n > 0 && len(l.requests) > 0 && fits(l.requests[0]); n-- {
-			r := l.pop()
+		for n := q.share(l); n > 0 && len(l.requests) > 0; n-- {
+			from := q.nextInTurn(l)
+			if !fits(from.requests[0]) {
+				break
+			}
+			r := from.pop()
+			if from != l && len(from.requests) == 0 {
+				isEmptied := func(other *line) bool { return other == from }
+				q.order, passed = slices.DeleteFunc(q.order, isEmptied), slices.DeleteFunc(passed, isEmptied)
+				delete(q.lines, from.name)
+			}
 			taken = append(taken, r)
 			size += r.weight
 			if rationed && q.isCostly(r) {
@@ -188,6 +203,17 @@ func (q *queue) take() []*Request {
 		q.deferCostly(taken)
 	}
 	return taken
+}
+
+// nextInTurn gives the line whose first request is next in l's turn. That is l itself, except that a step never overtakes
+// a batch of the relay: its worker may have been told of an outcome in that batch, and the step would then be too early.
+func (q *queue) nextInTurn(l *line) *line {
+	if l.name == runsLine {
+		if batches := q.lines[relayLine]; batches != nil && batches.requests[0].number < l.requests[0].number {
+			return batches
+		}
+	}
+	return l
 }
 
 // beginEntry tells whether costly clients give way in the next entry. Now and then they do not, so that they cannot be kept out for ever.
@@ -232,7 +258,7 @@ func (q *queue) share(l *line) int {
 	switch {
 	case !q.fillsEntry():
 		return len(l.requests)
-	case l.name == runsLine || l.name == renewalsLine:
+	case l.name == runsLine || l.name == renewalsLine || l.name == relayLine:
 		return runsWeight * max(len(q.lines)-1, 1)
 	}
 	return 1

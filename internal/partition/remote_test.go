@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"encoding/binary"
 	"strconv"
 	"testing"
 	"time"
@@ -75,6 +76,40 @@ func TestAStepIsAnsweredWhenItsEventArrivesAndTheNextIsLoggedBehindThat(t *testi
 	for i, tag := range []uint64{first, second} {
 		want(t, "recorded as it was told", proto.Equal(p.home.reply(history).GetHistory().Events[i], p.home.reply(tag).GetStep().Event), true)
 	}
+}
+
+// The steps in the queue may be the repeats of those that wait for this very batch.
+func TestAQueueFullOfStepsLetsTheRelayThrough(t *testing.T) {
+	p := newTrip(t)
+	_, back := p.leave(p.add("", 0, 9))
+	var last uint64
+	for tag := p.home.send(finish()); !p.home.overloaded(tag); tag = p.home.send(finish()) {
+		last = tag
+	}
+	batch := p.home.submit(back)
+	want(t, "the batch is refused", p.home.overloaded(batch), false)
+	want(t, "a renewal is refused", p.home.overloaded(p.home.send(renewal())), false)
+	p.home.glance = time.Millisecond // A busy leader holds back its answer to a batch for a while.
+	for p.home.answers[last] == nil {
+		p.home.commit()
+	}
+	want(t, "entries ahead of the steps' end", p.home.answers[batch].Index+10 < p.home.answers[last].Index, true)
+}
+
+func TestAStepDoesNotOvertakeTheLastOnesOutcomeInACrowdedQueue(t *testing.T) {
+	p := newTrip(t)
+	_, back := p.leave(p.add("", 0, 9))
+	p.home.jam()
+	p.home.send(finish()) // So the steps' line has its turn before all of these clients', and the relay's has it after them.
+	for i := range 3000 {
+		cmd := p.home.from(2, push())
+		binary.BigEndian.PutUint16(cmd.Id.Session, uint16(i))
+		p.home.send(cmd)
+	}
+	p.home.submit(back)
+	next := p.home.send(p.add("", 1, 9))
+	p.home.pass(time.Second)
+	want(t, "too early", p.home.reply(next).GetStep().TooEarly, false)
 }
 
 func TestAnEventAnswersOnlyItsOwnStep(t *testing.T) {

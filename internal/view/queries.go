@@ -65,7 +65,7 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_ListLeased:
 		return &api.Reply{Kind: &api.Reply_ListLeased{ListLeased: queue.ListLeased(tx, slots, kind.ListLeased)}}, 0, nil
 	case *api.Query_AwaitStep:
-		outcome, wait, err := workflow.AwaitStep(tx, kind.AwaitStep)
+		outcome, wait, err := workflow.AwaitStep(tx, kind.AwaitStep, q.Slot)
 		return &api.Reply{Kind: &api.Reply_Step{Step: outcome}}, wait, err
 	case *api.Query_DescribeRun:
 		reply, wait := workflow.DescribeRun(tx, kind.DescribeRun)

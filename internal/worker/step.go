@@ -203,8 +203,11 @@ func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
 	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
 	var pause driver.Backoff
-	for reply.GetStep().GetTooEarly() {
+	for again := false; reply.GetStep().GetTooEarly(); again = true {
 		_ = pause.Wait(r.ctx) // the next request looks at the context
+		if again && s.isTooEarly(&api.Query{WaitMs: uint32(api.MaxWait.Milliseconds())}, &api.AwaitStep{Early: true}) {
+			continue
+		}
 		reply, err = r.worker.Driver.Do(r.ctx, cmd)
 	}
 	if err == nil {
@@ -216,6 +219,18 @@ func (s *step) do(cmd *api.Command) *api.StepOutcome {
 		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
 	}
 	return &api.StepOutcome{Refusal: refusal}
+}
+
+// isTooEarly asks whether the step is still ahead of a message that it has overtaken. After an error, only sending it will tell.
+//
+// That message is usually just behind, so the step is repeated once without asking. But each repeat is logged, and when
+// the relay has a backlog, the repeats of thousands of steps would leave the partition no time to work it off.
+func (s *step) isTooEarly(query *api.Query, question *api.AwaitStep) bool {
+	w := s.run.worker
+	question.Hold, question.Place = s.run.Hold, &s.place
+	query.Namespace, query.Consistency, query.Kind = w.Namespace, api.Consistency_CONSISTENCY_HINT, &api.Query_AwaitStep{AwaitStep: question}
+	reply, err := w.Driver.Ask(s.run.ctx, query)
+	return err == nil && reply.GetStep().GetTooEarly()
 }
 
 // decided tells whether an outcome needs no more waiting for. It also takes note of a cancel, and leaves a run that was yielded.

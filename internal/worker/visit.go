@@ -59,14 +59,15 @@ func (s *step) doAtSite(cmd *api.Command) *api.StepOutcome {
 	cmd.Step.AtSite = true
 	defer func() { cmd.Step.AtSite = false }()
 	var pause driver.Backoff
-	for {
-		outcome := s.do(cmd)
-		if outcome.Refusal.GetCode() != api.Code_CODE_LEASE_LOST {
-			return outcome
-		}
+	outcome := s.do(cmd)
+	for again := false; outcome.Refusal.GetCode() == api.Code_CODE_LEASE_LOST; again = true {
 		_ = pause.Wait(s.run.ctx) // the next request looks at the context
 		if reply, err := s.askOutcome(s.run.ctx, 0, true); err != nil || s.decided(reply.GetStep()) {
-			return outcome
+			break
+		}
+		if !again || !s.isTooEarly(&api.Query{Slot: cmd.Slot, SlotEnd: cmd.Slot + 1}, &api.AwaitStep{AtSite: true}) {
+			outcome = s.do(cmd)
 		}
 	}
+	return outcome
 }

@@ -90,6 +90,46 @@ func TestNoCallBeginsAfterAStepThatSucceededAtItsSiteAfterACancel(t *testing.T) 
 	})
 }
 
+// The proxy plays a relay that is behind. An attempt overtakes the opening of its step at the site, and the next step overtakes
+// the outcome. Each repeat of theirs would be logged, and so keep the partitions from catching up.
+func TestAStepThatIsAheadOfTheRelayAsksAndIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	const questions = 3 // until the message arrives
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	layout := c.NewestLayout(t.Context())
+	eachSDK(t, func(t *testing.T, sdk string) {
+		var atSite, atHome struct{ sent, asked atomic.Int32 }
+		tooEarly := &api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{TooEarly: true}}}
+		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
+		p.answer.Store(new(func(cmd *api.Command, q *api.Query) *api.Reply {
+			switch step, question := cmd.Step, q.GetAwaitStep(); {
+			case question.GetAtSite() && atSite.asked.Add(1) <= questions, question.GetEarly() && atHome.asked.Add(1) <= questions:
+				return tooEarly
+			case step.GetAtSite() && atSite.asked.Load() <= questions && atSite.sent.Add(1) <= 3:
+				return &api.Reply{Error: api.Errorf(api.Code_CODE_LEASE_LOST, "the step is not open at its site")}
+			case step.GetPlace().GetNumber() == 1 && atHome.asked.Load() <= questions && atHome.sent.Add(1) <= 3:
+				return tooEarly
+			}
+			return nil
+		}))
+		user := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
+		owner := func(name string) *api.Partition {
+			return layout.Owner(api.NameSlot(user.options["namespace"].(string), name))
+		}
+		key := 0
+		for owner(fmt.Sprint(key)) == owner("r") {
+			key++
+		}
+		worker := user.begin("work")
+		user.begin(`execute {"run": "r", "steps": [{"op": "meddle", "name": "swap", "key": "%d"}, {"op": "add", "name": "next", "key": "n", "by": 1}]}`, key).
+			want(`error {"is": "canceled"}`)
+		worker.stop()
+		if atSite.sent.Load() > 2 || atHome.sent.Load() > 2 {
+			t.Errorf("before their messages had arrived, the attempt was sent %d times, and the next step %d times", atSite.sent.Load(), atHome.sent.Load())
+		}
+	})
+}
+
 // supervise keeps a worker alive, in one new process after another, until a run has a status. It returns how many have died.
 func supervise(c client, sdk, run, status string) (deaths int, last call) {
 	start := func() call { return client{startSubject(c.t, sdk), c.t, c.options}.begin("work") }

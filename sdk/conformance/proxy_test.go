@@ -19,6 +19,8 @@ type proxy struct {
 	lose func(*api.Command) bool
 	// withhold, if set, is asked about each command first, and can keep it from the node.
 	withhold atomic.Pointer[func(*api.Command) bool]
+	// answer, if set, is asked about each call before that, and can answer it in the node's place.
+	answer atomic.Pointer[func(*api.Command, *api.Query) *api.Reply]
 	// onCommand, if set, is told of each command once that has been passed on to the node.
 	onCommand atomic.Pointer[func(*api.Command)]
 }
@@ -64,9 +66,15 @@ func (p *proxy) forwardCalls(client, node *transport.Conn, commands *sync.Map) {
 	defer node.Close()
 	for messages, err := client.Receive(); err == nil; messages, err = client.Receive() {
 		for _, message := range messages {
-			call, cmd := new(api.Call), new(api.Command)
-			if call.UnmarshalVT(message) != nil || cmd.UnmarshalVT(call.Command) != nil {
+			call, cmd, query := new(api.Call), new(api.Command), new(api.Query)
+			if call.UnmarshalVT(message) != nil || cmd.UnmarshalVT(call.Command) != nil || query.UnmarshalVT(call.Query) != nil {
 				return
+			}
+			if answer := p.answer.Load(); answer != nil {
+				if reply := (*answer)(cmd, query); reply != nil {
+					_ = client.Send(&api.Answer{Tag: call.Tag, Reply: api.Encode(reply)}) // the next Receive notices a break
+					continue
+				}
 			}
 			if withhold := p.withhold.Load(); withhold != nil && cmd.Id != nil && (*withhold)(cmd) {
 				continue

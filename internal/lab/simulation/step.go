@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // liveStep is a step that an activation is working on.
@@ -173,19 +174,32 @@ func (s *liveStep) commitAtSite(cmd *api.Command) *api.StepOutcome {
 	s.c.counts["attempts at the site"]++
 	cmd.Step.AtSite = true
 	defer func() { cmd.Step.AtSite = false }()
-	for {
-		outcome := s.commit(cmd)
-		if outcome.Refusal.GetCode() != leaseLost {
-			return outcome
-		}
-		s.sleep(s.c.upTo(100 * time.Millisecond))
+	outcome := s.commit(cmd)
+	for n := 0; outcome.Refusal.GetCode() == leaseLost; n++ {
+		s.backOff(n)
 		if reply := s.askOutcome(0); reply.Error != nil || s.decided(reply.GetStep()) {
-			return outcome
+			break
+		}
+		if n == 0 || !s.isTooEarly(&api.Query{Slot: cmd.Slot, SlotEnd: cmd.Slot + 1}, &api.AwaitStep{AtSite: true}) {
+			outcome = s.commit(cmd)
 		}
 	}
+	return outcome
 }
 
+// commit sends a command again for as long as it is too early.
 func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
+	outcome := s.commitOnce(cmd)
+	for n := 0; outcome.TooEarly; n++ {
+		s.backOff(n)
+		if n == 0 || s.left || !s.isTooEarly(&api.Query{WaitMs: 500}, &api.AwaitStep{Early: true}) {
+			outcome = s.commitOnce(cmd)
+		}
+	}
+	return outcome
+}
+
+func (s *liveStep) commitOnce(cmd *api.Command) *api.StepOutcome {
 	if s.left {
 		return new(api.StepOutcome)
 	}
@@ -197,10 +211,26 @@ func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
 	}
 	if reply.GetStep().TooEarly {
 		s.c.counts["steps too early"]++
-		s.sleep(s.c.upTo(100 * time.Millisecond))
-		return s.commit(cmd)
 	}
 	return reply.GetStep()
+}
+
+// backOff is the pause after a step has been ahead of a message n+1 times in a row. The first ones are of any length, so
+// that the step races the message in every order. Then they grow to a quarter of a second, as a real worker's do.
+func (s *liveStep) backOff(n int) {
+	if n < 4 {
+		s.sleep(s.c.upTo(100 * time.Millisecond))
+		return
+	}
+	bound := min(2*time.Millisecond<<min(n, 8), 250*time.Millisecond)
+	s.sleep(s.c.Draw(virtual.Span{Min: bound / 4, Max: bound}))
+}
+
+func (s *liveStep) isTooEarly(query *api.Query, question *api.AwaitStep) bool {
+	s.c.counts["waits for a message"]++
+	question.Hold, question.Place = s.Hold, s.place
+	query.Consistency, query.Kind = api.Consistency_CONSISTENCY_HINT, &api.Query_AwaitStep{AwaitStep: question}
+	return s.ask(query, leaseLost).GetStep().GetTooEarly()
 }
 
 // decided takes in an outcome, and tells whether there is no need to wait for another.

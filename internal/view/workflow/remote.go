@@ -17,7 +17,7 @@ import (
 // nothing can stop the other two, and so whatever would end the run waits for them.
 //
 // So the event is final after the second, and the worker may be told of it then: see PeekOutcome. If its
-// next step reaches home before the outcome does, it is too early, and is sent again.
+// next step reaches home before the outcome does, it is too early. The worker then waits with AwaitStep, and sends it again.
 //
 // A message for a slot of this partition is handled at once, unless the entry should leave it to a later one.
 // relay.Direct decides that, and keeps the messages for one slot in order.
@@ -56,10 +56,11 @@ func post(tx *state.Tx, slot uint32, message *pb.Message) {
 // tooEarly is the answer to a step that has overtaken the outcome of the one before. It must not be changed.
 var tooEarly = &api.StepOutcome{TooEarly: true}
 
-// hasRemoteStepWithin tells whether a step is out in a branch that began at a place.
-func (r *run) hasRemoteStepWithin(place *api.Place) bool {
+// isTooEarly tells whether a step at a place that is not yet written must wait for the outcome of one that is out. It must if
+// that one is in a branch that began at the place. If the place is not next, any step that is out may be the one before it.
+func (r *run) isTooEarly(place *api.Place) bool {
 	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
-		return o.Step.Remote && strings.HasPrefix(o.Step.Place.Branch, innerPrefix(place))
+		return o.Step.Remote && (strings.HasPrefix(o.Step.Place.Branch, innerPrefix(place)) || !r.isNext(place.Branch, place.Number))
 	})
 }
 

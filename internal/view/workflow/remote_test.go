@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/viewpb"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 )
@@ -188,6 +189,39 @@ func TestAStepThatOvertakesTheLastOnesOutcomeIsTooEarly(t *testing.T) {
 	h.step("1", commit("next", add(key)))
 	c.wantHistory(h.id(), "0:remote 1:next")
 	want(t, "key", c.value(key), "1")
+}
+
+func TestAStepThatIsTooEarlyCanWaitWithoutBeingLogged(t *testing.T) {
+	for out, early := range map[string]string{"0": "1", "0.0/0": "0"} {
+		c := newCluster(t)
+		h := c.worker(home, longLease).begin("b1")
+		h.step(out, commit("remote", add(in(site, "n"))))
+		question := &api.AwaitStep{Hold: h.Hold, Place: place(early), Early: true}
+		reply, topic := c.query(question)
+		want(t, "too early", c.ok(reply).GetStep().TooEarly, true)
+		c.settle()
+		want(t, "woken", c.wasWoken(topic), true)
+		reply, topic = c.query(question)
+		want(t, "still waits", c.ok(reply).GetStep().TooEarly || topic != 0, false)
+	}
+}
+
+func TestASiteTellsWhetherAnAttemptWouldBeTooEarly(t *testing.T) {
+	c, _, h := story(t)
+	slot := api.RouteSlot(namespace, routes[site])
+	isTooEarly := func(hold *api.Hold) bool {
+		q := wrap(&api.Query{Namespace: namespace, Slot: slot, SlotEnd: slot + 1}, &api.AwaitStep{Hold: hold, Place: place("0"), AtSite: true})
+		q.Address()
+		want(t, "refusal of the question", q.Check(), nil)
+		reply, _ := c.partitions[site].machine.Query(q)
+		return c.ok(reply).GetStep().TooEarly
+	}
+	h.step("0", openAt(site))
+	c.apply(site, new(viewpb.Entry))
+	want(t, "before the visit", isTooEarly(h.Hold), true)
+	c.settle()
+	want(t, "during the visit", isTooEarly(h.Hold), false)
+	want(t, "for another holder", isTooEarly(&api.Hold{RunId: h.id(), Epoch: h.Hold.Epoch + 1}), true)
 }
 
 func TestARefusedRemoteStepSendsNothingAndFreesItsPlace(t *testing.T) {

@@ -34,7 +34,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
-	if r.hasRemoteStepWithin(step.Place) {
+	if r.isTooEarly(step.Place) {
 		return tooEarly, nil
 	}
 	if err := r.checkJoin(step); err != nil {
@@ -51,7 +51,7 @@ func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
 	if event := r.eventAt(step.Place); event != nil {
 		return r.outcome(event), nil
 	}
-	if r.hasRemoteStep() {
+	if r.isTooEarly(step.Place) {
 		return tooEarly, nil
 	}
 	return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
@@ -290,13 +290,23 @@ func (r *run) origin(place *api.Place) []byte {
 }
 
 // AwaitStep answers with an open step's outcome. While there is none, it also gives the topic to wait on.
-func AwaitStep(tx *state.Tx, q *api.AwaitStep) (*api.StepOutcome, state.Topic, *api.Error) {
+// It also tells a worker whose step has overtaken a message when to send the step again.
+func AwaitStep(tx *state.Tx, q *api.AwaitStep, slot uint32) (*api.StepOutcome, state.Topic, *api.Error) {
+	if q.AtSite {
+		var visit pb.Visit
+		tx.Load(visitKey(tx, &api.Step{Hold: q.Hold, Place: q.Place}, slot), &visit)
+		return &api.StepOutcome{TooEarly: !admits(tx, &visit, q.Hold)}, 0, nil
+	}
 	r, err := loadHeld(tx, q.Hold)
 	if err != nil {
 		return nil, 0, err
 	}
 	outcome := r.fillOutcome(new(api.StepOutcome), nil) // A query's reply outlives what is borrowed.
 	switch o := r.openAt(q.Place); {
+	case q.Early:
+		if outcome.TooEarly = r.isTooEarly(q.Place); outcome.TooEarly {
+			return outcome, stepTopic(tx.Namespace, r.id), nil
+		}
 	case o == nil:
 		outcome.Event = r.eventAt(q.Place)
 		if outcome.Event == nil {

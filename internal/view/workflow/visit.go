@@ -38,11 +38,17 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	tx.Reschedule(state.Deadlines, key, earlier.UntilMs, visit.UntilMs)
 }
 
+// admits tells whether a visit, which is empty if there is none, takes a holder's attempts.
+func admits(tx *state.Tx, visit *pb.Visit, hold *api.Hold) bool {
+	return visit.UntilMs > tx.Now && visit.Step.Hold.Epoch == hold.Epoch
+}
+
 // attemptInVisit is an attempt at a step that is open here.
 func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step, key := cmd.Step, visitKey(tx, cmd.Step, cmd.Slot)
 	var visit pb.Visit
-	if !tx.Load(key, &visit) || visit.Step.Hold.Epoch != step.Hold.Epoch || visit.UntilMs <= tx.Now {
+	tx.Load(key, &visit)
+	if !admits(tx, &visit, step.Hold) {
 		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
 	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin

@@ -93,7 +93,7 @@ var bugs = []bug{
 	}},
 	{"visit-stays-open", []edit{
 		{"internal/view/workflow/visit.go", "execute Executor) {\n\ttx.Delete(key)", "execute Executor) {"},
-		{"internal/view/workflow/visit.go", " || visit.UntilMs <= tx.Now", ""},
+		{"internal/view/workflow/visit.go", "visit.UntilMs > tx.Now &&", "visit.UntilMs != 0 &&"},
 		{"internal/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
 		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
 	}},

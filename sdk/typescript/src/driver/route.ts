@@ -142,7 +142,7 @@ function queryName({ kind }: Query): string | undefined {
     case "describeGroup":
       return kind.value.group;
     case "awaitStep":
-      return kind.value.hold?.runId;
+      return kind.value.atSite ? undefined : kind.value.hold?.runId;
     case "describeRun":
     case "history":
       return kind.value.runId;

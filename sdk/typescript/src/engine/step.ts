@@ -294,17 +294,35 @@ export class Step {
 
   /** Sends an attempt again if it may have overtaken the message that opens the step. */
   async #applyAtSite(command: Command): Promise<StepOutcome> {
-    for (const pause = new Backoff(); ;) {
-      const outcome = await this.#apply(command);
-      if (outcome.refusal?.code !== Code.LEASE_LOST) return outcome;
-      await pause.wait();
+    let outcome = await this.#apply(command);
+    for (let pause: Backoff | undefined; outcome.refusal?.code === Code.LEASE_LOST;) {
+      const again = !!pause;
+      await (pause ??= new Backoff()).wait();
       const atHome = await this.#ask(0, true).catch(ignore);
-      if (!atHome || this.#isDecided(atHome)) return outcome;
+      if (!atHome || this.#isDecided(atHome)) break;
+      if (!again || !(await this.#isTooEarly(command.slot))) outcome = await this.#apply(command);
     }
+    return outcome;
+  }
+
+  /**
+   * Asks home, or the site with that slot, whether the step is still ahead of a message that it has overtaken. After an error, only
+   * sending it will tell.
+   *
+   * That message is usually just behind, so the step is repeated once without asking. But each repeat is logged, and when the relay
+   * has a backlog, the repeats of thousands of steps would leave the partition no time to work it off.
+   */
+  async #isTooEarly(site?: number): Promise<boolean> {
+    const atSite = site !== undefined;
+    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, place: this.place, early: !atSite, atSite } } as const;
+    const where = atSite ? { slot: site, slotEnd: site + 1 } : { waitMs: MAX_WAIT_MS };
+    const reply = await this.#lease.config.driver.ask({ consistency: Consistency.HINT, ...where, kind }).catch(ignore);
+    return !!reply && partOf(reply, "step").tooEarly;
   }
 
   async #apply(command: Command): Promise<StepOutcome> {
-    for (let pause: Backoff | undefined; !this.#run.stopped; await (pause ??= new Backoff()).wait()) {
+    for (let sent = 0, pause: Backoff | undefined; !this.#run.stopped; await (pause ??= new Backoff()).wait()) {
+      if (sent++ >= 2 && ((await this.#isTooEarly()) || this.#run.stopped)) continue;
       try {
         command.endsTurn = this.#turn?.use() ?? 0n;
         const outcome = partOf(await this.#lease.config.driver.apply(command), "step");
