@@ -18,6 +18,9 @@ type UndeliveredReason string
 const (
 	// UndeliveredUnread is for a signal whose run ended without reading it.
 	UndeliveredUnread UndeliveredReason = "unread"
+	// UndeliveredInDoubt is for a signal whose run was terminated before it had recorded another step, while a worker
+	// may have been making a call for it. Its key still counts as used.
+	UndeliveredInDoubt UndeliveredReason = "in_doubt"
 	// UndeliveredRunEnded is for a signal from an outbox that arrived after its run had ended.
 	UndeliveredRunEnded UndeliveredReason = "run_ended"
 	// UndeliveredNeverStarted is for a signal that came before its run, which did not start within the retention of runs.

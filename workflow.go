@@ -61,8 +61,9 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 			r.branch.Bug(fmt.Sprintf("a run of %q cannot continue as the workflow %q: start that as a child", workflow, next.workflow))
 		}
 		result, err = next.input, nil
-		// The cancel would stop the next generation, which could no longer undo the steps of this one.
-		if len(r.undo) > 0 && r.branch.AwaitCanceled() {
+		// The cancel would stop the next generation, which could no longer undo the steps of this one. If the worker
+		// has not heard of it yet, the run's home has the run replayed, and the code comes here again.
+		if len(r.undo) > 0 && r.branch.Canceled() {
 			result, err = nil, decodeFailure(worker.NewFailure(api.Failure_KIND_CANCELED, "the run was canceled"))
 		}
 	}
@@ -81,15 +82,15 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 		}
 		return &api.Finish{Outcome: &api.Finish_Failure{Failure: failure}}
 	case again:
-		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}}
+		return &api.Finish{Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: result}, HasCompensations: len(r.undo) > 0}
 	}
 	return &api.Finish{Outcome: &api.Finish_Result{Result: result}}
 }
 
 // ContinueAsNew makes the error that a run of this workflow returns to begin again with a new input
 // and an empty history. The run keeps its id and its unread signals, drops its compensations without
-// doing them, and gets new idempotency keys. If the run has compensations, and a cancel has come before the end of
-// its last Call, it does them and ends as canceled instead. A later cancel stops the first step after the new beginning.
+// doing them, and gets new idempotency keys. If the run has compensations, and is canceled before the new beginning,
+// it does them and ends as canceled instead. Any other cancel stops the first step after the new beginning.
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {
 	data, err := encodeForRun(input)
 	if err != nil {

@@ -37,6 +37,8 @@ const (
 	Undelivered_REASON_ID_TAKEN Undelivered_Reason = 5
 	// Another write from an outbox failed, such as an add to a key that holds no number.
 	Undelivered_REASON_FAILED Undelivered_Reason = 6
+	// A signal's run was terminated before it had recorded another step, but its worker may have begun a call for the signal.
+	Undelivered_REASON_IN_DOUBT Undelivered_Reason = 7
 )
 
 // Enum value maps for Undelivered_Reason.
@@ -49,6 +51,7 @@ var (
 		4: "REASON_UNDECODABLE",
 		5: "REASON_ID_TAKEN",
 		6: "REASON_FAILED",
+		7: "REASON_IN_DOUBT",
 	}
 	Undelivered_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -58,6 +61,7 @@ var (
 		"REASON_UNDECODABLE":   4,
 		"REASON_ID_TAKEN":      5,
 		"REASON_FAILED":        6,
+		"REASON_IN_DOUBT":      7,
 	}
 )
 
@@ -1615,7 +1619,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\v \x01(\tR\tlastError\x12'\n" +
 	"\x10lease_ends_at_ms\x18( \x01(\x03R\rleaseEndsAtMs\x129\n" +
-	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x80\x03\n" +
+	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\"\x95\x03\n" +
 	"\vUndelivered\x126\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1e.keelson.v1.Undelivered.ReasonR\x06reason\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -1624,7 +1628,7 @@ const file_api_queues_proto_rawDesc = "" +
 	"\n" +
 	"signal_key\x18\x05 \x01(\tR\tsignalKey\x12\x1a\n" +
 	"\bworkflow\x18\x06 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05queue\x18\a \x01(\tR\x05queue\"\xa3\x01\n" +
+	"\x05queue\x18\a \x01(\tR\x05queue\"\xb8\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_UNREAD\x10\x01\x12\x14\n" +
@@ -1632,7 +1636,8 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x14REASON_NEVER_STARTED\x10\x03\x12\x16\n" +
 	"\x12REASON_UNDECODABLE\x10\x04\x12\x13\n" +
 	"\x0fREASON_ID_TAKEN\x10\x05\x12\x11\n" +
-	"\rREASON_FAILED\x10\x06\"\xa0\x02\n" +
+	"\rREASON_FAILED\x10\x06\x12\x13\n" +
+	"\x0fREASON_IN_DOUBT\x10\a\"\xa0\x02\n" +
 	"\x04Push\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

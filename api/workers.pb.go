@@ -1560,9 +1560,12 @@ type Finish struct {
 	//	*Finish_Result
 	//	*Finish_Failure
 	//	*Finish_ContinueAsNew
-	Outcome       isFinish_Outcome `protobuf_oneof:"outcome"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcome isFinish_Outcome `protobuf_oneof:"outcome"`
+	// With continue_as_new: the code has compensations, which the next generation could not do. If the run is canceled
+	// before that generation begins, it keeps its history and is ready again, so that the code can do them.
+	HasCompensations bool `protobuf:"varint,5,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Finish) Reset() {
@@ -1634,6 +1637,13 @@ func (x *Finish) GetContinueAsNew() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *Finish) GetHasCompensations() bool {
+	if x != nil {
+		return x.HasCompensations
+	}
+	return false
 }
 
 type isFinish_Outcome interface {
@@ -2036,12 +2046,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\thand_back\x18\x03 \x01(\bH\x00R\bhandBack\x12/\n" +
 	"\ablocked\x18\x04 \x01(\v2\x13.keelson.v1.FailureH\x00R\ablocked\x12\x18\n" +
 	"\asettled\x18F \x01(\bR\asettledB\b\n" +
-	"\x06reason\"\xae\x01\n" +
+	"\x06reason\"\xdb\x01\n" +
 	"\x06Finish\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x18\n" +
 	"\x06result\x18\x02 \x01(\fH\x00R\x06result\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureH\x00R\afailure\x12(\n" +
-	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNewB\t\n" +
+	"\x0fcontinue_as_new\x18\x04 \x01(\fH\x00R\rcontinueAsNew\x12+\n" +
+	"\x11has_compensations\x18\x05 \x01(\bR\x10hasCompensationsB\t\n" +
 	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +

@@ -66,6 +66,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [The worker](worker.md) | A run leaves memory by ending its goroutine, and no new step starts until its whole history has matched. |
 | [Runs that kill their workers](crashing-runs.md) | A lost lease blames nobody, and only a death in a short probation counts. Code that ignores its time-out is replaced by its watcher. |
 | [Signals at a run's end, and ids that are used again](signals-and-ids.md) | What cannot be delivered is a dead letter of one queue. A signal starts at most one run, and a uid tells the runs of one id apart. |
+| [Cycles of children](cycles-of-children.md) | When a run adopts one that exists, a search goes up through the followers, and fails one wait of any circle. |
 | [Deploys](deploys.md) | A worker declares its code's version, and the log keeps a run on the path of a holder that it has lost. A run that code cannot continue is offered once to each other worker. |
 | [Short waits](short-waits.md) | A run stays in memory through a wait of up to 250 ms. Staying longer saved nothing. |
 | [Traces](traces.md) | A run stores its trace, and a replay makes no span again. |

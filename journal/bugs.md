@@ -953,8 +953,6 @@ that were given to a client with a codec, as values, inputs, results and failure
 - A variable that a step's code sets, or that parallel branches share, can differ at a replay. The SDK cannot see variables.
 - A function that nobody awaits, and that first waits for a timer or for I/O, is found out only when it acts. By then the rest of its transaction has applied, or its run has ended.
 - A key that was read before a transaction's function began does not count as read through the client.
-- A cancel that comes after a generation's last step is recorded, or that a step on another partition has not heard of, stops the next generation, without the compensations of this one.
-- Runs that wait for each other as children, through `IDUseExisting`, wait until one is canceled.
 - TypeScript's types are gone at run time, so a step without a codec replays whatever JSON it had. A step whose result is raw bytes cannot tell no result from an empty one.
 
 ## Wrong answers in the SDKs that had only been written down
@@ -974,6 +972,21 @@ The list of what was not fixed, above, used to be longer. Each test that is name
 A position cannot be judged in the log, because the stream may be in another partition than its group. The gateway does not decode commands, so the first place that all clients share is the leader's end of a link.
 The check costs a sync one read of its group, and one or two reads for each position that has moved. It has a price under faults too. If a member has read records whose partition then loses all of its replicas,
 its syncs fail until its lease ends. It then joins again at the saved positions, and handles the records since then a second time.
+
+## Late cancels, circles of children, and signals at a terminate
+
+The first three had been written down as limits. The last was found by reading the workers' code.
+
+- **A cancel that the worker had not heard of let a run continue as new, and lose its compensations.** Only the log can judge that race. A `Finish` now says whether the code has compensations, and
+  if the run is canceled before the next generation begins, home takes it back and has the run replayed. That includes the time in which the `Finish` waits for a step in another partition, which a
+  plain refusal of the command would have missed. A run without compensations still continues, since its next generation may register some from its input.
+  `TestACancelTakesBackAContinueAsNewThatWouldDropCompensations`, and the story `operators`.
+- **Runs that were each other's children waited for ever.** [A search](cycles-of-children.md) now fails one wait of the circle. `TestNoCycleOfAdoptionsIsLeftAndNoOtherWaitFails`, and the story `run-ids`.
+- **A signal counted as read if its run was terminated in a worker's hands**, though no code may have acted on it. It is now listed as `in_doubt`, and keeps its key. Listing it as `unread` would
+  free the key, and a repeat could then have the next run make a call that this one had already made. Opening each call that follows a signal before its code starts would remove the doubt, but
+  costs every such call a round trip. `TestASignalThatAWorkerMayHaveActedOnIsListedAndKeepsItsKey`, and the story `signals`.
+- **In TypeScript, a call that made room for a suspect just before its code began never gave its slot back**, nor stopped its timer. With enough of them the worker made no more calls, and
+  after one its process never ended. `isolation.test.ts`.
 
 ## A second look at old folders, counters and quarantine
 

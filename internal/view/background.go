@@ -42,7 +42,7 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 	if err != nil && message.View == viewpb.RelayMessage_VIEW_WORKFLOW {
 		tx.Enter(message.Namespace)
 		_ = guarded(tx, func() *api.Error {
-			workflow.Abandon(tx, message.Body, err)
+			workflow.DeadLetter(tx, message.Body, err)
 			return nil
 		})
 	}

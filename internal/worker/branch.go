@@ -46,12 +46,6 @@ func (b *Branch) RunID() string { return b.run.Hold.RunId }
 // Canceled tells whether the run is known to have been canceled. It can differ at a replay.
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 
-// AwaitCanceled is Canceled once the branch's last call is recorded, so it knows of a cancel that came during that call.
-func (b *Branch) AwaitCanceled() bool {
-	b.recordPending()
-	return b.Canceled()
-}
-
 // BeginCompensating makes all further steps compensations, which a cancel does not stop.
 func (b *Branch) BeginCompensating() { b.compensating = true }
 

@@ -18,6 +18,9 @@ type fate struct {
 	undelivered []string
 }
 
+// hasUsedItsKey tells whether a run has read the signal, or may have acted on it before it was terminated.
+func (s *fate) hasUsedItsKey() bool { return s.read > 0 || slices.Contains(s.undelivered, "in_doubt") }
+
 // fates is nil unless the audit has listed what is undelivered. A signal that reached another id than its own has no sends.
 func fates(h *history) map[step]*fate {
 	lists := h.audited("", record.Undelivered)
@@ -61,11 +64,12 @@ func wasDuplicate(send *record.Op) bool { return send.Outcome == record.OK && se
 
 func mayBeAccepted(send *record.Op) bool { return wasAccepted(send) || send.Outcome == record.Unknown }
 
-// The key of a copy that is undelivered is free again, so several copies may be accepted, but only one is read.
+// The key of a copy that is undelivered is free again, so several copies may be accepted, but only one is read or in doubt.
 func signalsAreReadOnceOrListed(h *history, f *finding) {
 	for signal, s := range fates(h) {
 		found := s.read + len(s.undelivered)
-		f.require(s.read <= 1 && len(where(s.sends, wasAccepted)) <= found && found <= len(where(s.sends, mayBeAccepted)),
+		inDoubt := len(slices.DeleteFunc(slices.Clone(s.undelivered), func(reason string) bool { return reason != "in_doubt" }))
+		f.require(s.read+inDoubt <= 1 && len(where(s.sends, wasAccepted)) <= found && found <= len(where(s.sends, mayBeAccepted)),
 			"%v was read %d times and listed as %q after %v", signal, s.read, s.undelivered, s.sends)
 		if record.IsListed(signal.name) && slices.Contains(s.undelivered, "undecodable") {
 			f.breach("%v was set aside, though it decodes", signal)
@@ -92,7 +96,7 @@ func repeatedSignalsAreToldTheTruth(h *history, f *finding) {
 	holders := groupBy(h.audited(record.Cart, record.Holder), name)
 	for signal, s := range fates(h) {
 		if last := s.last; last != nil && (last.Outcome == record.OK || last.Code == "run_ended" || last.Code == "not_found") {
-			f.require(!wasAccepted(last) && wasDuplicate(last) == (s.read > 0) && (last.Code == "not_found") == (holders[signal.run] == nil),
+			f.require(!wasAccepted(last) && wasDuplicate(last) == s.hasUsedItsKey() && (last.Code == "not_found") == (holders[signal.run] == nil),
 				"%v came after the signal was read %d times, and listed as %q", last, s.read, s.undelivered)
 		}
 		copies := where(s.sends, mayBeAccepted)

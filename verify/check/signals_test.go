@@ -81,6 +81,18 @@ var signalForgeries = []forgery{
 		s.cart()
 		s.listed("unread")
 	}},
+	{"a signal in doubt is called too late", repeatedSignalsAreToldTheTruth, func(s *story) {
+		s.send(accepted)
+		s.send(either(s, duplicate, tooLate)).Client = record.Auditor
+		s.cart()
+		s.listed("in_doubt")
+	}},
+	{"the next run reads a signal that is in doubt", signalsAreReadOnceOrListed, func(s *story) {
+		s.send(accepted)
+		s.send(accepted)
+		s.cart(readLamp)
+		s.listed(either(s, "unread", "in_doubt"))
+	}},
 	{"a signal that was read is called too late in the end", repeatedSignalsAreToldTheTruth, func(s *story) {
 		s.send(accepted)
 		s.send(either(s, duplicate, tooLate)).Client = record.Auditor

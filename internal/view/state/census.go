@@ -12,7 +12,7 @@ type Tally struct {
 	Steps, Started uint32
 	Ended          [api.RunStatus_RUN_STATUS_TERMINATED + 1]uint32
 	// Undelivered counts, by their reasons, the messages that have become dead letters. Dropped counts the old ones that made room.
-	Undelivered [api.Undelivered_REASON_FAILED + 1]uint32
+	Undelivered [api.Undelivered_REASON_IN_DOUBT + 1]uint32
 	Dropped     uint32
 }
 

@@ -26,7 +26,7 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 		message := messages[0]
 		notice := message.GetNotice()
 		to := notice.RunId
-		if notice.GetEnded() != nil {
+		if notice.GetEnded() != nil || notice.GetSearch() != nil {
 			to = notice.Follower.RunId
 		}
 		if notice.GetStart() != nil {
@@ -49,7 +49,7 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: ended}, nil)
 }
 
-// takeNotice returns the notices that a cancel leads to, for its caller to send.
+// takeNotice returns the notices that a cancel or a search for a cycle leads to, for its caller to send.
 func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.Message) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
@@ -67,6 +67,8 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		}
 	case *pb.Notice_Ended:
 		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
+	case *pb.Notice_Search:
+		further = load(tx, notice.Follower.RunId).takeSearch(notice, kind.Search)
 	}
 	return further
 }
@@ -125,6 +127,7 @@ func (r *run) addFollower(follower *pb.Follower) {
 			api.Errorf(api.Code_CODE_TOO_LARGE, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id))
 		return
 	}
+	r.outbox = append(r.outbox, r.searchMessage(follower, nil))
 	r.save()
 }
 
@@ -168,11 +171,15 @@ func endingDue(tx *state.Tx, due state.Key) (rows int) {
 	return rows
 }
 
-// refuseFollower answers with a failure that carries the error, so that the follower's code can match it.
 func refuseFollower(tx *state.Tx, id string, follower *pb.Follower, err *api.Error) {
+	sendNotice(tx, refusalMessage(id, follower, err))
+}
+
+// refusalMessage answers a follower with a failure that carries the error, so that its code can match it.
+func refusalMessage(id string, follower *pb.Follower, err *api.Error) *pb.Message {
 	refusal := failure(api.Failure_KIND_REFUSED, err.Message)
 	refusal.Details = api.Encode(err)
-	sendNotice(tx, endMessage(id, follower, nil, refusal))
+	return endMessage(id, follower, nil, refusal)
 }
 
 func (r *run) childKey(id, uid string) state.Key {

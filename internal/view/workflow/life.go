@@ -74,7 +74,7 @@ func (r *run) finish(f *api.Finish) {
 			r.Ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 		}
 	case *api.Finish_ContinueAsNew:
-		r.end(&pb.Ending{Result: outcome.ContinueAsNew})
+		r.end(&pb.Ending{Result: outcome.ContinueAsNew, HasCompensations: f.HasCompensations})
 	}
 }
 
@@ -92,6 +92,12 @@ func (r *run) end(ending *pb.Ending) {
 
 // conclude carries out the end that was decided.
 func (r *run) conclude() {
+	if r.Ending.HasCompensations && r.Cancel != nil {
+		// The cancel would stop the next generation, which could not undo the steps of this one. The worker cannot
+		// always know of it in time, so the run is replayed instead, and its code then finds that it is canceled.
+		r.Ending, r.Wanted = nil, true
+		return
+	}
 	r.Open, r.Branches = nil, nil
 	r.forgetChildren()
 	if !r.endDecided() {

@@ -288,3 +288,41 @@ func TestAWorkerIsToldSinceWhenARunHasBeenDue(t *testing.T) {
 	h.continueAsNew("")
 	want(t, "after a continue-as-new", w.take().DueSinceMs, c.at.Now)
 }
+
+func TestACancelTakesBackAContinueAsNewThatWouldDropCompensations(t *testing.T) {
+	again := func(h *held) *api.Finish {
+		return &api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{ContinueAsNew: []byte("next")}, HasCompensations: true}
+	}
+	for name, race := range map[string]func(*cluster, *held){
+		"after the last step": func(c *cluster, h *held) {
+			h.step("0", call("last", ""))
+			c.control(h.id(), cancel)
+			c.do(again(h))
+		},
+		"during the last call": func(c *cluster, h *held) {
+			c.control(h.id(), cancel)
+			last := call("last", "")
+			last.Step.Finish = again(h)
+			want(c.t, "yielded", h.step("0", last).Yielded, true)
+		},
+		"while the last step is on its way home": func(c *cluster, h *held) {
+			h.step("0", commit("last", add(in(site, "n"))))
+			c.do(again(h))
+			c.control(h.id(), cancel)
+			c.settle()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			race(c, h)
+			h = w.take()
+			want(t, "the next activation", fmt.Sprint(string(h.Input), " ", show(h.History...), " ", h.CancelRequested), "order 0:last true")
+		})
+	}
+	t.Run("a later cancel is for the next generation", func(t *testing.T) {
+		c, w, h := story(t)
+		c.do(again(h))
+		c.control(h.id(), cancel)
+		want(t, "input", string(w.take().Input), "next")
+	})
+}

@@ -213,8 +213,8 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	}
 }
 
-// Abandon makes a dead letter of the write or the start in a message that could not be handled.
-func Abandon(tx *state.Tx, body []byte, why *api.Error) {
+// DeadLetter makes a dead letter of the write or the start in a message that could not be handled.
+func DeadLetter(tx *state.Tx, body []byte, why *api.Error) {
 	var message pb.Message
 	if message.UnmarshalVTUnsafe(body) != nil {
 		return

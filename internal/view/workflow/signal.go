@@ -17,7 +17,7 @@ import (
 //
 // A keyed signal is a duplicate only while an earlier copy is in a mailbox or has been read. The keys of
 // those that were read stay with the run id, past the run's end and into the runs that replace it. A key is
-// forgotten when its signal becomes a dead letter. So "duplicate" never hides a signal that was lost.
+// forgotten when its signal becomes a dead letter that no code can have acted on. So "duplicate" never hides a signal that was lost.
 
 const (
 	hashBytes = 16
@@ -133,7 +133,9 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 func signalOf(wait *api.Event) string { return cmp.Or(wait.Signal, wait.Name) }
 
 func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undelivered_Reason) *api.Event {
-	r.forgetKey(signalOf(wait), wait.SignalKey)
+	if reason != api.Undelivered_REASON_IN_DOUBT {
+		r.forgetKey(signalOf(wait), wait.SignalKey)
+	}
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result}
 	undeliveredSignal(r.tx, signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
@@ -146,10 +148,12 @@ func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undeliv
 // paused, is blocked or has no worker. If no step has begun since, the signal has had no effect, and would now be lost while its
 // sender is told that it was read. The first events are left alone if a fork has copied them, since that goes on from them.
 //
-// A worker that holds the run, or was lost with it, may have begun a call without a record. Its signals count as read.
+// A worker that holds the run, or was lost with it, may have begun a call without a record. The signal is then in doubt. It
+// is listed all the same, but keeps its key: a repeat could otherwise reach the next run, which would make the call again.
 func (r *run) setAsideUnusedSignals(copied int) {
+	reason, when := api.Undelivered_REASON_UNREAD, "before its code had acted on"
 	if r.Lease != 0 || r.Unsettled {
-		return
+		reason, when = api.Undelivered_REASON_IN_DOUBT, "with no step recorded, but perhaps a call begun, after"
 	}
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
@@ -161,11 +165,11 @@ func (r *run) setAsideUnusedSignals(copied int) {
 		if !r.isNext(next.Branch, next.Number) || r.openAt(next) != nil || r.hasBranchesAt(next) {
 			continue
 		}
-		why := fmt.Sprintf("run %q was terminated before its code had acted on the signal %q", r.id, signalOf(wait))
+		why := fmt.Sprintf("run %q was terminated %s the signal %q", r.id, when, signalOf(wait))
 		r.recordSetAside(wait, &api.Step{
 			Place: next, Name: wait.Name, Kind: api.StepKind_STEP_KIND_SET_ASIDE, Compensating: wait.Compensating,
 			Failure: failure(api.Failure_KIND_TERMINATED, why),
-		}, api.Undelivered_REASON_UNREAD)
+		}, reason)
 	}
 }
 

@@ -90,6 +90,7 @@ func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 			c.send(keyed(h.id(), "read"))
 			c.send(keyed(h.id(), "unread"))
 			want(t, "signal", h.read("0"), "read")
+			h.step("1", call("act", ""))
 			end(h)
 			c.wantUndelivered("unread:signal=unread")
 			letter := c.undelivered()[0].Undelivered
@@ -234,6 +235,7 @@ func TestASignalWithAStartReachesARunHoweverThatEnds(t *testing.T) {
 			want(t, "the first", c.send(withStart(id, "a")), "started")
 			first := w.take()
 			want(t, "read", first.read("0"), "a")
+			first.step("1", call("act", ""))
 			c.send(keyed(id, "alone"))
 			want(t, "those near the end", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "accepted accepted")
 			end(first)
@@ -331,16 +333,32 @@ func TestASignalThatEndedAWaitOfAStoppedRunIsNotLostWithIt(t *testing.T) {
 	}
 }
 
+func TestASignalThatAWorkerMayHaveActedOnIsListedAndKeepsItsKey(t *testing.T) {
+	for name, goOn := range map[string]func(*worker, *held){
+		"its worker holds the run": func(*worker, *held) {},
+		"its worker is lost":       func(w *worker, _ *held) { w.giveUp() },
+		"a pause has fenced it":    func(_ *worker, h *held) { h.c.control(h.id(), pause) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			c.send(keyed(h.id(), "paid"))
+			h.read("0")
+			goOn(w, h)
+			c.control(h.id(), terminate)
+			c.wantUndelivered("in_doubt:signal=paid")
+			want(t, "its repeat", c.send(withStart(h.id(), "paid")), "duplicate")
+		})
+	}
+}
+
 func TestASignalThatMayHaveBeenActedOnStaysRead(t *testing.T) {
 	settle := func(h *held) {
 		h.c.do(&api.Yield{Hold: h.Hold, Settled: true, Reason: &api.Yield_HandBack{HandBack: true}})
 	}
 	for name, goOn := range map[string]func(*worker, *held){
-		"its worker holds the run": func(*worker, *held) {},
-		"its worker is lost":       func(w *worker, _ *held) { w.giveUp() },
-		"a step follows":           func(_ *worker, h *held) { h.step("2", call("ship", "")); settle(h) },
-		"a step is open":           func(_ *worker, h *held) { h.step("2", retry("ship", minute)); settle(h) },
-		"a branch has begun":       func(_ *worker, h *held) { h.step("2.0/0", call("ship", "")); settle(h) },
+		"a step follows":     func(_ *worker, h *held) { h.step("2", call("ship", "")); settle(h) },
+		"a step is open":     func(_ *worker, h *held) { h.step("2", retry("ship", minute)); settle(h) },
+		"a branch has begun": func(_ *worker, h *held) { h.step("2.0/0", call("ship", "")); settle(h) },
 		"a fork has copied it": func(_ *worker, h *held) {
 			settle(h)
 			h.c.control(h.id(), pause)

@@ -316,8 +316,8 @@ export class Run<In = never> {
   /**
    * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals, drops
    * its compensations without doing them, and gets new idempotency keys. In a branch of `parallel` it ends that branch, and takes
-   * effect once the others have ended, unless one of them has thrown. If the run has compensations, and a cancel has come before the
-   * end of its last call, it throws as a canceled step does.
+   * effect once the others have ended, unless one of them has thrown. If the run has compensations, and is canceled before the new
+   * beginning, it throws as a canceled step does.
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
@@ -333,9 +333,11 @@ export class Run<In = never> {
     code: (run: Run<In>) => Promise<Uint8Array>,
   ) {
     const run: Run<In> = new Run(client, sealer, main, input, (value) => {
-      // The cancel would stop the next generation, which could no longer undo the steps of this one.
-      if (main.run.canceled && run.#undo.length > 0) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
-      return main.run.finish(main, { case: "continueAsNew", value });
+      // The cancel would stop the next generation, which could no longer undo the steps of this one. If the worker has not heard
+      // of it yet, the run's home has the run replayed, and the code comes here again.
+      const hasCompensations = run.#undo.length > 0;
+      if (main.run.canceled && hasCompensations) throw new Failure(newFailure(Failure_Kind.CANCELED, "the run was canceled"));
+      return main.run.finish(main, { case: "continueAsNew", value }, hasCompensations);
     });
     try {
       return { case: "result", value: withinLimit(sealer.seal(await code(run))) } satisfies Finish["outcome"];

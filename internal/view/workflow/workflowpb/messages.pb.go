@@ -417,6 +417,7 @@ type Notice struct {
 	//	*Notice_Follow
 	//	*Notice_Cancel
 	//	*Notice_Ended
+	//	*Notice_Search
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With a start: those of the job that becomes the run.
 	Permits []*viewpb.Permit `protobuf:"bytes,7,rep,name=permits,proto3" json:"permits,omitempty"`
@@ -515,6 +516,15 @@ func (x *Notice) GetEnded() *Arrival {
 	return nil
 }
 
+func (x *Notice) GetSearch() *CycleSearch {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Search); ok {
+			return x.Search
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetPermits() []*viewpb.Permit {
 	if x != nil {
 		return x.Permits
@@ -557,6 +567,11 @@ type Notice_Ended struct {
 	Ended *Arrival `protobuf:"bytes,6,opt,name=ended,proto3,oneof"`
 }
 
+type Notice_Search struct {
+	// This goes to the follower too.
+	Search *CycleSearch `protobuf:"bytes,8,opt,name=search,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -564,6 +579,133 @@ func (*Notice_Follow) isNotice_Kind() {}
 func (*Notice_Cancel) isNotice_Kind() {}
 
 func (*Notice_Ended) isNotice_Kind() {}
+
+func (*Notice_Search) isNotice_Kind() {}
+
+// CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
+type CycleSearch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least that the follower's height must be.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// How many links it has gone along, with this one.
+	Hops uint64 `protobuf:"varint,2,opt,name=hops,proto3" json:"hops,omitempty"`
+	// The link at which it began, and the one that it went along when hops was last a power of two.
+	First         *Link `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
+	Checkpoint    *Link `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CycleSearch) Reset() {
+	*x = CycleSearch{}
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CycleSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CycleSearch) ProtoMessage() {}
+
+func (x *CycleSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CycleSearch.ProtoReflect.Descriptor instead.
+func (*CycleSearch) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CycleSearch) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CycleSearch) GetHops() uint64 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
+func (x *CycleSearch) GetFirst() *Link {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *CycleSearch) GetCheckpoint() *Link {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Link is a run and one of its followers.
+type Link struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Follower      *Follower              `protobuf:"bytes,2,opt,name=follower,proto3" json:"follower,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Link) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *Link) GetFollower() *Follower {
+	if x != nil {
+		return x.Follower
+	}
+	return nil
+}
 
 // Probe follows a Request to its site and comes back, behind the Outcome if there is one.
 type Probe struct {
@@ -580,7 +722,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +734,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +747,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetStep() *api.Step {
@@ -670,18 +812,29 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
-	"\x05began\x18\x05 \x01(\x04R\x05began\"\xfa\x02\n" +
+	"\x05began\x18\x05 \x01(\x04R\x05began\"\xb8\x03\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
 	"\x05start\x18\x03 \x01(\v2\x11.keelson.v1.StartH\x00R\x05start\x12\x18\n" +
 	"\x06follow\x18\x04 \x01(\bH\x00R\x06follow\x12-\n" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
-	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12.\n" +
+	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12<\n" +
+	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
 	"\x05queue\x182 \x01(\tR\x05queue\x12\"\n" +
 	"\fpredecessors\x18< \x03(\fR\fpredecessorsB\x06\n" +
-	"\x04kind\"w\n" +
+	"\x04kind\"\xa9\x01\n" +
+	"\vCycleSearch\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04hops\x18\x02 \x01(\x04R\x04hops\x121\n" +
+	"\x05first\x18\x03 \x01(\v2\x1b.keelson.view.workflow.LinkR\x05first\x12;\n" +
+	"\n" +
+	"checkpoint\x18\x04 \x01(\v2\x1b.keelson.view.workflow.LinkR\n" +
+	"checkpoint\"Z\n" +
+	"\x04Link\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
+	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\"w\n" +
 	"\x05Probe\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -700,51 +853,57 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 	return file_internal_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),       // 0: keelson.view.workflow.Message
 	(*Request)(nil),       // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),       // 2: keelson.view.workflow.Outcome
 	(*Visit)(nil),         // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),        // 4: keelson.view.workflow.Notice
-	(*Probe)(nil),         // 5: keelson.view.workflow.Probe
-	(*api.Effect)(nil),    // 6: keelson.v1.Effect
-	(*api.Trace)(nil),     // 7: keelson.v1.Trace
-	(*api.Step)(nil),      // 8: keelson.v1.Step
-	(*api.Condition)(nil), // 9: keelson.v1.Condition
-	(*api.Event)(nil),     // 10: keelson.v1.Event
-	(*api.Error)(nil),     // 11: keelson.v1.Error
-	(*Follower)(nil),      // 12: keelson.view.workflow.Follower
-	(*api.Start)(nil),     // 13: keelson.v1.Start
-	(*api.Failure)(nil),   // 14: keelson.v1.Failure
-	(*Arrival)(nil),       // 15: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil), // 16: keelson.view.Permit
+	(*CycleSearch)(nil),   // 5: keelson.view.workflow.CycleSearch
+	(*Link)(nil),          // 6: keelson.view.workflow.Link
+	(*Probe)(nil),         // 7: keelson.view.workflow.Probe
+	(*api.Effect)(nil),    // 8: keelson.v1.Effect
+	(*api.Trace)(nil),     // 9: keelson.v1.Trace
+	(*api.Step)(nil),      // 10: keelson.v1.Step
+	(*api.Condition)(nil), // 11: keelson.v1.Condition
+	(*api.Event)(nil),     // 12: keelson.v1.Event
+	(*api.Error)(nil),     // 13: keelson.v1.Error
+	(*Follower)(nil),      // 14: keelson.view.workflow.Follower
+	(*api.Start)(nil),     // 15: keelson.v1.Start
+	(*api.Failure)(nil),   // 16: keelson.v1.Failure
+	(*Arrival)(nil),       // 17: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil), // 18: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	6,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	8,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	5,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	7,  // 5: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	8,  // 6: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	9,  // 7: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	6,  // 8: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	8,  // 9: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	10, // 10: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	11, // 11: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	8,  // 12: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	12, // 13: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	13, // 14: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	14, // 15: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	15, // 16: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	16, // 17: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	8,  // 18: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	9,  // 5: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	10, // 6: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	11, // 7: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	8,  // 8: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	10, // 9: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	12, // 10: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	13, // 11: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	10, // 12: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	14, // 13: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	15, // 14: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	16, // 15: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	17, // 16: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	5,  // 17: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	18, // 18: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	6,  // 19: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	6,  // 20: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	14, // 21: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	10, // 22: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -765,6 +924,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Follow)(nil),
 		(*Notice_Cancel)(nil),
 		(*Notice_Ended)(nil),
+		(*Notice_Search)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -772,7 +932,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -116,7 +116,9 @@ type Run struct {
 	// Set from when a worker's lease expires with the run until the run next gets on.
 	Losses *Losses `protobuf:"bytes,60,opt,name=losses,proto3" json:"losses,omitempty"`
 	// Of a fork: the incarnations of the runs whose effects it has taken over, the oldest first.
-	Predecessors  [][]byte `protobuf:"bytes,61,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors [][]byte `protobuf:"bytes,61,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// No run that follows this one stays lower. See cycle.go.
+	Height        uint64 `protobuf:"varint,62,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *Run) GetPredecessors() [][]byte {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Run) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
 }
 
 // Losses is the evidence that a run's code kills its workers. See probation.go.
@@ -1101,11 +1110,13 @@ func (x *Open) GetRelative() bool {
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// UNSPECIFIED to continue as new, with the result as input.
-	Status        api.RunStatus `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
-	Result        []byte        `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Failure       *api.Failure  `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Status  api.RunStatus `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
+	Result  []byte        `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Failure *api.Failure  `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Only to continue as new: a cancel takes this ending back. See Finish.has_compensations.
+	HasCompensations bool `protobuf:"varint,4,opt,name=has_compensations,json=hasCompensations,proto3" json:"has_compensations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1157,6 +1168,13 @@ func (x *Ending) GetFailure() *api.Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Ending) GetHasCompensations() bool {
+	if x != nil {
+		return x.HasCompensations
+	}
+	return false
 }
 
 // Arrival is an unread signal, or a child's end.
@@ -1645,7 +1663,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xb5\x10\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xcd\x10\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1708,7 +1726,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x13undelivered_signals\x188 \x01(\rR\x12undeliveredSignals\x12'\n" +
 	"\x0frepeated_starts\x189 \x01(\rR\x0erepeatedStarts\x125\n" +
 	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\x12\"\n" +
-	"\fpredecessors\x18= \x03(\fR\fpredecessors\"\xc4\x01\n" +
+	"\fpredecessors\x18= \x03(\fR\fpredecessors\x12\x16\n" +
+	"\x06height\x18> \x01(\x04R\x06height\"\xc4\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
 	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
@@ -1753,11 +1772,12 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\rR\x04site\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12\x1a\n" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
-	"\brelative\x182 \x01(\bR\brelative\"~\n" +
+	"\brelative\x182 \x01(\bR\brelative\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
-	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\"\xa4\x01\n" +
+	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xa4\x01\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +

@@ -230,7 +230,7 @@ export class Lease {
     while (exit && !this.#life.signal.aborted) {
       const effect: EffectInit =
         "finish" in exit
-          ? { case: "finish", value: { hold, outcome: exit.finish } }
+          ? { case: "finish", value: { hold, outcome: exit.finish, hasCompensations: exit.hasCompensations } }
           : { case: "yield", value: { hold, reason: exit.yield, settled: unrecordedCalls === 0 } };
       try {
         return void (await this.config.driver.applyOne(effect));

@@ -159,7 +159,7 @@ export class Step {
     return this.#settle(outcome);
   }
 
-  /** Runs the step's code once, unless the run has stopped. Nothing is awaited between the check of the lease and the code. */
+  /** Runs the step's code once, unless the run has stopped or must make room. Nothing is awaited between the check of the lease and the code. */
   async #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>): Promise<Product | undefined> {
     // If the worker dies, home can then name the step, and knows whether that was the last attempt which the policy allows.
     if (this.#run.probation?.alone) {
@@ -169,7 +169,8 @@ export class Step {
     for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now())
       await this.#lease.changed.next();
     if (this.#run.stopped) return undefined;
-    if (this.#run.mustMakeRoom) return this.standDown();
+    // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
+    if (this.#run.mustMakeRoom) return void this.standDown();
     this.observe("starting");
     return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
   }
