@@ -975,7 +975,7 @@ its syncs fail until its lease ends. It then joins again at the saved positions,
 
 ## Late cancels, circles of children, and signals at a terminate
 
-The first three had been written down as limits. The last was found by reading the workers' code.
+The first three had been written down as limits. The others were found by reading the workers' code.
 
 - **A cancel that the worker had not heard of let a run continue as new, and lose its compensations.** Only the log can judge that race. A `Finish` now says whether the code has compensations, and
   if the run is canceled before the next generation begins, home takes it back and has the run replayed. That includes the time in which the `Finish` waits for a step in another partition, which a
@@ -987,6 +987,8 @@ The first three had been written down as limits. The last was found by reading t
   costs every such call a round trip. `TestASignalThatAWorkerMayHaveActedOnIsListedAndKeepsItsKey`, and the story `signals`.
 - **In TypeScript, a call that made room for a suspect just before its code began never gave its slot back**, nor stopped its timer. With enough of them the worker made no more calls, and
   after one its process never ended. `isolation.test.ts`.
+- **A worker that was kept free for a suspect did no work for any partition while the suspect's own was down**, in both SDKs. It waited without a limit to tell home of the probation. It now
+  gives the room back after a lease's time. `TestAWorkerIsNotKeptFreeForASuspectWhoseHomeDoesNotAnswer`.
 
 ## A second look at old folders, counters and quarantine
 

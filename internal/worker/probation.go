@@ -158,8 +158,18 @@ func (r *run) makeRoom(level api.ProbationTerms_Isolation) {
 }
 
 // tellOfProbation returns once home has taken note. If that is not sure, it leaves the run.
+//
+// Home may be down for long, and runs of other partitions must not wait for it. So after a lease's time without an answer
+// the room is given back. A run that still needs it is handed back, since its code would not run on the terms that home has set.
 func (r *run) tellOfProbation(news *api.Probation) {
 	news.Hold = r.Hold
+	impatience := time.AfterFunc(leaseTime, func() {
+		if !news.GetSurvived() {
+			r.stop(r.handBack())
+		}
+		r.endProbation()
+	})
+	defer impatience.Stop()
 	result, err := r.lease.do(r.ctx, r.lease.slot, &api.Effect{Kind: &api.Effect_Probation{Probation: news}}, 0)
 	if err != nil {
 		r.leave(r.handBack())

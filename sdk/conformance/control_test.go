@@ -266,6 +266,37 @@ func TestASuspectRunsOnlyOnceItsWorkerHasStoppedAllOtherCalls(t *testing.T) {
 	})
 }
 
+// A suspect's partition may be down for long. The worker must not stay idle for its sake, while other partitions have work.
+func TestAWorkerIsNotKeptFreeForASuspectWhoseHomeDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		var cases all
+		defer cases.Wait()
+		for name, unanswered := range map[string]func(*api.Probation) bool{
+			"begin": (*api.Probation).GetBegin, "survived": (*api.Probation).GetSurvived,
+		} {
+			cases.run(t, name, func(t *testing.T) {
+				user := client{s, t, newPlace(c)}
+				suspect(c, user, 2, `{"op": "call", "name": "suspect", "hang": true, "timeoutMs": 600000}`, "suspect")
+				user.begin(`resume {"run": "suspect"}`).value()
+				var withheld atomic.Bool
+				p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) (lose bool) { return false })
+				p.withhold.Store(new(func(cmd *api.Command) bool {
+					withhold := len(cmd.Effects) == 1 && unanswered(cmd.Effects[0].GetProbation())
+					withheld.CompareAndSwap(false, withhold)
+					return withhold
+				}))
+				worker := client{s, t, with(user.options, "addr", p.addr)}.begin("work")
+				eventually(t, "the worker to tell of the probation", withheld.Load)
+				user.begin(`execute {"run": "bystander", "steps": [{"op": "call", "name": "quick"}]}`).want(`"ok"`)
+				worker.stop()
+			})
+		}
+	})
+}
+
 // A worker that never let in more than a few would take minutes over the thousands that can be lost together.
 func TestAWorkerBeginsWithAFewSuspectsAndLetsInMoreAsThoseSurvive(t *testing.T) {
 	t.Parallel()

@@ -2,7 +2,7 @@ import { Bell, Halt, Room, sleep, within } from "../async.js";
 import { MAX_ABANDONED_ATTEMPTS, PROBATIONS_AT_ONCE } from "../driver/limits.js";
 import { ProbationTerms_Isolation as Level, type Probation as Told, type ProbationTerms } from "../gen/api/workers_pb.js";
 import type { Attempt } from "./attempt.js";
-import { STOP_GRACE_MS } from "./config.js";
+import { LEASE_MS, STOP_GRACE_MS } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 
 /** The steps' code that one worker is running, and the room that it makes for runs on probation. */
@@ -108,15 +108,26 @@ export class Probation {
     void this.#outlive(Number(terms.lengthMs));
   }
 
-  /** Resolves once home has taken note. If that is not sure, it stops the run. */
+  /**
+   * Resolves once home has taken note. If that is not sure, it stops the run.
+   *
+   * Home may be down for long, and runs of other partitions must not wait for it. So after a lease's time without an answer the room is
+   * given back. A run that still needs it is handed back, since its code would not run on the terms that home has set.
+   */
   async tell(stage: Told["stage"], crowded = false): Promise<void> {
     const { run } = this;
     if (run.stopped) return;
+    const impatience = setTimeout(() => {
+      if (stage.case !== "survived") run.stop(HAND_BACK);
+      this.end();
+    }, LEASE_MS).unref();
     try {
       const result = await run.lease!.config.driver.applyOne({ case: "probation", value: { hold: run.activation.hold, stage, crowded } });
       run.canceled ||= result.case === "probation" && result.value.cancelRequested;
     } catch {
       run.stop(HAND_BACK);
+    } finally {
+      clearTimeout(impatience);
     }
   }
 
