@@ -150,7 +150,7 @@ func (tx *Tx) describe() string {
 	return "a transaction"
 }
 
-// run is called once. It calls fn, and returns the command that would commit what it did, with the
+// run is called once for each Tx. It calls fn, and returns the command that would commit what that did, with the
 // outbox in tx.sent. If fn failed, the command only checks what it read. If the Tx itself failed,
 // say because a read did, there is no command.
 func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
