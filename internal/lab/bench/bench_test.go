@@ -119,8 +119,9 @@ func TestTheNetworkDelaysEveryReservation(t *testing.T) {
 				}
 				opts.WorkerCommand = []string{"node", filepath.Join(sdk, "dist", "test", "bench-worker.js")}
 			}
-			if got := pass(t, opts).TimeToReserve.P50; got < c.leastMs {
-				t.Errorf("half of the reservations took %.1f ms or less, and none can take less than %.0f", got, c.leastMs)
+			const earlyMs = 8 * 0.2 // Each of up to eight delays may end 0.2 ms early.
+			if got := pass(t, opts).TimeToReserve.P50; got < c.leastMs-earlyMs {
+				t.Errorf("half of the reservations took %.1f ms or less, and none can take less than %.0f", got, c.leastMs-earlyMs)
 			}
 		})
 	}

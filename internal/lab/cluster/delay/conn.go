@@ -182,7 +182,7 @@ func (s eagerSender) TryWrite(b []byte) int {
 	if err != nil {
 		return 0
 	}
-	n, _ := l.tryPut(b, time.Now().Add(s.delay(len(b)))) // a Write of the rest meets the error
+	n, _ := l.tryPut(b, s.delay(len(b))) // a Write of the rest meets the error
 	s.unsent.Add(int64(n))
 	return n
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func must[T any](value T, err error) T {
@@ -84,7 +86,7 @@ func TestNothingArrivesEarly(t *testing.T) {
 			sent := time.Now()
 			must(ends[0].Write([]byte("x")))
 			must(ends[1].Read(make([]byte, 1)))
-			if took := time.Since(sent); took < oneWay {
+			if took := time.Since(sent); took < oneWay-maxLateness {
 				t.Fatalf("a byte arrived after %v", took)
 			}
 		}
@@ -166,6 +168,14 @@ func BenchmarkRoundTrip(b *testing.B) {
 			b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(took[len(took)*99/100].Microseconds()), "p99-µs")
 		})
+	}
+}
+
+// BenchmarkSync should take 1 ms.
+func BenchmarkSync(b *testing.B) {
+	file := must(Network{Sync: time.Millisecond}.FS(vfs.NewMem()).Create("log", logCategory))
+	for b.Loop() {
+		must(0, file.SyncData())
 	}
 }
 

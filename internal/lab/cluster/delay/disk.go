@@ -57,7 +57,9 @@ func (f slowFile) SyncData() error {
 }
 
 func (f slowFile) wait() {
-	for end := time.Now().Add(f.delay); time.Until(end) > 0; {
-		nap.Sleep(time.Until(end))
+	due := syncLateness.due(f.delay)
+	for time.Until(due) > 0 {
+		nap.Sleep(time.Until(due))
 	}
+	syncLateness.observe(due)
 }

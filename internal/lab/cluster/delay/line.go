@@ -31,6 +31,7 @@ type line struct {
 	mu          sync.Mutex
 	data        bytes.Buffer
 	parcels     []parcel
+	waiting     bool // take has found nothing due, so the alarm is what wakes it
 	alarmAt     time.Time
 	putDeadline time.Time
 	stopped     error
@@ -51,7 +52,7 @@ func newLine() (*line, error) {
 }
 
 // tryPut adds as much of b as there is room for.
-func (l *line) tryPut(b []byte, due time.Time) (int, error) {
+func (l *line) tryPut(b []byte, delay time.Duration) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.stopped != nil {
@@ -60,7 +61,7 @@ func (l *line) tryPut(b []byte, due time.Time) (int, error) {
 	n := min(len(b), windowBytes-l.data.Len())
 	if n > 0 {
 		l.data.Write(b[:n])
-		l.add(parcel{due: due, bytes: n})
+		l.add(parcel{due: lineLateness.due(delay), bytes: n})
 	}
 	return n, nil
 }
@@ -68,7 +69,7 @@ func (l *line) tryPut(b []byte, due time.Time) (int, error) {
 // put adds all of b. Bytes that have to wait for room begin their delay once they have it.
 func (l *line) put(b []byte, delay time.Duration) (done int, err error) {
 	for {
-		n, err := l.tryPut(b[done:], time.Now().Add(delay))
+		n, err := l.tryPut(b[done:], delay)
 		if done += n; done == len(b) || err != nil {
 			return done, err
 		}
@@ -150,15 +151,14 @@ func (l *line) setAlarm(at time.Time) {
 func (l *line) isDue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.parcels) == 0 {
-		return false
+	waited := l.waiting
+	l.waiting = len(l.parcels) == 0 || time.Until(l.parcels[0].due) > 0
+	if l.waiting && len(l.parcels) > 0 {
+		l.setAlarm(l.parcels[0].due)
+	} else if !l.waiting && waited {
+		lineLateness.observe(l.parcels[0].due)
 	}
-	due := l.parcels[0].due
-	if time.Until(due) <= 0 {
-		return true
-	}
-	l.setAlarm(due)
-	return false
+	return !l.waiting
 }
 
 // take waits until bytes are due, and returns all that are and that fit.

@@ -7,10 +7,14 @@ import (
 	"maps"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 )
 
 func must[T any](value T, err error) T {
@@ -116,5 +120,44 @@ func TestACutLosesOneDirectionAndBreaksTheConnectionWhenItHeals(t *testing.T) {
 	}
 	if got := string(must(io.ReadAll(far))); got != "before" {
 		t.Errorf("the peer received %q", got)
+	}
+}
+
+func TestAWriteWaitsForItsUnluckiestPacket(t *testing.T) {
+	const lost, passed = 0, 1
+	draws := []float64{lost, passed, passed, lost, lost, lost, passed} // for three packets
+	got := lossDelay(2*packetBytes+1, 0.05, func() (draw float64) {
+		draw, draws = draws[0], draws[1:]
+		return draw
+	})
+	if want := (10 + 20 + 40) * time.Millisecond; got != want || len(draws) > 0 {
+		t.Errorf("the write waits %v, want %v, and %d draws are left", got, want, len(draws))
+	}
+}
+
+func TestDropClientsCutsAClientBothWaysAndNobodyElse(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells which process holds a socket")
+	}
+	in := &Injector{Host: delay.Host{Clients: delay.Clients(t.TempDir())}}
+	in.Set(Conditions{DropClients: true})
+	listener := in.Listen(must(net.Listen("tcp", "127.0.0.1:0")))
+	defer listener.Close()
+	exchange := func() string {
+		dialed, accepted := must(net.Dial("tcp", listener.Addr().String())), must(listener.Accept())
+		defer dialed.Close()
+		must(accepted.Write([]byte("greeting")))
+		must(dialed.Write([]byte("request, ")))
+		check(dialed.(*net.TCPConn).CloseWrite())
+		heard := must(io.ReadAll(accepted))
+		check(accepted.Close())
+		return string(heard) + string(must(io.ReadAll(dialed)))
+	}
+	if got := exchange(); got != "request, greeting" {
+		t.Errorf("with a process that is no client, %q got through", got)
+	}
+	check(in.Host.Clients.Add(os.Getpid(), 0))
+	if got := exchange(); got != "" {
+		t.Errorf("with a client, %q got through", got)
 	}
 }
