@@ -1051,3 +1051,16 @@ The simulated worker repeats sooner than the real ones, so we checked whether on
 with room even when that is full. A step still never overtakes a batch that came before it.
 
 **Tests.** `TestAStepThatIsAheadOfTheRelayAsksAndIsNotRepeated` for both SDKs, `TestAQueueFullOfStepsLetsTheRelayThrough`, and `TestAStepDoesNotOvertakeTheLastOnesOutcomeInACrowdedQueue`.
+
+## A recovered site had forgotten what it had answered
+
+**Found by** reading. Each of these was then reproduced on the views, and each test that is named failed before the fix.
+
+- **A request that had been refused could succeed later.** Home takes a request out of its outbox some time after the outcome. A site that had lost the refusal handled the request again, on older data. So the step was applied
+  twice, or had its effects though it was recorded as failed. A recovered site now [skips](lost-majority.md#what-remembers-the-lost-entries) old requests. `TestARecoveredSiteDoesNotApplyARequestThatWasAnswered`.
+- **A worker that was told of a success which the site then lost went on without that step.** Its next step was refused as out of place, which failed the run with no compensation. Worse, and unknown until the test was written:
+  a join was accepted, and so was the run's end, so that the run completed without its last step. The run is now paused. `TestARunIsPausedIfItsWorkerGoesOnFromASuccessThatWasLost`.
+- **A run went on without a recorded step's effects, though the site still had the visit** that showed them to be lost. `TestARunIsPausedIfItsSiteFindsThatARecordedStepWasLost`.
+- **A visit whose end was lost could take a late attempt**, after the step had been done another way. `TestAVisitFromBeforeARecoveryTakesNoAttempt`.
+
+We also tried to count effects in `TestEveryRunEndsWhateverARecoveryLoses`. That found nothing in 40 seeds even without the fixes, so it is not kept.

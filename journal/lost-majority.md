@@ -43,6 +43,8 @@ heir's log, or from a second fork.
 |---|---|
 | relay marks | They are kept for each of a sender's terms. An heir may hold an entry that the lost majority replaced, whose messages have the numbers of others that arrived. |
 | runs with a step out | Every partition sends a probe after each such step. It ends the step's visit, if there is one. If it returns before an outcome, none will come. If only the site lost entries, the step is tried again, which is exact. If home did, the run is paused. |
+| requests that the site has lost | Home may have had their answers, and may still send them again. So a recovered site skips every request from before its sender knew of the recovery, and tells home so. Deleting a request from the outbox with its outcome would not do, since a copy can be on its way. |
+| a worker that was told of a lost success | If it sends a later step or ends the run, the run is paused. A silent replay would have been right for the data, but the worker may have made a call that the replay does not lead to. |
 | an outcome for a step that home has lost | It pauses the run. It used to be a bug. |
 | parents | They follow their children again, which is always answered. One that has lost a child's start repeats it, and finds that child by its uid. |
 | workers' leases | Void at once, and their runs are freed a full length later. |
@@ -51,11 +53,11 @@ heir's log, or from a second fork.
 | permits | Gates count afresh, and asks are repeated. |
 | stream offsets | **Reused.** They could leap only by breaking the promise of no gaps. |
 
-Runs are found through the indexes of held runs, troubled runs and children, and not by reading all runs. The only new cost of a step is its site in the run's row,
-and a term in each message.
+Runs are found through the indexes of held runs, troubled runs and children, and not by reading all runs. The only new cost of a step is its site and its request's number in the run's row,
+that number in the request, and a term in each message.
 
 **What cannot be known.** If home lost a whole step, opening and outcome both, the run does it again, and the site has it twice. The site keeps nothing about a step, and a record for
-this day would be paid for by every step. If the site lost a step whose outcome home has, the run goes on without its effects. If a site lost a request that home had an outcome of and had not yet taken out of its outbox, it handles that request again. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
+this day would be paid for by every step. If the site lost a step whose outcome home has, the run goes on without its effects, unless a visit or a repeated request gives it away. Sent effects and signals that had arrived are gone, as is any write. A job's lease that was lost is not waited for.
 
 With no copy of a partition left we refuse. Starting it empty would break every run that has a step there, and a backup is at least consistent.
 

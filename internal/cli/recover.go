@@ -27,7 +27,7 @@ Whatever a partition acknowledged after the time of its heir may be lost. If any
   - streams lose their last records and give out those offsets again, so a reader beyond them misses new ones
   - pushed jobs are gone, acknowledged ones come back, and a leased one may get a second holder
   - runs lose their start or their last steps, and signals and sent effects that had arrived are gone
-  - a run that lives in another partition goes on from steps whose effects here are gone, and is not paused
+  - a run that lives in another partition goes on from steps whose effects here are gone, and is seldom paused
   - a run does its lost steps again, so their effects in other partitions may apply twice. Where that is
     known or suspected the run is paused: see "keelson workflow ls --status paused"
   - a limit that had just been changed may differ between partitions until it is set again

@@ -169,6 +169,15 @@ func (tx *Tx) LeaptSince(counter uint64) bool {
 	return n > 0 && counter <= tx.head.LeaptFrom[n-1]
 }
 
+// NoteOwnRecovery notes that the last recovery that the config tells of was one of this partition.
+func (tx *Tx) NoteOwnRecovery() { tx.head.LostEntriesIn = tx.config.Recovered }
+
+// RecoveredSince tells whether this partition has been recovered since the cluster's Config.Recovered had this value.
+func (tx *Tx) RecoveredSince(recovered uint64) bool {
+	// A cluster that is restored from a backup has had no recovery, whatever its partitions remember.
+	return recovered < min(tx.head.LostEntriesIn, tx.config.Recovered)
+}
+
 // VoidLeases voids all workers' leases that there are.
 func (tx *Tx) VoidLeases() { tx.head.LastVoidLease = tx.head.Counter }
 

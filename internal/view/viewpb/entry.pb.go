@@ -389,6 +389,8 @@ type Head struct {
 	Backlogged bool `protobuf:"varint,14,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// Workers' leases up to this number were voided by a recovery.
 	LastVoidLease uint64 `protobuf:"varint,22,opt,name=last_void_lease,json=lastVoidLease,proto3" json:"last_void_lease,omitempty"`
+	// The Config.recovered of the last recovery in which this partition itself lost entries.
+	LostEntriesIn uint64 `protobuf:"varint,23,opt,name=lost_entries_in,json=lostEntriesIn,proto3" json:"lost_entries_in,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
 	LeaptFrom []uint64 `protobuf:"varint,20,rep,packed,name=leapt_from,json=leaptFrom,proto3" json:"leapt_from,omitempty"`
 	LeaptTo   []uint64 `protobuf:"varint,21,rep,packed,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"`
@@ -524,6 +526,13 @@ func (x *Head) GetBacklogged() bool {
 func (x *Head) GetLastVoidLease() uint64 {
 	if x != nil {
 		return x.LastVoidLease
+	}
+	return 0
+}
+
+func (x *Head) GetLostEntriesIn() uint64 {
+	if x != nil {
+		return x.LostEntriesIn
 	}
 	return 0
 }
@@ -952,7 +961,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xb2\x04\n" +
+	"restoredMs\"\xda\x04\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -972,7 +981,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x0e \x01(\bR\n" +
 	"backlogged\x12&\n" +
-	"\x0flast_void_lease\x18\x16 \x01(\x04R\rlastVoidLease\x12\x1d\n" +
+	"\x0flast_void_lease\x18\x16 \x01(\x04R\rlastVoidLease\x12&\n" +
+	"\x0flost_entries_in\x18\x17 \x01(\x04R\rlostEntriesIn\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
 	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +

@@ -343,6 +343,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LostEntriesIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEntriesIn))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.LastVoidLease != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVoidLease))
 		i--
@@ -954,6 +961,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.LastVoidLease != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVoidLease))
+	}
+	if m.LostEntriesIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostEntriesIn))
 	}
 	if m.Refused != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refused))
@@ -2357,6 +2367,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVoidLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEntriesIn", wireType)
+			}
+			m.LostEntriesIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostEntriesIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4395,6 +4424,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVoidLease |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEntriesIn", wireType)
+			}
+			m.LostEntriesIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostEntriesIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -59,7 +59,12 @@ func Finish(tx *state.Tx, f *api.Finish) *api.Error {
 	if err != nil {
 		return err
 	}
-	r.finish(f)
+	if o := r.lostStep(func(*pb.Open) bool { return true }); o != nil {
+		r.release(true)
+		r.pausePastLostStep(o)
+	} else {
+		r.finish(f)
+	}
 	r.save()
 	return nil
 }

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"bytes"
 	"fmt"
 
 	"keelson.dev/keelson/api"
@@ -18,6 +19,15 @@ import (
 // A site's effects and their outcome are one entry. So if only the site has lost entries, the step did
 // not happen, and is tried again. If home has, it may have lost the outcome of a step that did, and the
 // run is paused for an operator to look. journal/lost-majority.md says what cannot be known.
+//
+// But the site may have answered before it lost its entries, and home or the worker may have acted on that:
+//
+//   - A recovered site skips each request that was sent before home knew of the recovery. If home had been told of a
+//     refusal, it has since sent another attempt or recorded a failure, and the old request must not succeed as well.
+//   - If such a request, or a visit that the site still has, is that of a step which home has recorded as a success,
+//     then its effects are lost, and the run is paused.
+//   - So it is if the worker goes on from a step that was closed as lost. It was told of a success, and may have made a call
+//     because of it, which the next attempt at the step might not lead to.
 
 var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
@@ -45,6 +55,7 @@ func BeginRecheck(tx *state.Tx) {
 		// Every hold ends at once, since workers may know more of their runs than is left. But a worker may start a
 		// step's code for as long as it believes in its lease, so the runs are freed only when that runs out.
 		tx.VoidLeases()
+		tx.NoteOwnRecovery()
 	}
 }
 
@@ -114,27 +125,59 @@ func sendProbe(tx *state.Tx, slot uint32, probe *pb.Probe) {
 }
 
 // askForProbe has home find out for itself whether a step is still to have an outcome.
-func askForProbe(tx *state.Tx, step *api.Step) {
-	sendProbe(tx, api.NameSlot(tx.Namespace, step.Hold.RunId), &pb.Probe{Step: step})
+func askForProbe(tx *state.Tx, ended *pb.Visit) {
+	sendProbe(tx, api.NameSlot(tx.Namespace, ended.Step.Hold.RunId), &pb.Probe{Step: ended.Step, Ended: ended})
 }
 
 // takeAskForProbe is for a visit that a recovered site has ended. If home was recovered too, a probe would pause the
-// run, although the visit proves that the step has had no effects. So home then takes the visit's end as a refusal.
-func takeAskForProbe(tx *state.Tx, step *api.Step, execute Executor) {
+// run, although the visit proves that the step has had no effects. So home then closes the step at once.
+func takeAskForProbe(tx *state.Tx, ended *pb.Visit) {
 	var recheck pb.Recheck
 	tx.Load(recheckKey, &recheck)
-	if r := load(tx, step.Hold.RunId); recheck.LostEntries || r.openAt(step.Place).GetDoubtful() {
-		takeOutcome(tx, visitRefusal(step), execute)
-	} else {
+	r, place := load(tx, ended.Step.Hold.RunId), ended.Step.Place
+	// A success from after the visit's time is that of a later attempt.
+	if event := r.successAt(place, ended.Origin); event != nil && event.TimeMs < ended.UntilMs {
+		r.pauseOverLostEffects(event)
+	} else if !recheck.LostEntries && !r.openAt(place).GetDoubtful() {
 		r.probe(false)
+	} else if o := r.remoteStepOf(ended.Step); o != nil {
+		r.closeAsLost(o, false)
+		r.save()
 	}
+}
+
+// skipRequest is the part of a recovered site that cannot know whether it has answered a request before.
+func skipRequest(tx *state.Tx, request *pb.Request, execute Executor) {
+	step := &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}
+	sendHome(tx, &pb.Outcome{Step: step, Skipped: request.Number, Origin: tx.Origin}, execute)
+}
+
+// takeSkip learns that a request has had no effects which the site still has.
+func (r *run) takeSkip(skip *pb.Outcome) {
+	if o := r.remoteStepOf(skip.Step); o != nil && o.Request == skip.Skipped {
+		r.closeAsLost(o, false)
+		r.save()
+	} else if event := r.successAt(skip.Step.Place, skip.Origin); event != nil {
+		r.pauseOverLostEffects(event)
+	}
+}
+
+// successAt gives the event of a step that has succeeded, or nil. The origin tells the step from those of other runs with this id.
+func (r *run) successAt(place *api.Place, origin []byte) *api.Event {
+	if !bytes.Equal(r.origin(place), origin) {
+		return nil
+	}
+	if event := r.eventAt(place); event != nil && event.Failure == nil {
+		return event
+	}
+	return nil
 }
 
 // passProbe turns a probe around at the site, or ends its way at home.
 func passProbe(tx *state.Tx, probe *pb.Probe, execute Executor) {
 	id := probe.Step.Hold.RunId
 	if probe.Number == 0 {
-		takeAskForProbe(tx, probe.Step, execute)
+		takeAskForProbe(tx, probe.Ended)
 		return
 	}
 	if probe.Returning {
@@ -154,12 +197,58 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 	if !o.GetStep().GetRemote() || o.Probe != probe.Number {
 		return
 	}
-	o.Step.Remote, o.ReservedBytes = false, 0
+	r.closeAsLost(o, o.Doubtful)
+	r.save()
+}
+
+// closeAsLost frees the place of a remote step for another attempt. doubtful says that it may have had its effects all the same.
+func (r *run) closeAsLost(o *pb.Open, doubtful bool) {
+	o.Step.Remote, o.ReservedBytes, o.LostUnder = false, 0, r.Epoch
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
 	r.addNews()
-	if o.Doubtful {
-		r.pauseInDoubt(o.Step.Name, "may have")
+	// If the worker has finished the run, the end was only waiting for this step, and is taken back.
+	finished := r.Ending != nil && r.Ending.Status != api.RunStatus_RUN_STATUS_TERMINATED
+	if finished {
+		r.Ending, r.Wanted = nil, true
 	}
+	if finished && r.Successor != nil {
+		r.terminate("a new run has replaced it", 0)
+	} else if doubtful {
+		r.pauseInDoubt(o.Step.Name, "may have")
+	} else if finished {
+		r.pausePastLostStep(o)
+	}
+}
+
+// lostStep gives a step that was closed as lost under the present holder, has not been tried since, and matches. It is nil if there is none.
+func (r *run) lostStep(matches func(*pb.Open) bool) *pb.Open {
+	for _, o := range r.Open {
+		if o.LostUnder == r.Epoch && matches(o) {
+			return o
+		}
+	}
+	return nil
+}
+
+// pauseIfPastLostStep looks at a place that the holder has come to. After a pause the caller answers that the step is too early,
+// since a refusal would undo the pause. The worker finds itself fenced when it sends the step again.
+func (r *run) pauseIfPastLostStep(place *api.Place) (paused bool) {
+	o := r.lostStep(func(o *pb.Open) bool { return r.mayFollow(place, o) })
+	if o != nil {
+		r.pausePastLostStep(o)
+		r.save()
+	}
+	return o != nil
+}
+
+func (r *run) pausePastLostStep(o *pb.Open) {
+	r.pauseOverRecovery("the run went on from a success that was lost when a partition was recovered: step %q has had no effects, "+
+		"but a call after it may have been made: resume the run to do the step again, or terminate it", o.Step.Name)
+}
+
+func (r *run) pauseOverLostEffects(event *api.Event) {
+	r.pauseOverRecovery("step %q is recorded, but its effects were lost when a partition was recovered: "+
+		"resume the run to go on without them, or terminate it", event.Name)
 	r.save()
 }
 
@@ -172,9 +261,12 @@ func (r *run) takeStrayOutcome(outcome *pb.Outcome) {
 }
 
 func (r *run) pauseInDoubt(step, has string) {
+	r.pauseOverRecovery("step %q %s had its effects, and the record of that was lost when a partition was recovered: "+
+		"resume the run to do the step again, or terminate it", step, has)
+}
+
+func (r *run) pauseOverRecovery(format string, args ...any) {
 	if !r.endDecided() {
-		why := fmt.Sprintf("step %q %s had its effects, and the record of that was lost when a partition was recovered: "+
-			"resume the run to do the step again, or terminate it", step, has)
-		r.pause(failure(api.Failure_KIND_REFUSED, why))
+		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf(format, args...)))
 	}
 }

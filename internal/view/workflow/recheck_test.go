@@ -191,8 +191,8 @@ func TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt(t *testing.T) {
 	recoverSite := c.survivor(site)
 	c.pass(2 * second)
 	c.settle()
-	h.step("0", commit("swap", add(key)))
 	recoverSite()
+	h.step("0", commit("swap", add(key)))
 	c.carry(site, home) // The visit has run out a second time.
 	h.step("0", commit("swap", add(key)))
 	c.settle()
@@ -437,4 +437,148 @@ func TestAJobWhoseGrantWasLostAsksAgain(t *testing.T) {
 	recoverSite()
 	c.settle()
 	want(t, "jobs", len(c.do(&api.Pop{Queue: "q", Route: routes[site]}).GetPop().Jobs), 1)
+}
+
+// Home takes a request out of its outbox some time after the outcome, so a recovered site can get it a second time.
+func TestARecoveredSiteDoesNotApplyARequestThatWasAnswered(t *testing.T) {
+	for _, then := range []string{"tries again", "records the refusal"} {
+		t.Run("the worker "+then, func(t *testing.T) {
+			c, _, h := story(t)
+			key, recoverSite := in(site, "n"), c.survivor(site)
+			c.do(&api.Put{Key: key, Value: []byte("text")}) // It has the step refused, and is then lost.
+			h.step("0", commit("remote", add(key)))
+			c.receive(c.unsent(home, site))
+			c.carry(site, home)
+			history, effect := "0:remote", "1"
+			next := commit("remote", add(key))
+			if then == "records the refusal" {
+				history, effect, next = "0:remote!refused", "", commit("remote")
+				next.Step.Failure = c.ok(h.await("0")).GetStep().Refusal.AsFailure()
+			}
+			h.step("0", next)
+			recoverSite()
+			c.settle()
+			next.Id = nil
+			h.step("0", next)
+			c.settle()
+			want(t, "effect", c.value(key), effect)
+			c.wantHistory(h.id(), history)
+			c.wantStatus(h.id(), running)
+		})
+	}
+}
+
+func TestARunIsPausedIfItsSiteFindsThatARecordedStepWasLost(t *testing.T) {
+	for _, left := range []string{"request", "visit"} {
+		t.Run("by its "+left, func(t *testing.T) {
+			c, _, h := story(t)
+			key, recoverSite := in(site, "n"), c.survivor(site)
+			if left == "request" {
+				h.step("0", commit("swap", add(key)))
+				c.receive(c.unsent(home, site))
+			} else {
+				h.step("0", openAt(site))
+				c.settle()
+				recoverSite = c.survivor(site)
+				h.step("0", atSite(commit("swap", add(key))))
+			}
+			c.carry(site, home)
+			recoverSite()
+			c.pass(2 * second)
+			c.settle()
+			c.wantPausedOver(h.id(), "is recorded, but its effects were lost")
+			c.wantHistory(h.id(), "0:swap")
+			want(t, "effect", c.value(key), "")
+		})
+	}
+}
+
+// The site has told the worker of a success, and has then lost it before home heard of it.
+func TestARunIsPausedIfItsWorkerGoesOnFromASuccessThatWasLost(t *testing.T) {
+	ways := map[string]struct {
+		at   string
+		goOn func(*held)
+	}{
+		"to the next step": {"0", func(h *held) { h.try("1", call("next", "")) }},
+		"to a join":        {"0.0/0", func(h *held) { h.try("0", join()) }},
+		"to its end":       {"0", func(h *held) { h.c.tryEffect(h.finishing("")) }},
+		"to a new start": {"0", func(h *held) {
+			h.c.tryEffect(&api.Finish{Hold: h.Hold, Outcome: &api.Finish_ContinueAsNew{}})
+		}},
+	}
+	for name, way := range ways {
+		for _, when := range []string{"before and after", "after"} {
+			t.Run(name+", "+when+" the recovery", func(t *testing.T) {
+				c, w, h := story(t)
+				key := in(site, "n")
+				h.step(way.at, openAt(site))
+				c.settle()
+				recoverSite := c.survivor(site)
+				want(t, "told of a success", h.step(way.at, atSite(commit("swap", add(key)))).Event != nil, true)
+				if when != "after" {
+					way.goOn(h)
+				}
+				recoverSite()
+				c.settle()
+				way.goOn(h)
+				c.refused(h.try("1", call("next", "")), api.Code_CODE_LEASE_LOST)
+				h.handBack()
+				c.wantPausedOver(h.id(), "went on from a success that was lost")
+
+				c.control(h.id(), resume)
+				h = w.take()
+				h.step(way.at, commit("swap", add(key)))
+				c.settle()
+				c.wantHistory(h.id(), way.at+":swap")
+				want(t, "effect", c.value(key), "1")
+				h.finish("")
+				c.wantStatus(h.id(), completed)
+			})
+		}
+	}
+}
+
+func TestARunThatIsBeingReplacedDoesNotCompleteWithoutALostStep(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", openAt(site))
+	c.settle()
+	recoverSite, uid := c.survivor(site), c.describe(h.id()).Uid
+	h.step("0", atSite(commit("swap", add(in(site, "n")))))
+	h.finish("")
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+	recoverSite()
+	c.settle()
+	want(t, "the old run", c.ok(c.ask(&api.DescribeRun{RunId: h.id(), Uid: uid})).GetRun().Status, api.RunStatus_RUN_STATUS_TERMINATED)
+	c.wantStatus(h.id(), ready)
+}
+
+func TestAVisitFromBeforeARecoveryTakesNoAttempt(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	h.step("0", openAt(site))
+	c.settle()
+	recoverSite, before := c.survivor(site), c.at
+	c.pass(2 * second)
+	c.settle()
+	h.step("0", commit("swap", add(in(home, "n"))))
+	c.at = before // By the heir's clock, the visit has time left.
+	recoverSite()
+	c.refused(h.try("0", atSite(commit("late", add(key)))), api.Code_CODE_LEASE_LOST)
+	c.pass(2 * second)
+	c.settle()
+	c.wantStatus(h.id(), running)
+}
+
+// A request that the recovered site has never seen cannot have had effects there.
+func TestARunIsNotPausedOverARequestWhenHomeAndSiteAreBothRecovered(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", commit("remote", add(in(site, "n"))))
+	c.recoverFrom(home, c.copyOf(home))
+	c.survivor(site)()
+	c.settle()
+	c.pass(longLease + 1)
+	c.worker(home, longLease).take().step("0", commit("remote", add(in(site, "n"))))
+	c.settle()
+	c.wantHistory(h.id(), "0:remote")
+	want(t, "effect", c.value(in(site, "n")), "1")
 }

@@ -56,19 +56,23 @@ func post(tx *state.Tx, slot uint32, message *pb.Message) {
 // tooEarly is the answer to a step that has overtaken the outcome of the one before. It must not be changed.
 var tooEarly = &api.StepOutcome{TooEarly: true}
 
-// isTooEarly tells whether a step at a place that is not yet written must wait for the outcome of one that is out. It must if
-// that one is in a branch that began at the place. If the place is not next, any step that is out may be the one before it.
+// isTooEarly tells whether a step at a place that is not yet written must wait for the outcome of one that is out.
 func (r *run) isTooEarly(place *api.Place) bool {
-	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
-		return o.Step.Remote && (strings.HasPrefix(o.Step.Place.Branch, innerPrefix(place)) || !r.isNext(place.Branch, place.Number))
-	})
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote && r.mayFollow(place, o) })
+}
+
+// mayFollow tells whether a place that is not yet written may come after an open step. It does if the step is in a
+// branch that began at the place. And if the place is not next, any open step may be the one before it.
+func (r *run) mayFollow(place *api.Place, o *pb.Open) bool {
+	return strings.HasPrefix(o.Step.Place.Branch, innerPrefix(place)) || !r.isNext(place.Branch, place.Number)
 }
 
 // sendRequest opens a step at home, and sends it to its site.
 func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
-	o.Step.Remote, o.Site = true, site
+	o.Step.Remote, o.Site, o.Request = true, site, r.tx.Last()
+	request.Number, request.Recovered = o.Request, r.tx.Config().Recovered
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin = r.origin(step.Place)
@@ -107,6 +111,10 @@ var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs mo
 
 // serveRequest is the site's part. A request that asks for it, or loses a conflict on a key, begins a visit.
 func serveRequest(tx *state.Tx, request *pb.Request, execute Executor) {
+	if tx.RecoveredSince(request.Recovered) {
+		skipRequest(tx, request, execute)
+		return
+	}
 	if route := request.Step.OpenAt; route != "" {
 		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route))
 		return
@@ -163,9 +171,12 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 // takeOutcome is home's last part. It needs no hold: the step was accepted when it was sent.
 func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	r := load(tx, outcome.Step.Hold.RunId)
-	o := r.openAt(outcome.Step.Place)
-	otherHolder := r.Epoch != 0 && r.Epoch != outcome.Step.Hold.Epoch
-	if !o.GetStep().GetRemote() || otherHolder {
+	if outcome.Skipped != 0 {
+		r.takeSkip(outcome)
+		return
+	}
+	o := r.remoteStepOf(outcome.Step)
+	if o == nil {
 		r.takeStrayOutcome(outcome)
 		return
 	}
@@ -182,6 +193,14 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		o.Step.Remote, o.ReservedBytes = false, 0
 	}
 	r.save()
+}
+
+// remoteStepOf gives the step that is out at a place, or nil if there is none or the run has another holder by now.
+func (r *run) remoteStepOf(step *api.Step) *pb.Open {
+	if o := r.openAt(step.Place); o.GetStep().GetRemote() && (r.Epoch == 0 || r.Epoch == step.Hold.Epoch) {
+		return o
+	}
+	return nil
 }
 
 // sendEffect takes an effect from a step's outbox to its route.

@@ -34,7 +34,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
-	if r.isTooEarly(step.Place) {
+	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) {
 		return tooEarly, nil
 	}
 	if err := r.checkJoin(step); err != nil {
@@ -51,7 +51,7 @@ func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
 	if event := r.eventAt(step.Place); event != nil {
 		return r.outcome(event), nil
 	}
-	if r.isTooEarly(step.Place) {
+	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) {
 		return tooEarly, nil
 	}
 	return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is at %s, which is not the next place in its branch",
@@ -148,6 +148,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	o.Refusal = nil
 	o.Probe = 0
 	o.Doubtful = false
+	o.Request, o.LostUnder = 0, 0
 	r.Undoing = r.Undoing || step.Compensating
 	return o
 }

@@ -38,9 +38,10 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	tx.Reschedule(state.Deadlines, key, earlier.UntilMs, visit.UntilMs)
 }
 
-// admits tells whether a visit, which is empty if there is none, takes a holder's attempts.
+// admits tells whether a visit, which is empty if there is none, takes a holder's attempts. One from before a recovery
+// takes none: it may have ended in the lost entries, and the step may since have been done another way.
 func admits(tx *state.Tx, visit *pb.Visit, hold *api.Hold) bool {
-	return visit.UntilMs > tx.Now && visit.Step.Hold.Epoch == hold.Epoch
+	return visit.UntilMs > tx.Now && visit.Step.Hold.Epoch == hold.Epoch && !tx.LeaptSince(visit.Began)
 }
 
 // attemptInVisit is an attempt at a step that is open here.
@@ -88,12 +89,9 @@ func refuseVisit(tx *state.Tx, key state.Key, visit *pb.Visit, execute Executor)
 	tx.Delete(key)
 	if tx.LeaptSince(visit.Began) {
 		// The visit may have ended in entries that are lost. A second refusal would then close a later attempt, which may yet succeed.
-		askForProbe(tx, visit.Step)
+		askForProbe(tx, visit)
 		return
 	}
-	sendHome(tx, visitRefusal(visit.Step), execute)
-}
-
-func visitRefusal(step *api.Step) *pb.Outcome {
-	return &pb.Outcome{Step: step, Refusal: api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")}
+	refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
+	sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
 }

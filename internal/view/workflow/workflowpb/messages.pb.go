@@ -180,7 +180,11 @@ type Request struct {
 	Conditions []*api.Condition `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Effects    []*api.Effect    `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
 	// How many bytes the records of the effects may take.
-	Room          uint32 `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
+	Room uint32 `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
+	// Home's Config.recovered. A site that has lost entries in a later recovery skips the request.
+	Recovered uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Home's counter, which tells this request from the others for its place.
+	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +247,20 @@ func (x *Request) GetRoom() uint32 {
 	return 0
 }
 
+func (x *Request) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+func (x *Request) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +272,10 @@ type Outcome struct {
 	// Another Outcome will follow.
 	OpenAtSite bool `protobuf:"varint,4,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
 	// With a refusal: by how much the event was too large for the room that it was given.
-	ExcessBytes   uint32 `protobuf:"varint,5,opt,name=excess_bytes,json=excessBytes,proto3" json:"excess_bytes,omitempty"`
+	ExcessBytes uint32 `protobuf:"varint,5,opt,name=excess_bytes,json=excessBytes,proto3" json:"excess_bytes,omitempty"`
+	// Set in place of an event or a refusal if a recovered site has skipped the request: its number, and its origin.
+	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Origin        []byte `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +343,20 @@ func (x *Outcome) GetExcessBytes() uint32 {
 		return x.ExcessBytes
 	}
 	return 0
+}
+
+func (x *Outcome) GetSkipped() uint64 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Outcome) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // Visit is the row of a step that is open at its site.
@@ -713,9 +748,11 @@ type Probe struct {
 	// Its run and its place, and nothing else.
 	Step *api.Step `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// 0 in one that comes from the site unasked, and asks home to send a probe.
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Site          uint32 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
-	Returning     bool   `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
+	Number    uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Site      uint32 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
+	Returning bool   `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
+	// In one that comes unasked: the row of the visit that the site has ended.
+	Ended         *Visit `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +815,13 @@ func (x *Probe) GetReturning() bool {
 	return false
 }
 
+func (x *Probe) GetEnded() *Visit {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
@@ -792,21 +836,25 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05probe\x18\n" +
 	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
-	"\x04kind\"\xa8\x01\n" +
+	"\x04kind\"\xde\x01\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
 	"\n" +
 	"conditions\x18\x02 \x03(\v2\x15.keelson.v1.ConditionR\n" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
-	"\x04room\x18\x04 \x01(\rR\x04room\"\xca\x01\n" +
+	"\x04room\x18\x04 \x01(\rR\x04room\x12\x1c\n" +
+	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"\xfc\x01\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x03 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12 \n" +
 	"\fopen_at_site\x18\x04 \x01(\bR\n" +
 	"openAtSite\x12!\n" +
-	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\"\x8a\x01\n" +
+	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\x12\x18\n" +
+	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
+	"\x06origin\x18\a \x01(\fR\x06origin\"\x8a\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
@@ -834,12 +882,13 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"checkpoint\"Z\n" +
 	"\x04Link\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
-	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\"w\n" +
+	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\"\xab\x01\n" +
 	"\x05Probe\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12\x1c\n" +
-	"\treturning\x18\x04 \x01(\bR\treturningB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\treturning\x18\x04 \x01(\bR\treturning\x122\n" +
+	"\x05ended\x18\x05 \x01(\v2\x1c.keelson.view.workflow.VisitR\x05endedB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_messages_proto_rawDescOnce sync.Once
@@ -899,11 +948,12 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	6,  // 20: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
 	14, // 21: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
 	10, // 22: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 23: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }

@@ -994,6 +994,10 @@ type Open struct {
 	Probe uint64 `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
 	// It was out when this partition lost entries, and its outcome may have been in them.
 	Doubtful bool `protobuf:"varint,8,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Of a remote step: the number of its Request.
+	Request uint64 `protobuf:"varint,11,opt,name=request,proto3" json:"request,omitempty"`
+	// Once a recovery has closed the step: the epoch of the holder then, which may have been told that the step succeeded.
+	LostUnder uint64 `protobuf:"varint,12,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative      bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1098,6 +1102,20 @@ func (x *Open) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Open) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *Open) GetLostUnder() uint64 {
+	if x != nil {
+		return x.LostUnder
+	}
+	return 0
 }
 
 func (x *Open) GetRelative() bool {
@@ -1759,7 +1777,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xf3\x02\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xac\x03\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -1771,7 +1789,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	" \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\rR\x04site\x12\x14\n" +
 	"\x05probe\x18\a \x01(\x04R\x05probe\x12\x1a\n" +
-	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x1a\n" +
+	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x18\n" +
+	"\arequest\x18\v \x01(\x04R\arequest\x12\x1d\n" +
+	"\n" +
+	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
