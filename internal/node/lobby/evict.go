@@ -79,14 +79,14 @@ func (l *Lobby) evictStuck() {
 	})
 }
 
-// starved is the lightest waiter, if that has waited for stallTime.
+// starved is a copy of the lightest waiter, if that has waited for stallTime.
 func (l *Lobby) starved() *waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.waiters) == 0 || time.Since(l.began)-l.waiters[0].since < stallTime {
 		return nil
 	}
-	return l.waiters[0]
+	return new(*l.waiters[0])
 }
 
 // standing is a guest at one moment.
@@ -102,8 +102,8 @@ func (s standing) cost() float64 { return float64(s.held) * s.stalled.Seconds() 
 func (l *Lobby) evictWorst(pick func(standing) bool) {
 	var evicted int
 	for _, s := range l.worstFirst() {
-		if pick(s) {
-			s.guest.Leave()
+		// One that has left since it was listed may have been taken over by a handler, and must not be closed.
+		if pick(s) && s.guest.leave() {
 			s.guest.evict()
 			evicted++
 		}

@@ -99,7 +99,11 @@ type Request struct {
 	held, forReplies int
 	// replies is the size of all the replies that the response is being made from, and largest that of the largest.
 	replies, largest int
-	ended            bool
+	// expected is the size of the replies that Await has reserved for, and that have yet to come again.
+	expected int
+	ended    bool
+	// awaiting is held by the one call of Await that is reserving. It is made when it is first needed.
+	awaiting chan struct{}
 }
 
 // RequestOf is the request that a context belongs to, or nil.
@@ -108,17 +112,18 @@ func RequestOf(ctx context.Context) *Request {
 	return r
 }
 
-// lacking is how much more the request must reserve to take a reply. However many partitions reply, only about
-// one page is encoded. The caller holds mu.
-func (r *Request) lacking(reply int) int {
-	return max(r.replies+reply+encodedCopies*max(r.largest, reply)-r.forReplies, 0)
+// lacking is how much more the request must reserve to take a reply, and others of some size in all. However many
+// partitions reply, only about one page is encoded. The caller holds mu.
+func (r *Request) lacking(reply, others int) int {
+	return max(r.replies+others+reply+encodedCopies*max(r.largest, reply)-r.forReplies, 0)
 }
 
 // Admit reserves the memory to keep, decode and encode a reply of this size, or reports false.
 func (r *Request) Admit(reply int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	lacking := r.lacking(reply)
+	r.expected = max(r.expected-reply, 0)
+	lacking := r.lacking(reply, 0)
 	if r.ended || lacking > 0 && !r.guest.TryReserve(lacking) {
 		return false
 	}
@@ -128,9 +133,24 @@ func (r *Request) Admit(reply int) bool {
 }
 
 // Await waits until it has reserved the memory with which Admit will accept a reply of this size.
+//
+// Calls take turns, so that each sees what the others have reserved. If the replies of many partitions each reserved the
+// copies for encoding, they could fill the pool, and the last would wait for memory that its own request holds.
 func (r *Request) Await(ctx context.Context, reply int) error {
 	r.mu.Lock()
-	lacking := r.lacking(reply)
+	if r.awaiting == nil {
+		r.awaiting = make(chan struct{}, 1)
+	}
+	r.mu.Unlock()
+	select {
+	case r.awaiting <- struct{}{}:
+		defer func() { <-r.awaiting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	r.mu.Lock()
+	lacking := r.lacking(reply, r.expected)
+	r.expected += reply
 	r.mu.Unlock()
 	if lacking == 0 {
 		return nil
@@ -158,7 +178,7 @@ func (r *Request) written() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.guest.Hold(-r.forReplies)
-	r.forReplies, r.replies, r.largest = 0, 0, 0
+	r.forReplies, r.replies, r.largest, r.expected = 0, 0, 0, 0
 }
 
 func (r *Request) end() {

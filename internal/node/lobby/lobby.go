@@ -85,6 +85,8 @@ type Guest struct {
 	evict func()
 	// left is closed by Leave.
 	left chan struct{}
+	// waiters are those of the lobby's that are this guest's. The lobby's mu guards them.
+	waiters []*waiter
 
 	mu      sync.Mutex
 	held    int64
@@ -118,7 +120,7 @@ func (g *Guest) change(bytes int64, progress bool) {
 	g.add(bytes)
 	g.mu.Unlock()
 	if bytes < 0 {
-		g.lobby.admitWaiters()
+		g.lobby.admitWaiters(g)
 	}
 }
 
@@ -149,17 +151,21 @@ func (g *Guest) add(bytes int64) {
 func (l *Lobby) fromPool(held int64) int64 { return max(held-l.fee-lightBytes, 0) }
 
 // Leave stops counting the guest. It may be called again.
-func (g *Guest) Leave() {
+func (g *Guest) Leave() { g.leave() }
+
+// leave reports whether the guest was still there.
+func (g *Guest) leave() (wasThere bool) {
 	l := g.lobby
 	l.mu.Lock()
 	delete(l.guests, g)
 	g.mu.Lock()
-	if !g.gone {
+	if wasThere = !g.gone; wasThere {
 		g.add(-g.held)
 		g.gone = true
 		close(g.left)
 	}
 	g.mu.Unlock()
 	l.mu.Unlock()
-	l.admitWaiters()
+	l.admitWaiters(g)
+	return wasThere
 }

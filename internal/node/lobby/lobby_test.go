@@ -2,7 +2,9 @@ package lobby_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +15,6 @@ import (
 
 func TestTheStuckGoBeforeTheBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const mib = 1 << 20
 		var evicted []string
 		l := lobby.New(t.Context(), 100*mib, func(int) {})
 		enter := func(name string, bytes int) *lobby.Guest {
@@ -44,7 +45,6 @@ func TestTheStuckGoBeforeTheBusy(t *testing.T) {
 
 func TestTheHeaviestWaitWhileLighterOnesAreServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const mib = 1 << 20
 		l := lobby.New(t.Context(), 400*mib, func(int) {})
 		ctx, cancel := context.WithCancel(t.Context())
 		for range 200 {
@@ -67,7 +67,6 @@ func TestTheHeaviestWaitWhileLighterOnesAreServed(t *testing.T) {
 
 func TestAGuestCannotKeepThePoolByMakingALittleProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const mib = 1 << 20
 		var closed atomic.Bool
 		l := lobby.New(t.Context(), 100*mib, func(int) {})
 		hoarder := l.Enter(func() { closed.Store(true) })
@@ -80,6 +79,93 @@ func TestAGuestCannotKeepThePoolByMakingALittleProgress(t *testing.T) {
 		}
 		if err := <-granted; err != nil || !closed.Load() {
 			t.Errorf("%v, and the hoarder was closed: %v", err, closed.Load())
+		}
+	})
+}
+
+// Under a flood, new waiters come all the time, and would all go ahead of one that kept its place by what it once held.
+func TestAWaiterMovesUpWhenItsGuestGivesMemoryBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		l := lobby.New(ctx, 384*mib, func(int) {})
+		busy := l.Enter(func() {})
+		busy.Hold(8 * mib)
+		for range 100 {
+			go func() { _ = l.Enter(func() {}).Reserve(ctx, 4*mib) }()
+		}
+		synctest.Wait()
+		l.Enter(func() {}).Hold(8 * mib) // The pool stays full without the busy guest.
+		var granted atomic.Bool
+		go func() { granted.Store(busy.Reserve(ctx, 1<<10) == nil) }()
+		if synctest.Wait(); granted.Load() {
+			t.Fatal("it did not have to wait")
+		}
+		busy.Release(8 * mib)
+		if synctest.Wait(); !granted.Load() {
+			t.Errorf("a guest that holds nothing waits for a kibibyte: %+v", l.Usage())
+		}
+	})
+}
+
+// The race detector has its work here too.
+func TestNoMemoryIsLostWhateverGuestsDoAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget = 48 * mib
+		l := lobby.New(t.Context(), budget, func(int) {})
+		var guests sync.WaitGroup
+		for range 200 {
+			guests.Go(func() {
+				g := l.Enter(func() {})
+				defer g.Leave()
+				var requests sync.WaitGroup
+				defer requests.Wait()
+				for range 4 {
+					requests.Go(func() {
+						for range 20 {
+							useMemory(t.Context(), g)
+						}
+					})
+				}
+			})
+		}
+		guests.Wait()
+		if usage := l.Usage(); usage.Held != 0 || usage.Waiting != 0 || usage.Guests != 0 || usage.Evicted == 0 {
+			t.Errorf("%+v", usage)
+		}
+		if !l.Enter(func() {}).TryReserve(budget / 2) {
+			t.Error("the pool is not empty, since a request that needs all of it was refused")
+		}
+	})
+}
+
+// useMemory takes some in one of the ways that there are, and gives it back after a while.
+func useMemory(ctx context.Context, g *lobby.Guest) {
+	aWhile := func() time.Duration { return time.Duration(rand.N(40)>>rand.N(6)) * 100 * time.Millisecond }
+	ctx, cancel := context.WithTimeout(ctx, aWhile())
+	defer cancel()
+	bytes := 1 + rand.N(mib)>>rand.N(8)
+	switch way := rand.N(4); {
+	case way == 0:
+		g.Hold(bytes)
+	case way == 1 && !g.TryReserve(bytes), way > 1 && g.Reserve(ctx, bytes) != nil:
+		return
+	}
+	time.Sleep(aWhile())
+	g.Release(bytes)
+}
+
+// A connection leaves when a handler takes it over. It may then be another node's, and is not the lobby's to close.
+func TestAGuestThatLeavesWhileRoomIsMadeIsNotClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := lobby.New(t.Context(), 100*mib, func(int) {})
+		takenOver := l.Enter(func() { t.Error("it was closed") })
+		takenOver.Hold(mib)
+		l.Enter(takenOver.Leave).Hold(2 * mib)
+		time.Sleep(time.Second)
+		l.Enter(func() {}).Hold(100 * mib)
+		if synctest.Wait(); l.Usage().Evicted != 2 {
+			t.Errorf("%+v", l.Usage())
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 type waiter struct {
 	guest *Guest
 	bytes int64
-	// total is what its guest would hold with those bytes, as of when it began to wait.
+	// total is what its guest would hold with those bytes, as of when it took its place in the line.
 	total   int64
 	since   time.Duration
 	granted chan struct{}
@@ -69,10 +69,11 @@ func (g *Guest) Reserve(ctx context.Context, bytes int) error {
 	w.total = g.held + w.bytes
 	g.mu.Unlock()
 	l.mu.Lock()
-	l.waiters = slices.Insert(l.waiters, sort.Search(len(l.waiters), func(i int) bool { return l.waiters[i].total > w.total }), w)
+	l.enqueue(w)
+	g.waiters = append(g.waiters, w)
 	l.waiting.Add(1)
 	l.mu.Unlock()
-	l.admitWaiters() // Memory may have been given back since the first try.
+	l.admitWaiters(g) // Memory may have been given back since the first try.
 
 	err := net.ErrClosed
 	select {
@@ -85,7 +86,7 @@ func (g *Guest) Reserve(ctx context.Context, bytes int) error {
 	if !l.stopWaiting(w) {
 		return nil
 	}
-	l.admitWaiters()
+	l.admitWaiters(g)
 	return err
 }
 
@@ -96,21 +97,48 @@ func (l *Lobby) stopWaiting(w *waiter) bool {
 	i := slices.Index(l.waiters, w)
 	if i >= 0 {
 		l.waiters = slices.Delete(l.waiters, i, i+1)
-		l.waiting.Add(-1)
+		l.forget(w)
 	}
 	return i >= 0
 }
 
-// admitWaiters gives memory to the lightest waiters, for as long as there is room.
-func (l *Lobby) admitWaiters() {
+// enqueue puts a waiter behind all that are no heavier. The caller holds l.mu.
+func (l *Lobby) enqueue(w *waiter) {
+	l.waiters = slices.Insert(l.waiters, sort.Search(len(l.waiters), func(i int) bool { return l.waiters[i].total > w.total }), w)
+}
+
+// forget is for a waiter that has been taken out of the line. The caller holds l.mu.
+func (l *Lobby) forget(w *waiter) {
+	w.guest.waiters = slices.DeleteFunc(w.guest.waiters, func(other *waiter) bool { return other == w })
+	l.waiting.Add(-1)
+}
+
+// moveUp gives a guest's waiters new places, if it holds much less than it did. A connection whose calls have all been answered
+// would otherwise stay behind a flood for as long as that lasts. A move takes time in proportion to the line, so it
+// is not made for a small change. The caller holds l.mu.
+func (l *Lobby) moveUp(g *Guest) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, w := range g.waiters {
+		if total := g.held + w.bytes; l.fromPool(total) < l.fromPool(w.total)/2 {
+			i := slices.Index(l.waiters, w)
+			l.waiters, w.total = slices.Delete(l.waiters, i, i+1), total
+			l.enqueue(w)
+		}
+	}
+}
+
+// admitWaiters gives memory to the lightest waiters, for as long as there is room. g is the guest that has changed.
+func (l *Lobby) admitWaiters(g *Guest) {
 	if l.waiting.Load() == 0 {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.moveUp(g)
 	for len(l.waiters) > 0 && l.waiters[0].guest.TryReserve(int(l.waiters[0].bytes)) {
 		close(l.waiters[0].granted)
+		l.forget(l.waiters[0])
 		l.waiters[0], l.waiters = nil, l.waiters[1:]
-		l.waiting.Add(-1)
 	}
 }
