@@ -2,3 +2,6 @@ package partition
 
 // ViewsWork is the work that the views have done so far, for entries and for queries.
 func (p *Partition) ViewsWork() int { return p.views.Work() }
+
+// PollsWalked is how many parked polls the leader has gone past, to find the newest for the jobs of abandoned pops.
+func (p *Partition) PollsWalked() int { return p.leader.polls.walked }

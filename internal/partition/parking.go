@@ -19,6 +19,8 @@ type parkingLot struct {
 	byDeadline deadlines
 	// shares is nil unless the lot is for requests that wait as long as their clients like.
 	shares *shares
+	// walked counts the requests that moveToFront has gone past. Tests check with it that this work is not quadratic.
+	walked int
 }
 
 type callerTag struct {
@@ -100,6 +102,7 @@ func (l *parkingLot) moveToFront(topic state.Topic, pick func(*Request) bool) {
 	if line == nil {
 		return
 	}
+	l.walked += line.Len()
 	next := line.Back()
 	for range line.Len() {
 		e := next

@@ -196,3 +196,37 @@ func TestAJobThatIsGivenBackGoesToTheNewestPop(t *testing.T) {
 	want(t, "jobs of the older pop", d.jobs(older), unanswered)
 	want(t, "jobs of the newest", d.jobs(newest), 1)
 }
+
+// When a consumer with many pops dies, they are all abandoned at once.
+func TestALineOfPopsIsWalkedOnceForAllThatAnEntryAbandons(t *testing.T) {
+	const gone, parked = 100, 300
+	d := newDesk(t)
+	var served []*api.Command
+	for range gone {
+		served = append(served, pop(api.MaxWait))
+		d.send(served[len(served)-1])
+		d.send(push())
+	}
+	d.commit()
+	var waiting []uint64
+	for range parked {
+		waiting = append(waiting, d.send(pop(api.MaxWait)))
+	}
+	d.commit()
+
+	var abandons []uint64
+	for _, cmd := range served {
+		abandons = append(abandons, d.send(abandoned(cmd)))
+	}
+	d.commit()
+	entries := map[uint64]bool{}
+	for _, tag := range abandons {
+		entries[d.answers[tag].Index] = true
+	}
+	if walked := d.p.PollsWalked(); walked == 0 || walked > len(entries)*parked || len(entries) > gone/10 {
+		t.Errorf("it went past %d pops in a line of %d, for %d that were abandoned in %d entries", walked, parked, gone, len(entries))
+	}
+	for i, tag := range waiting {
+		want(t, "a pop has got a job", d.jobs(tag) == 1, i >= parked-gone)
+	}
+}
