@@ -1,0 +1,127 @@
+package dev_test
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/signal"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/node"
+)
+
+// giveUp ends a test that is stuck.
+const giveUp = 3 * time.Minute
+
+// Run starts its nodes from its own program, which here is this test.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		if err := runNode(os.Args[2:]); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
+	m.Run()
+}
+
+// runNode is `keelson node`, except that the first node is killed when it is about to answer
+// the method after which its cluster's folder is named.
+func runNode(args []string) error {
+	flags := flag.NewFlagSet("node", flag.ExitOnError)
+	dir, addr, join := flags.String("dir", "", ""), flags.String("listen", "", ""), flags.String("join", "", "")
+	_ = flags.Parse(args) // it exits at an error
+	listener, err := net.Listen("tcp", *addr)
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	dieAtMethod := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if filepath.Base(*dir) != "node1" || path.Base(r.URL.Path) != filepath.Base(filepath.Dir(*dir)) {
+				next.ServeHTTP(w, r)
+				return
+			}
+			next.ServeHTTP(httptest.NewRecorder(), r)
+			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+			<-ctx.Done()
+		})
+	}
+	n, err := node.Start(node.Config{Dir: *dir, Listener: listener, Join: strings.Split(*join, ","), Logger: slog.Default(), Wrap: dieAtMethod})
+	if err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return n.Close()
+}
+
+// doomed describes a cluster whose first node will die at a method.
+func doomed(t *testing.T, method string) dev.Options {
+	const nodes = 3
+	ports, err := process.ReservePorts(nodes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	return dev.Options{Dir: filepath.Join(t.TempDir(), method), Nodes: nodes, Port: ports.Number}
+}
+
+// Clients are served before Run has heard that the cluster is founded and has leaders. So a script can kill a node by then.
+func TestTheOtherNodesOutliveOneThatIsKilledBeforeTheStartIsOver(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{"Init", "Status"} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			opts := doomed(t, method)
+			ctx, stop := context.WithTimeout(t.Context(), giveUp)
+			said, out := io.Pipe()
+			go func() { out.CloseWithError(dev.Run(ctx, opts, out)) }()
+			defer func() {
+				stop()
+				if _, err := io.Copy(io.Discard, said); err != nil {
+					t.Errorf("it ended with: %v", err)
+				}
+			}()
+			addr := func(i int) string { return "127.0.0.1:" + strconv.Itoa(opts.Port+i) }
+			for lines := bufio.NewScanner(said); !strings.HasPrefix(lines.Text(), "The node at "+addr(0)+" has stopped"); {
+				if !lines.Scan() {
+					t.Fatal("it did not report the node that was killed")
+				}
+			}
+
+			client, err := driver.Connect(ctx, driver.Options{Addrs: []string{addr(1), addr(2)}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer client.Close()
+			put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "key"}}}
+			if _, err := client.Do(ctx, &api.Command{Effects: []*api.Effect{put}}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestANodeThatIsKilledBeforeTheFoundingEndsTheStart(t *testing.T) {
+	t.Parallel()
+	if err := dev.Run(t.Context(), doomed(t, "LocalStatus"), io.Discard); err == nil || !strings.Contains(err.Error(), "did not start") {
+		t.Errorf("it ended with: %v", err)
+	}
+}
