@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +22,13 @@ import (
 
 // connect greets a driver with a layout, and shows its commands to see.
 func connect(t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, see func(*api.Command)) *driver.Driver {
+	return intercept(t, cluster, layout, see, func(*api.Command, *api.Reply) {})
+}
+
+// intercept is like connect, but change may alter a command, and replied is shown its reply before the driver is.
+func intercept(
+	t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, change func(*api.Command), replied func(*api.Command, *api.Reply),
+) *driver.Driver {
 	dial := func(ctx context.Context, addr string) (*transport.Conn, error) {
 		node, err := transport.Dial(ctx, addr, api.CallsPath, nil)
 		if err != nil {
@@ -27,12 +36,25 @@ func connect(t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, see fu
 		}
 		near, far := transport.Pipe()
 		err = far.Send(&api.Answer{Layout: layout})
-		go pump(node, far, func([]byte) {})
-		go pump(far, node, func(message []byte) {
-			call, cmd := new(api.Call), new(api.Command)
-			if call.UnmarshalVT(message) == nil && cmd.UnmarshalVT(call.Command) == nil && len(cmd.Effects) > 0 {
-				see(cmd)
+		var commands sync.Map // by tag
+		go pump(node, far, func(message []byte) []byte {
+			answer, reply := new(api.Answer), new(api.Reply)
+			if answer.UnmarshalVT(message) == nil && reply.UnmarshalVT(answer.Reply) == nil {
+				if cmd, ok := commands.LoadAndDelete(answer.Tag); ok {
+					replied(cmd.(*api.Command), reply)
+				}
 			}
+			return message
+		})
+		go pump(far, node, func(message []byte) []byte {
+			call, cmd := new(api.Call), new(api.Command)
+			if call.UnmarshalVT(message) != nil || cmd.UnmarshalVT(call.Command) != nil || len(cmd.Effects) == 0 {
+				return message
+			}
+			change(cmd)
+			commands.Store(call.Tag, cmd)
+			call.Command = api.Encode(cmd)
+			return api.Encode(call)
 		})
 		return near, err
 	}
@@ -47,12 +69,11 @@ type encoded []byte
 func (e encoded) SizeVT() int                                  { return len(e) }
 func (e encoded) MarshalToSizedBufferVT(b []byte) (int, error) { return copy(b, e), nil }
 
-func pump(from, to *transport.Conn, see func([]byte)) {
+func pump(from, to *transport.Conn, change func([]byte) []byte) {
 	defer to.Close()
 	for messages, err := from.Receive(); err == nil; messages, err = from.Receive() {
 		for _, message := range messages {
-			see(message)
-			_ = to.Send(encoded(message)) // the other pump finds it closed
+			_ = to.Send(encoded(change(message))) // the other pump finds it closed
 		}
 	}
 }
@@ -87,26 +108,66 @@ func aheadOfASplit(cluster *nodetest.Cluster) *api.Layout {
 
 // The worker has heard of the split from a node that has since failed, and means the lease for the new
 // half. But it takes runs of both, and must be renewed in both.
+//
+// A stall of the machine would rightly end a lease of three seconds, so the node is asked for an hour. No lease can then run out,
+// and the test demands the renewals themselves: each half must go on granting them to each lease, and none may doze or be given up.
 func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := nodetest.Start(t, nodetest.Options{}), t.Context()
-	d := connect(t, cluster, aheadOfASplit(cluster), func(*api.Command) {})
+	type share struct {
+		lease uint64
+		half  uint32 // its first slot
+	}
+	const halfSlots = api.Slots / 2
+	var mu sync.Mutex
+	renewals := map[share]int{} // It has each share that holds a run.
+	lengthen := func(cmd *api.Command) {
+		if renew := cmd.Effects[0].GetRenew(); renew.GetLeaseMs() > 0 {
+			renew.LeaseMs = time.Hour.Milliseconds()
+		}
+	}
+	d := intercept(t, cluster, aheadOfASplit(cluster), lengthen, func(cmd *api.Command, reply *api.Reply) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, result := range reply.Results {
+			for _, run := range result.GetClaim().GetRuns() {
+				if half := api.NameSlot(cmd.Namespace, run.Hold.RunId) / halfSlots * halfSlots; run.Workflow == "hold" {
+					renewals[share{cmd.Effects[0].GetClaim().Lease, half}] = 0
+				}
+			}
+			granted, asked := result.GetRenew(), cmd.Effects[0].GetRenew()
+			s := share{granted.GetLease(), granted.GetSlot()}
+			if _, holds := renewals[s]; holds && granted.SlotEnd == s.half+halfSlots && asked.DozeMs == 0 && !asked.GiveUp {
+				renewals[s]++
+			}
+		}
+	})
+	shares := func() map[share]int {
+		mu.Lock()
+		defer mu.Unlock()
+		return maps.Clone(renewals)
+	}
 	begun := work(t, d)
 	start := func(start *api.Start) {
 		_, err := d.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Start{Start: start}}}})
 		check(t, err)
 	}
 
-	const runs = 32 // Waiting claims take turns, so each lease gets some of each half.
-	for i := range int64(runs) {
-		start(&api.Start{RunId: fmt.Sprint(i), Workflow: "hold"})
-		cluster.Await("the run to begin", func() bool { return begun.Load() > i })
-	}
+	var runs int64
+	cluster.Await("both leases to have runs of both halves", func() bool { // Waiting claims take turns.
+		start(&api.Start{RunId: fmt.Sprint(runs), Workflow: "hold"})
+		runs++
+		cluster.Await("the run to begin", func() bool { return begun.Load() >= runs })
+		return runs >= 32 && len(shares()) == 4
+	})
 	cluster.Split(1)
 	const twoLeasesMs = 6000
 	start(&api.Start{RunId: "later", Workflow: "end", DelayMs: twoLeasesMs})
 	_, err := d.AwaitRun(ctx, api.DefaultNamespace, "later", "")
 	check(t, err)
+	for s, before := range shares() {
+		cluster.Await(fmt.Sprintf("further renewals of %+v", s), func() bool { return shares()[s] >= before+2 || begun.Load() > runs })
+	}
 	want(t, "runs that were begun", begun.Load(), runs)
 }
 

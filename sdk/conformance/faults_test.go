@@ -1,16 +1,11 @@
 package conformance
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -194,97 +189,6 @@ func split(t *testing.T, c *cluster.Cluster, dead *cluster.Node) {
 	_, err := dead.Admin.Split(t.Context(), &api.Split{Partition: 1})
 	check(t, err)
 	eventually(t, "the split", func() bool { return len(c.NewestLayout(t.Context()).DataPartitions()) == 3 })
-}
-
-// Otherwise the worker would count on a lease that the new half has let run out.
-func TestALeaseIsRenewedInBothHalvesOfASplit(t *testing.T) {
-	t.Parallel()
-	eachSDK(t, func(t *testing.T, sdk string) {
-		c := clustertest.Start(t, cluster.Options{Nodes: 1})
-		var renewals sync.Map // of lease and slot
-		var latest atomic.Uint64
-		var renewedAt atomic.Pointer[time.Time]
-		var stalled, everStalled atomic.Bool
-		p := startProxy(t, c.Nodes[0].Addr, func(cmd *api.Command) (lose bool) {
-			if len(cmd.Effects) == 1 && cmd.Effects[0].GetRenew().GetLease() != 0 && !cmd.Effects[0].GetRenew().GiveUp {
-				lease := cmd.Effects[0].GetRenew().Lease
-				renewals.Store([2]uint64{lease, uint64(cmd.Slot)}, nil)
-				if cmd.Slot == 0 {
-					latest.Store(lease)
-					// A worker renews every second, and its lease lasts three.
-					if now := time.Now(); now.Sub(*cmp.Or(renewedAt.Swap(&now), &now)) > 2*time.Second {
-						stalled.Store(true)
-						everStalled.Store(true)
-					}
-				}
-			}
-			return false
-		})
-		// The lease must hold a run. An idle one is seldom renewed, and may as well be given up at a split.
-		working := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
-		worker := working.begin("work")
-		working.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "long", "hang": true}]}`)
-		worker.awaitEvent("called long")
-		eventually(t, "a renewal", func() bool { return latest.Load() != 0 })
-
-		// A stall of the machine may end the lease before the split does. That proves nothing, so its successor gets a split too.
-		var wanted [][2]uint64
-		renewed := func() bool {
-			return slices.ContainsFunc(wanted, func(w [2]uint64) bool { _, ok := renewals.Load(w); return ok })
-		}
-		for at := uint32(api.Slots / 2); !renewed(); at /= 2 {
-			if stalled.Store(false); len(wanted) == 4 {
-				t.Fatalf("none of these leases was renewed in the half that begins at its slot: %v", wanted)
-			}
-			check(t, c.AwaitAtRest(t.Context()))
-			lease := latest.Load()
-			wanted = append(wanted, [2]uint64{lease, uint64(at)})
-			_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: at})
-			check(t, err)
-			eventually(t, "a renewal in the new half", func() bool { return renewed() || stalled.Load() && latest.Load() != lease })
-			calls := slices.DeleteFunc(slices.Clone(worker.told()), func(l line) bool { return l.Event != "called long" })
-			if len(wanted) == 1 && !everStalled.Load() && len(calls) > 1 {
-				t.Fatal("the split has cost the worker its run, though nothing stalled")
-			}
-		}
-	})
-}
-
-// A new half can take seconds to start on a slow disk. Its first leader allows for that, but the old half has
-// no reason to, and would end the lease and have all of its calls made again.
-func TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent(t *testing.T) {
-	t.Parallel()
-	eachSDK(t, func(t *testing.T, sdk string) {
-		c := clustertest.Start(t, cluster.Options{Nodes: 1})
-		const middle = api.Slots / 2
-		var held, silenced, renewals atomic.Uint64
-		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
-		p.withhold.Store(new(func(cmd *api.Command) bool {
-			if len(cmd.Effects) != 1 {
-				return false
-			}
-			if claim := cmd.Effects[0].GetClaim(); claim != nil {
-				held.CompareAndSwap(0, claim.Lease)
-			}
-			renew := cmd.Effects[0].GetRenew()
-			if renew.GetLease() == 0 || renew.Lease != held.Load() || renew.GiveUp {
-				return false
-			}
-			if cmd.Slot == middle {
-				silenced.Add(1)
-			} else if silenced.Load() > 0 {
-				renewals.Add(1)
-			}
-			return cmd.Slot == middle
-		}))
-		working := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
-		worker := working.begin("work")
-		working.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "long", "hang": true}]}`)
-		worker.awaitEvent("called long")
-		_, err := c.Nodes[0].Admin.Split(t.Context(), &api.Split{Partition: 1, At: middle})
-		check(t, err)
-		eventually(t, "renewals in the old half", func() bool { return renewals.Load() >= 3 })
-	})
 }
 
 func TestTokensAndTLS(t *testing.T) {

@@ -61,6 +61,8 @@ type subject struct {
 	*os.Process
 	in     io.Writer
 	exited chan struct{}
+	// ending says how the process ended, once exited is closed.
+	ending *os.ProcessState
 
 	mu      sync.Mutex
 	pending map[int]chan line
@@ -84,6 +86,7 @@ func startSubject(t *testing.T, sdk string) *subject {
 		defer close(s.exited)
 		s.listen(json.NewDecoder(out))
 		_ = cmd.Wait() // most are killed
+		s.ending = cmd.ProcessState
 	}()
 	t.Cleanup(func() {
 		_ = s.Kill()
@@ -158,7 +161,7 @@ func (k call) await() line {
 	case l := <-k.answer:
 		return l
 	case <-k.exited:
-		k.t.Fatalf("the subject ended during %s", k.asked)
+		k.t.Fatalf("the subject ended during %s: %v", k.asked, k.ending)
 	case <-time.After(giveUp):
 		k.t.Fatalf("there was no answer to %s", k.asked)
 	}
