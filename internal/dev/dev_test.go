@@ -3,6 +3,7 @@ package dev_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"flag"
 	"io"
 	"log"
@@ -121,7 +122,15 @@ func TestTheOtherNodesOutliveOneThatIsKilledBeforeTheStartIsOver(t *testing.T) {
 
 func TestANodeThatIsKilledBeforeTheFoundingEndsTheStart(t *testing.T) {
 	t.Parallel()
-	if err := dev.Run(t.Context(), doomed(t, "LocalStatus"), io.Discard); err == nil || !strings.Contains(err.Error(), "did not start") {
-		t.Errorf("it ended with: %v", err)
+	for _, method := range []string{"LocalStatus", "Reserve"} {
+		opts := doomed(t, method)
+		ctx, stop := context.WithTimeout(t.Context(), giveUp)
+		said, out := io.Pipe()
+		go func() { out.CloseWithError(dev.Run(ctx, opts, out)) }()
+		if line, err := bufio.NewReader(said).ReadString('\n'); err == nil || errors.Is(err, io.EOF) {
+			t.Errorf("with a node that died at %s, it gave no error, and said %q", method, line)
+		}
+		stop()
+		_, _ = io.Copy(io.Discard, said) // until its nodes have stopped
 	}
 }

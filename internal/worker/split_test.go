@@ -20,12 +20,12 @@ import (
 	"keelson.dev/keelson/internal/worker"
 )
 
-// connect greets a driver with a layout, and shows its commands to see.
+// connect greets a driver with a layout, and shows its commands to see, which may alter them.
 func connect(t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, see func(*api.Command)) *driver.Driver {
 	return intercept(t, cluster, layout, see, func(*api.Command, *api.Reply) {})
 }
 
-// intercept is like connect, but change may alter a command, and replied is shown its reply before the driver is.
+// intercept is like connect, and also shows replied each command's reply before the driver has it.
 func intercept(
 	t *testing.T, cluster *nodetest.Cluster, layout *api.Layout, change func(*api.Command), replied func(*api.Command, *api.Reply),
 ) *driver.Driver {
@@ -98,6 +98,13 @@ func work(t *testing.T, d *driver.Driver) (begun *atomic.Int64) {
 	return begun
 }
 
+// lengthenLease asks the node for an hour, since a stall of the machine would rightly end a lease of three seconds.
+func lengthenLease(cmd *api.Command) {
+	if renew := cmd.Effects[0].GetRenew(); renew.GetLeaseMs() > 0 {
+		renew.LeaseMs = time.Hour.Milliseconds()
+	}
+}
+
 func aheadOfASplit(cluster *nodetest.Cluster) *api.Layout {
 	ahead := proto.CloneOf(cluster.Layout)
 	ahead.Version += 1000
@@ -109,8 +116,8 @@ func aheadOfASplit(cluster *nodetest.Cluster) *api.Layout {
 // The worker has heard of the split from a node that has since failed, and means the lease for the new
 // half. But it takes runs of both, and must be renewed in both.
 //
-// A stall of the machine would rightly end a lease of three seconds, so the node is asked for an hour. No lease can then run out,
-// and the test demands the renewals themselves: each half must go on granting them to each lease, and none may doze or be given up.
+// No lease can run out here, so the test demands the renewals themselves. Each half must go on granting them to each
+// lease, and none may doze or be given up.
 func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := nodetest.Start(t, nodetest.Options{}), t.Context()
@@ -121,12 +128,7 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	const halfSlots = api.Slots / 2
 	var mu sync.Mutex
 	renewals := map[share]int{} // It has each share that holds a run.
-	lengthen := func(cmd *api.Command) {
-		if renew := cmd.Effects[0].GetRenew(); renew.GetLeaseMs() > 0 {
-			renew.LeaseMs = time.Hour.Milliseconds()
-		}
-	}
-	d := intercept(t, cluster, aheadOfASplit(cluster), lengthen, func(cmd *api.Command, reply *api.Reply) {
+	d := intercept(t, cluster, aheadOfASplit(cluster), lengthenLease, func(cmd *api.Command, reply *api.Reply) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, result := range reply.Results {
@@ -196,6 +198,7 @@ func TestALeaseIsNeverCalledSpareInTheNewHalf(t *testing.T) {
 	var inherited atomic.Uint64
 	var inNewHalf atomic.Pointer[api.Renew]
 	d := connect(t, cluster, cluster.Layout, func(cmd *api.Command) {
+		lengthenLease(cmd)
 		switch renew := cmd.Effects[0].GetRenew(); {
 		case renew.GetLease() == 0:
 		case cmd.Slot == first.Slot && renew.Spare:

@@ -202,7 +202,10 @@ describe("a workflow", { concurrency: true }, () => {
     for (const id of ["first", "second", "third"]) {
       signals.length = said.length = 0;
       await assert.rejects(slow.execute(client, id, undefined), (error: Failure) => error.is("keelson.deadline_exceeded"));
-      if (!said.some((line) => line.includes("its runs will be claimed anew"))) break;
+      const lost = said.filter((line) => line.includes("its runs will be claimed anew")).length;
+      if (lost === 0) break;
+      assert.ok(signals.length >= 2 && signals.length <= 2 + lost, `${signals.length} attempts, with ${lost} leases lost`);
+      assert.ok(signals.every(({ aborted }) => aborted));
       assert.notEqual(id, "third", "the worker loses its lease in every run");
     }
     assert.deepEqual(
