@@ -679,6 +679,16 @@ the moment of the removal, so the cause below is inferred. The test shows that i
 
 **Test.** `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers`. The second change has no test of its own.
 
+## A review of the memory budget for clients
+
+Reading `internal/node/lobby` showed no data race, no cycle of locks and no leak. `TestNoMemoryIsLostWhateverGuestsDoAtOnce` now looks for those at random. It did show these:
+
+- **A request could wait for memory that it held itself.** When the replies of many partitions had to wait, each reserved the five copies that encoding takes, though a request needs those once. Of 32 replies of 1 MiB,
+  16 took 96 MiB, and the others waited for more, which by the code ends only when the connection is closed as stalled. They now reserve in turn, and take 37 MiB. `TestRepliesThatWaitTogetherReserveNoMoreThanOneAfterTheOther`.
+- **A waiter kept its place by what its connection had once held.** A client whose large calls had all been answered stayed behind every request of a flood, for the sake of a kibibyte, and nothing was read from it meanwhile.
+  It now moves up. `TestAWaiterMovesUpWhenItsGuestGivesMemoryBack`.
+- **A connection that left while room was being made was closed all the same**, and counted as evicted. A handler may just have taken it over. `TestAGuestThatLeavesWhileRoomIsMadeIsNotClosed`.
+
 ## Abandoned pops used up the attempts of new jobs
 
 **Found by** stopping consumers and then pushing: the new jobs became dead letters that no handler had seen. **Cause:** a pop stayed parked after its caller had gone, and
@@ -775,7 +785,7 @@ A relative: a lone voter that found out that it had strayed was rebuilt like a d
 - **Scans stepped over any number of the other half's rows.** They now give up after 4 MiB, and each caller notes where. See the tests in `split_test.go` that end in `OfTheOtherHalf`.
 - **Work decides where an entry stops, but was no part of the format.** A build that read one more row would have passed every test, and in a mixed cluster applied other commands of a full entry. The saved logs now have each entry's work.
   Within one build we found no difference: with the work written into a row of each entry, the digests of 26 simulated seeds still agreed.
-- **Smaller ones.** A run's end wrote its result for 64 followers at once. Each abandoned pop went through the whole line of parked ones: 709 ms for 1,000 and 60,000, and now 23 ms. The leader read the stored replies of
+- **Smaller ones.** A run's end wrote its result for 64 followers at once. Each abandoned pop went through the whole line of parked ones: 709 ms for 1,000 and 60,000, and now 23 ms (`TestALineOfPopsIsWalkedOnceForAllThatAnEntryAbandons`). The leader read the stored replies of
   any number of repeated polls in one turn. Forgetting a session of one command could delete a thousand rows. An operator's refusal did not cover the work for a copy of a pop or a claim.
 
 ## Signals and jobs were accepted, and then vanished

@@ -95,7 +95,8 @@ The review also planted 29 bugs, one at a time, in what had never been seen to f
 | Trickling requests, and JSON readers | 4 | `meter_test.go`, `TestRequestsThatNeverEndWaitForMemoryAndALighterOneDoesNot`, `TestReadersOfALongStreamTakeTurnsAtTheBudget` |
 | A split's syncs | 3 | `TestASplitWaitsForFewSyncsHoweverManyTablesThereAre`, and the new `TestTheFlushOfAForkWritesAllItsTablesBeforeItSyncsOne` |
 
-Two others were not caught by the tests that we ran, and still have no test. One sets `encodedCopies`, the lobby's estimate of what encoding a reply takes, to zero. The other removes the pause of a run
+Two others were not caught by the tests that we ran. One sets `encodedCopies`, the lobby's estimate of what encoding a reply takes, to zero, which
+`TestAReplyIsCountedWithTheCopiesThatEncodingItTakes` now catches. The other removes the pause of a run
 that is too large to claim, which we found no request to reach any more.
 
 ## Found by reading
@@ -143,8 +144,29 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
 ## And one more
 
 **The tutorial** once lost all three nodes when it killed the first. From the error, `keelson dev` was still waiting for that node to answer its founding, and gave up on the whole cluster. It now goes on if a replica
-already takes part in its group. No test forces that order yet.
+already takes part in its group. `TestTheOtherNodesOutliveOneThatIsKilledBeforeTheStartIsOver` forces that order.
 
-## Still open
+## Leases in a split, and stalls that we injected
 
-- **`TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent`** failed once in TypeScript, under `make stress`. Its log was not kept. It follows the worker's first lease only, so a stall that ends that one would explain it.
+`TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent` failed once in TypeScript, and its log was not kept. We guessed at a stall. So we ran it, and its relatives, several at a time on two cores,
+and once in each run stopped the worker, the node or all processes for 0.5 to 5 s. We found two causes, and both were in the tests. Which of them was behind the first failure cannot be told.
+
+- **A stall of about two seconds rightly ends a lease**, and each of these tests then waited for ever or counted a run twice.
+- **The run could lie in the silent half.** That half rightly takes it away after three seconds, and a split lease ends with its last run, unless a claim of it is still waiting. Claims end twice a minute,
+  so now and then the lease was given up just before the third renewal that the test wanted. This needs no stall. Our first 95 runs beside CPU hogs all passed, because a test that runs alone
+  always has the same namespace, which puts the run in the old half. With random namespaces 1 of 76 runs failed.
+
+| test | runs with a stall that failed, before | after |
+|---|---|---|
+| `TestALeaseIsRenewedInOneHalfWhileTheOtherIsSilent` | 36 of 71, in TypeScript | 0 of 97, in both SDKs |
+| `TestALeaseIsRenewedInBothHalvesOfASplit` | 12 of 43 | 0 of 97 |
+| `TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves` | 15 of 29 | 0 of 67 |
+| `TestALeaseIsNeverCalledSpareInTheNewHalf` | 8 of 22 | 0 of 67 |
+
+The first two keep their real leases, since how soon a worker renews is their subject. They choose the run's half, and demand five renewals there and that the run is never begun again. Meanwhile another client
+in the worker's process writes all the time. Only if the lease is lost and one of those writes took over half a second does the test begin again, five times at most. With the renewals of either SDK broken, they fail at once.
+
+The other two are about where renewals go, so their proxy turns each lease into one of an hour. The third then cannot rely on a lease running out. It demands instead that both leases hold runs of both halves, and that
+each half is still granting renewals of each after six seconds. It no longer shows that they come often enough, which the first two do.
+
+If a shell exits while a process that it has started is stopped, that process may get SIGHUP. It cost us three runs, so inject stalls from the foreground.
