@@ -53,7 +53,7 @@ func encode[T any](value T) ([]byte, error) {
 	if inner := customWithin(reflect.TypeOf(value)); inner != nil {
 		return nil, invalidf("a %T would be stored as JSON, without the EncodeKeelson of the %v in it: store that by itself, or give it MarshalJSON", value, inner)
 	}
-	data, err := json.Marshal(&value) // without the pointer, JSON would skip a MarshalJSON that is declared on one
+	data, err := marshalJSON(&value) // without the pointer, JSON would skip a MarshalJSON that is declared on one
 	if err != nil {
 		return nil, invalidf("a %T cannot be stored as JSON: %v", value, err)
 	}
@@ -156,13 +156,13 @@ func quoteText(text string) ([]byte, error) {
 }
 
 // decodeText also reads a string in JSON, which is how TypeScript stores one by default.
-func decodeText(data []byte) string {
+func decodeText(data []byte) (string, error) {
 	if !isJSONString(data) {
-		return string(data)
+		return string(data), nil
 	}
 	var text string
-	_ = json.Unmarshal(data, &text) // it has been checked
-	return text
+	err := unmarshalJSON(data, &text) // It fails for half of a surrogate pair.
+	return text, err
 }
 
 func isJSONString(data []byte) bool {
@@ -195,7 +195,7 @@ func decodePlain[T any](data []byte) (value T, err error) {
 	case *[]byte:
 		*raw = bytes.Clone(data)
 	case *string:
-		*raw = decodeText(data)
+		*raw, err = decodeText(data)
 	case CustomEncoding:
 		err = raw.DecodeKeelson(data)
 	case *struct{}:
@@ -223,7 +223,7 @@ func decodePlain[T any](data []byte) (value T, err error) {
 
 // decodeJSON fails where JSON would quietly give another value than the one that was written.
 func decodeJSON[T any](data []byte, into *T) error {
-	if err := json.Unmarshal(data, into); err != nil {
+	if err := unmarshalJSON(data, into); err != nil {
 		return err
 	}
 	return cmp.Or(checkNumbers(reflect.TypeFor[T](), data), checkNulls(reflect.TypeFor[T](), data))

@@ -82,8 +82,9 @@ func TestACustomEncodingIsNeverSkipped(t *testing.T) {
 
 func TestEveryStringComesBackAsItWas(t *testing.T) {
 	for _, text := range []string{"", "plain", "123", `"`, `""`, `"quoted"`, `"a" and "b"`, `"\"twice\""`, "\"\xff\""} {
-		if data, err := encode(text); err != nil || decodeText(data) != text {
-			t.Errorf("%q was stored as %q, and read as %q: %v", text, data, decodeText(data), err)
+		data, err := encode(text)
+		if back, backErr := decodeText(data); err != nil || backErr != nil || back != text {
+			t.Errorf("%q was stored as %q (%v), and read as %q (%v)", text, data, err, back, backErr)
 		}
 	}
 }

@@ -144,7 +144,7 @@ func (f *Failure) As(target any) bool {
 	}
 	var err error
 	if len(f.Details) > 0 && string(f.Details) != "null" {
-		err = json.Unmarshal(f.Details, made.Interface())
+		err = unmarshalJSON(f.Details, made.Interface())
 	}
 	if made.Elem().Interface().(Coded).FailureCode() != f.Code {
 		return false
@@ -185,7 +185,7 @@ func causeOf(err error) *api.Cause {
 		}
 		return nil
 	}
-	data, problem := json.Marshal(details)
+	data, problem := marshalJSON(details)
 	if problem != nil {
 		panic(fmt.Sprintf("keelson: the fields of the error %q cannot be recorded as JSON: %v", code, problem))
 	}

@@ -1038,6 +1038,12 @@ Three relatives:
 - **A second visit at one place was written as a new row**, though after a recovery the first can still be there. The store takes the writer's word for that, so the old row could have come back from disk. `TestAVisitTakesThePlaceOfOneWhoseEndWasLost`.
 - **A parent that had lost the start of its child was told that the id was taken**, by that very child. It now follows the child. `TestAParentThatStartsItsChildAgainFindsIt`.
 
+## JSON changed text and arrays without a word
+
+`encoding/json` writes and reads U+FFFD in place of bytes that are not UTF-8, and of half a surrogate pair from JavaScript. It also cuts or pads a list to the length of a Go array.
+So a struct could come back other than it was stored. The Go SDK now uses the second version of that package, with the first one's options except for these two, and both are errors.
+`TestTextThatIsNotUTF8IsNeverChanged` and `TestAnArrayIsReadOnlyFromAListOfItsLength` fail without it, and `TestValuesAreStoredAsByEncodingJSON` compares the bytes.
+
 ## Steps that waited for the relay kept it from catching up
 
 **Found by** seeds 253 and 256 of the simulator with tight limits, which did not end in five minutes. A stack showed a step that was too early again and again, so we first looked for a step that is

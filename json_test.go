@@ -1,0 +1,114 @@
+package keelson
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"math/big"
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+)
+
+func TestTextThatIsNotUTF8IsNeverChanged(t *testing.T) {
+	type note struct{ Text string }
+	for _, value := range []any{
+		note{"caf\xe9"}, []string{"\xff"}, map[string]int{"\xff": 1}, map[string]any{"a": "\xed\xa0\x80"}, json.RawMessage("\"\xff\""),
+	} {
+		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%#v was stored as %s, with the error %v", value, data, err)
+		}
+	}
+	// JavaScript writes the second for a string that was cut in the middle of a character.
+	for _, text := range []string{"\"caf\xe9\"", `"\ud83d"`} {
+		if got, err := decodePlain[note]([]byte(`{"Text":` + text + `}`)); err == nil {
+			t.Errorf("%q was read as %q", text, got.Text)
+		}
+	}
+	if got, err := decodePlain[string]([]byte(`"\ud83d"`)); err == nil {
+		t.Errorf("half of a character was read as %q", got)
+	}
+	storedAsByEncodingJSON(t, note{"\ufffd \\ufffd \U0001F69A"})
+}
+
+func TestAnArrayIsReadOnlyFromAListOfItsLength(t *testing.T) {
+	type route struct{ Stops [2]int }
+	for data, fits := range map[string]bool{`{"Stops":[1,2,3]}`: false, `{"Stops":[1]}`: false, `{"Stops":[1,2]}`: true, `{}`: true} {
+		if got, err := decodePlain[route]([]byte(data)); (err == nil) != fits {
+			t.Errorf("%s was read as %v, with the error %v", data, got, err)
+		}
+	}
+	if got, err := decodePlain[[]map[string][1]byte]([]byte(`[{"a":[1,2]}]`)); err == nil {
+		t.Errorf("two bytes were read as %v", got)
+	}
+}
+
+func TestValuesAreStoredAsByEncodingJSON(t *testing.T) {
+	type Inner struct{ Deep, Hidden int }
+	type level uint8
+	type all struct {
+		*Inner
+		Hidden   string
+		Empty    []int     `json:"empty,omitempty"`
+		Zero     time.Time `json:",omitzero"`
+		Quoted   int64     `json:"quoted,string"`
+		Dash     bool      `json:"-,"`
+		Nil      []string
+		NilMap   map[string]int
+		Sorted   map[int]string
+		Bytes    []byte
+		Levels   []level
+		Hash     [3]byte
+		Floats   []float64
+		Small    float32
+		Wait     time.Duration
+		At       time.Time
+		Big      *big.Int
+		Addrs    map[netip.Addr]bool
+		Raw      json.RawMessage
+		Number   json.Number
+		InQuotes json.Number `json:",string"`
+		ByNumber map[json.Number]*json.Number
+		Any      any
+	}
+	storedAsByEncodingJSON(t, all{})
+	storedAsByEncodingJSON(t, all{
+		Inner: &Inner{Deep: 1}, Hidden: "<a&b>\u2028\x00\b\"é", Quoted: math.MinInt64, Dash: true, Sorted: map[int]string{10: "a", 9: "b", -1: ""},
+		Bytes: []byte{0xff, 0}, Levels: []level{1}, Hash: [3]byte{1, 2, 3}, Floats: []float64{0.1, 1e21, 1e-7, math.Copysign(0, -1)}, Small: 0.1,
+		Wait: time.Second, At: time.Date(2026, 1, 2, 3, 4, 5, 6, time.UTC), Big: big.NewInt(7), Addrs: map[netip.Addr]bool{netip.IPv6Loopback(): true},
+		Raw: json.RawMessage(`{ "a": "\u00e9<" }`), Number: "12345678901234567890", InQuotes: "1.5",
+		ByNumber: map[json.Number]*json.Number{"1": new(json.Number("2"))}, Any: map[string]any{"b": json.Number("3"), "a": []any{nil, true}},
+	})
+	for _, data := range []string{`{"hidden":"a","HIDDEN":"b","unknown":[1]}`, `{"Number":"7"}`, `{"Number":"a"}`, `{"Deep":1.5}`, `{"Deep":1} x`} {
+		readAsByEncodingJSON[all](t, []byte(data))
+	}
+}
+
+func storedAsByEncodingJSON[T any](t *testing.T, value T) {
+	t.Helper()
+	want, _ := json.Marshal(value)
+	if got, err := encode(value); err != nil || string(got) != string(want) {
+		t.Errorf("a %T was stored with the error %v as\n%s, and not as\n%s", value, err, got, want)
+	}
+	readAsByEncodingJSON[T](t, want)
+}
+
+func readAsByEncodingJSON[T any](t *testing.T, data []byte) {
+	t.Helper()
+	var want T
+	wantErr := json.Unmarshal(data, &want)
+	if got, err := decodePlain[T](data); (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+		t.Errorf("%s was read as\n%+v (%v), and encoding/json gives\n%+v (%v)", data, got, err, want, wantErr)
+	}
+}
+
+type misspelled struct{ Word string }
+
+func (misspelled) Error() string       { return "a word is misspelled" }
+func (misspelled) FailureCode() string { return "misspelled" }
+
+func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
+	defer func() { _ = recover() }() // In a workflow, the panic blocks the run.
+	t.Errorf("they were recorded as %s", causeOf(misspelled{"caf\xe9"}).Details)
+}
