@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// syncsAtOnce bounds the threads that one batch keeps waiting for the disk.
-const syncsAtOnce = 32
+// syncsAtOnce bounds the threads that one batch keeps waiting for the disk. It is enough for all the files of a fork.
+const syncsAtOnce = 128
 
 // Batch puts off syncs until its own Sync, which makes them side by side, so that they take about as long as one.
 // It is for files that nothing durable refers to yet, since their syncs no longer come in any order.
@@ -19,6 +19,8 @@ type Batch struct {
 	mu   sync.Mutex
 	owed []*batchedFile
 	err  error
+	// finished is set once syncs are no longer put off.
+	finished bool
 }
 
 // Sync makes all the syncs that were put off, and closes the files that were kept open for them.
@@ -26,6 +28,18 @@ type Batch struct {
 func (b *Batch) Sync() error {
 	b.mu.Lock() // A second caller must wait too, since its files may be among these.
 	defer b.mu.Unlock()
+	return b.syncOwed()
+}
+
+// finish is a last Sync. A file's later syncs wait for it, and are then made at once.
+func (b *Batch) finish() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.finished = true
+	return b.syncOwed()
+}
+
+func (b *Batch) syncOwed() error {
 	var all errgroup.Group
 	all.SetLimit(syncsAtOnce)
 	errs := make([]error, len(b.owed))
@@ -53,15 +67,28 @@ type batchedFile struct {
 }
 
 func (f *batchedFile) Sync() error {
-	f.batch.mu.Lock()
-	defer f.batch.mu.Unlock()
-	if !f.owed {
-		f.owed, f.batch.owed = true, append(f.batch.owed, f)
+	if f.putOff() {
+		return nil
 	}
-	return nil
+	return f.File.Sync()
 }
 
-func (f *batchedFile) SyncData() error { return f.Sync() }
+func (f *batchedFile) SyncData() error {
+	if f.putOff() {
+		return nil
+	}
+	return f.File.SyncData()
+}
+
+// putOff leaves the file's sync to the batch, unless that is finished.
+func (f *batchedFile) putOff() bool {
+	f.batch.mu.Lock()
+	defer f.batch.mu.Unlock()
+	if !f.owed && !f.batch.finished {
+		f.owed, f.batch.owed = true, append(f.batch.owed, f)
+	}
+	return f.owed
+}
 
 func (f *batchedFile) Close() error {
 	f.batch.mu.Lock()

@@ -39,7 +39,9 @@ func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	err := replica.Found(fs, "p", 1, []uint32{1})
 	if err == nil {
 		settle := func(o *replica.Offspring) error {
-			return o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"})
+			born, err := o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"})
+			born.Close()
+			return err
 		}
 		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Deliver: settle}, d, layout)
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	// Deliver must call Settle with the child's Config, while that replica is not open, and then have
 	// it opened. It runs off the loop. Only a group that forks needs it.
 	Deliver func(*Offspring) error
+	// Newborn is what Settle returned, or nil. The first Open takes its files, and later ones ignore it.
+	Newborn *Newborn
 
 	// Witness lets a restarted replica take part without hearing from all its peers.
 	Witness Witness

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // hurryTicks separates the turns of members that hurry an election, so that they do not split the vote.
@@ -13,6 +14,53 @@ type election struct {
 	leaderSeen int64 // the tick of the last heartbeat; Raft itself lets a learner believe in its leader for ever
 	hurrying   bool
 	turn       int64 // the tick of the next hurried campaign
+	// heldUntil is the tick up to which other members' disks may be what keeps an election from ending.
+	heldUntil int64
+
+	// first is set by the Open of a Newborn, for its first start of Raft only.
+	first firstElection
+	// firstVote is repeated until the term has a leader, since the candidate may not be there yet to hear it.
+	firstVote *raftpb.Message
+}
+
+// firstElection is that of a fork's child. An election takes two syncs in a row, one of the candidate and one of
+// its voters. So a founder's folder is made with the next term and a vote in it, for whoever was leading the parent.
+// Founders need not agree on who that was: each still votes only once, and at worst a normal election follows.
+type firstElection struct {
+	candidate uint64 // or raft.None
+	// syncTicks is how long this founder's folder took. Another's may well take as long again.
+	syncTicks int64
+}
+
+// joinFirstElection acts on the vote that this member was born with. All founders' logs are the same, so it
+// need not be asked for. If the candidate does not win soon, the others stand in turn.
+func (r *Replica) joinFirstElection(first firstElection, rank int) {
+	r.election.heldUntil = r.ticks + min(first.syncTicks, handOverTicks)
+	if first.candidate != r.home.member {
+		r.election.firstVote = &raftpb.Message{
+			Type: raftpb.MsgVoteResp.Enum(), From: new(r.home.member), To: new(first.candidate), Term: new(r.term),
+		}
+		r.hurry(1 + rank)
+		return
+	}
+	// This order has Raft campaign without a pre-vote. The log has that term and vote already, and so writes nothing.
+	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	if s := r.raft.BasicStatus(); s.GetTerm() != r.term || s.GetVote() != r.home.member {
+		panic("replica: Raft did not take up the vote that is in the log")
+	}
+}
+
+// awaitsVotes stops Raft's clock while an election waits for disks. Otherwise, where two syncs outlast
+// the time-out, each election would be given up for the next just before it had a winner.
+func (r *Replica) awaitsVotes() bool {
+	return r.soft.Lead == raft.None && (r.writer.running || r.ticks < r.election.heldUntil)
+}
+
+// allowForVoters follows a log write. A candidate gives its voters as long for theirs, on top of the time-out.
+func (r *Replica) allowForVoters(writeTicks int64) {
+	if r.soft.RaftState == raft.StateCandidate {
+		r.election.heldUntil = r.ticks + min(writeTicks, handOverTicks)
+	}
 }
 
 // Unreachable reports that the connection to a node broke. If that node led
@@ -47,7 +95,7 @@ func (r *Replica) isBehind(index uint64) bool {
 
 // hurry has this member campaign after so many others have had their turns.
 func (r *Replica) hurry(rank int) {
-	r.election.hurrying, r.election.turn = true, r.ticks+int64(rank)*hurryTicks
+	r.election.hurrying, r.election.turn = true, max(r.ticks, r.election.heldUntil)+int64(rank)*hurryTicks
 	r.tickElection()
 }
 
@@ -57,8 +105,11 @@ func (r *Replica) tickElection() {
 		e.leaderSeen = r.ticks
 	}
 	// After two time-outs, Raft's own campaigns have taken over.
-	if r.soft.Lead != raft.None || r.ticks-e.leaderSeen > 2*electionTicks {
+	if r.soft.Lead != raft.None || r.ticks-max(e.leaderSeen, e.heldUntil) > 2*electionTicks {
 		e.hurrying = false
+	}
+	if e.hurrying && e.firstVote.GetTerm() == r.term {
+		r.sendRaft(e.firstVote)
 	}
 	if !e.hurrying || r.ticks < e.turn || !r.mayCampaign() {
 		return

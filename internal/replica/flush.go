@@ -36,20 +36,20 @@ func (r *Replica) awaitsFlush() bool {
 // startFlush writes the state to disk in the background, if that is due or somebody wants a checkpoint.
 func (r *Replica) startFlush() {
 	f := &r.flusher
-	if f.running || r.err != nil {
+	if f.running || r.forks.unsettled || r.err != nil { // A restart must come by the fork again until its child is durable.
 		return
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
-	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due, child: r.forks.due}
+	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
 	if !due && wanted.isEmpty() {
 		return
 	}
-	r.forks.due, r.copies.due = nil, nil
+	r.copies.due = nil
 	r.scheduleFlush()
 	state := r.state()
 	putState(r.store, state)
 	flush := r.store.Freeze()
-	if r.forks.eager || wanted.child != nil { // The child waits for its own flush, and for the one before.
+	if r.forks.eager { // The sooner it ends, the less a child has to write.
 		flush.Hurry()
 	}
 	f.running = true
@@ -57,13 +57,12 @@ func (r *Replica) startFlush() {
 		if err := flush.Write(); err != nil {
 			return err
 		}
-		return wanted.make(flush, &r.cfg)
+		return wanted.make(flush)
 	}, func() { r.finishFlush(flush, state, wanted) })
 }
 
 func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made checkpoints) {
 	r.store.Finish(flush)
-	r.forks.unsettled = r.forks.due != nil
 	r.flusher.running, r.flusher.heldTicks = false, 0
 	r.flusher.flushed = state.Applied.Index
 	for _, s := range made.snapshots {
@@ -79,32 +78,23 @@ func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made c
 type checkpoints struct {
 	snapshots []*outgoing // for peers
 	backup    *stateCopy
-	child     *Offspring
 }
 
 func (c checkpoints) isEmpty() bool {
-	return len(c.snapshots) == 0 && c.backup == nil && c.child == nil
+	return len(c.snapshots) == 0 && c.backup == nil
 }
 
 // make runs off the loop, once the flush is written.
-func (c checkpoints) make(flush *store.Flush, cfg *Config) error {
+func (c checkpoints) make(flush *store.Flush) error {
 	for _, s := range c.snapshots {
 		if err := flush.Checkpoint(s.dir); err != nil {
 			return err
 		}
 	}
-	if c.backup != nil {
-		if err := flush.Checkpoint(c.backup.dir); err != nil {
-			return err
-		}
-	}
-	if c.child == nil {
+	if c.backup == nil {
 		return nil
 	}
-	if err := flush.Checkpoint(c.child.state); err != nil {
-		return err
-	}
-	return c.child.deliver(cfg)
+	return flush.Checkpoint(c.backup.dir)
 }
 
 // truncate drops the log that no restart needs and no follower is likely to.

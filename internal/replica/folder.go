@@ -64,14 +64,15 @@ func (f folder) stateDir(h home, index uint64) string { return f.path(h.name(), 
 func (f folder) makeHome(h home, stateDir string, at position, opts raftlog.Options) error {
 	// Nothing counts on the draft before it is moved, so all of its syncs can wait until then.
 	draft, syncs := f.path(scratchName, h.name()), new(durable.Batch)
-	err := folder{syncs.FS(f.fs), f.dir}.draftHome(draft, stateDir, at, opts)
+	hard := &raftpb.HardState{Term: &at.term, Commit: &at.index}
+	err := folder{syncs.FS(f.fs), f.dir}.draftHome(draft, stateDir, at, hard, opts)
 	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return err
 	}
 	return durable.Rename(f.fs, draft, f.path(h.name()))
 }
 
-func (f folder) draftHome(draft, stateDir string, at position, opts raftlog.Options) error {
+func (f folder) draftHome(draft, stateDir string, at position, hard *raftpb.HardState, opts raftlog.Options) error {
 	if err := f.fs.MkdirAll(draft, 0o700); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (f folder) draftHome(draft, stateDir string, at position, opts raftlog.Opti
 		return err
 	}
 	log.Reset(at.index, at.term)
-	log.Stage(&raftpb.HardState{Term: &at.term, Commit: &at.index}, nil)
+	log.Stage(hard, nil)
 	if err := errors.Join(log.Take().Run(), log.Close()); err != nil {
 		return err
 	}
@@ -92,8 +93,11 @@ func (f folder) prepare() (homes []home, damaged []string, err error) {
 	if err := f.fs.RemoveAll(f.path(scratchName)); err != nil {
 		return nil, nil, err
 	}
-	// The process may have been killed between a rename and its sync.
-	if err := errors.Join(durable.MakeDir(f.fs, f.path(scratchName)), durable.SyncDir(f.fs, f.dir)); err != nil {
+	// The process may have been killed before it had synced a rename, or the making of this folder.
+	var syncs durable.Batch
+	fs := syncs.FS(f.fs)
+	err = errors.Join(durable.MakeDir(fs, f.path(scratchName)), durable.SyncDir(fs, f.dir), durable.SyncDir(fs, fs.PathDir(f.dir)))
+	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return nil, nil, err
 	}
 	names, err := f.fs.List(f.dir)

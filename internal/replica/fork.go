@@ -2,7 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,14 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/witness"
 )
 
 // A fork is an entry at which a new group, the child, begins with a copy of this one's state and
 // voters. journal/splits.md has the argument for these rules:
 //
-//   - A voter that applies it flushes exactly there, and applies no more until that has begun. The
-//     flush ends only once the child's folder is in place, so a crash leaves the work to be done again.
+//   - A voter that applies it clones its store exactly there, and goes on applying. It begins no flush
+//     until the child's folder is in place, so a crash leaves the work to be done again from the log.
 //   - A voter that has it in its log takes no snapshot from beyond it. So a majority gets the copy.
 //   - Any other voter that passes it by snapshot founds a blank member: one with no state, which can vote
 //     and be caught up.
@@ -29,10 +27,12 @@ const eagerFlushTicks = second / 5
 // forks is what a replica keeps about its group's children, and about its own birth.
 type forks struct {
 	made []*replicapb.Fork // oldest first; replaced, never changed
-	// due is the last of them, from when it is applied until its flush begins.
+	// due is the last of them, from when it is applied until the store is cloned for it.
 	due *Offspring
-	// unsettled is true from then until the child's folder is in place.
+	// unsettled is true from when one is applied until the child's folder is in place.
 	unsettled bool
+	// delivering is true while a child's folder is being made. There is one at a time.
+	delivering bool
 	// eager is set by ExpectFork.
 	eager bool
 	// newAbove is an index above which this member has applied nothing in any earlier life.
@@ -43,23 +43,12 @@ type forks struct {
 	newborn bool
 }
 
-// Offspring is a founding member of a child, on its way from its parent's folder to its own.
-type Offspring struct {
-	// Group is the child.
-	Group uint32
-
-	member uint64
-	fork   *replicapb.Fork
-	state  string // a checkpoint at the fork, or "" for a blank member
-	proven bool   // its disk need not start in doubt
-}
-
 // ProposeFork is Propose for an entry after which the state is copied for a new group.
 func (r *Replica) ProposeFork(child uint32, data []byte) (index uint64, err error) {
 	return r.proposeForMachine(kindFork, append(binary.BigEndian.AppendUint32(nil, child), data...))
 }
 
-// ExpectFork keeps little state unflushed, since a child cannot begin before its parent has flushed.
+// ExpectFork keeps little state unflushed, since a child must write all of that before it can begin.
 func (r *Replica) ExpectFork(expect bool) {
 	if expect && !r.forks.eager {
 		r.flusher.dueTick = r.ticks
@@ -85,14 +74,36 @@ func (r *Replica) beginFork(fork *replicapb.Fork) {
 	r.forks.unsettled = true
 	r.forks.due = &Offspring{
 		Group: fork.Child, member: r.home.member, fork: fork,
-		state:  r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)),
+		scratch: r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)), now: r.host.Mono,
 		proven: r.doubt == nil && fork.At.Index > r.forks.newAbove,
 	}
 	r.logger.Info("forking", "child", fork.Child, "index", fork.At.Index, "proven", r.forks.due.proven)
 }
 
+// startFork clones the state for a child that is due, and has its folder made in the background.
+func (r *Replica) startFork() {
+	f, child := &r.forks, r.forks.due
+	if child == nil || f.delivering || r.err != nil {
+		return
+	}
+	f.due, f.delivering = nil, true
+	putState(r.store, r.state())
+	child.state = r.store.Clone()
+	// A member that may have been founded before may also have voted, for somebody else.
+	if child.proven && findMember(child.fork.Founders, r.soft.Lead) != nil {
+		child.vote = r.soft.Lead
+	}
+	r.background(func() error { return child.deliver(&r.cfg) }, func() {
+		f.delivering, f.unsettled = false, f.due != nil
+		if !r.flusher.running {
+			r.flusher.heldTicks = 0
+		}
+	})
+}
+
 // loadForks reads a state that has just been opened. If it was flushed at a fork, it is either a
-// child's first, and is changed to say so, or that of a parent which may not have finished.
+// child's first, and is changed to say so, or that of a parent which may not have made the child,
+// as when it came in a snapshot.
 func (r *Replica) loadForks(state *replicapb.State) {
 	f := &r.forks
 	f.made, f.born, f.newborn = state.Forks, positionOf(state.Born), false
@@ -137,35 +148,4 @@ func (r *Replica) skippedForks(offer *replicapb.Offer) (blanks []*Offspring) {
 		}
 	}
 	return blanks
-}
-
-// Settle puts the member in the child's folder, unless that has ever held one. cfg is the child's,
-// whose replica must not be open.
-func (o *Offspring) Settle(cfg Config) error {
-	f := folder{cfg.FS, cfg.Dir}
-	homes, damaged, err := f.prepare()
-	if err != nil || len(homes)+len(damaged) > 0 {
-		return err
-	}
-	h, at := home{o.member, newRand().Uint64()}, positionOf(o.fork.At)
-	if o.state == "" {
-		return f.found(h, &replicapb.State{Members: o.fork.Founders, Born: o.fork.At})
-	}
-	if o.proven && cfg.Witness != nil {
-		cfg.Witness.Store(witness.Mark{Disk: h.disk, Term: at.term, Index: at.index, LogTerm: at.term})
-	}
-	return f.makeHome(h, o.state, at, cfg.Log)
-}
-
-// Recoveries is that of the parent at the fork. It is above the child's only if an heir of the parent has
-// lost the first fork and made a second, which must then be dropped.
-func (o *Offspring) Recoveries() uint32 { return o.fork.Founders.Recoveries }
-
-// deliver runs off the loop.
-func (o *Offspring) deliver(cfg *Config) error {
-	err := cfg.Deliver(o)
-	if o.state != "" {
-		err = errors.Join(err, cfg.FS.RemoveAll(o.state))
-	}
-	return err
 }

@@ -31,7 +31,11 @@ func newFamily(t *testing.T, size int) *family {
 		child := *cfg
 		child.Group, child.Dir = childGroup, "child"
 		child.Witness = virtual.Host{Process: cfg.Witness.(host).Process, Group: childGroup}
-		cfg.Deliver = func(o *replica.Offspring) error { return o.Settle(child) }
+		cfg.Deliver = func(o *replica.Offspring) error {
+			born, err := o.Settle(child)
+			born.Close()
+			return err
+		}
 		if f.asChild {
 			*cfg = child
 		}
@@ -287,4 +291,58 @@ func TestTheFlushOfAForkWritesAllItsTablesBeforeItSyncsOne(t *testing.T) {
 	if createdAtFirstSync < 2 {
 		t.Errorf("it synced a table when it had created %d of %d", createdAtFirstSync, created)
 	}
+}
+
+// The parent goes on while its child's folder is made. If it flushed meanwhile, a restart would not come by the fork again.
+func TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	slow := f.others(leader)[0]
+	f.procs[slow].holdFork = true
+	f.proposeFork()
+	forkTerm := f.status(leader).Term
+	f.write(70) // more than makes a flush due, and less than holds up applying
+	f.settleAmong(f.ids...)
+	f.Run(30 * time.Second)
+	f.powerCut(slow)
+	f.start(slow)
+	f.settle()
+	f.Run(time.Second)
+
+	f.becomeChild(slow)
+	// For all that it knows it was founded before, and has voted.
+	if s := f.status(slow); s.Applied != f.forkIndex || s.Term != forkTerm {
+		t.Fatalf("the fork is at index %d of term %d, and the child begins as %+v", f.forkIndex, forkTerm, s)
+	}
+	f.start(f.ids...)
+	f.write(5)
+	f.settle()
+}
+
+func TestASnapshotAtTheForkItselfFoundsAWholeMember(t *testing.T) {
+	f := newFamily(t, 3)
+	away := f.others(f.awaitLeader(f.ids...))[0]
+	f.kill(away)
+	f.Run(15 * time.Second)
+	f.write(1000)
+	f.proposeFork()
+	f.Run(time.Second)
+	f.start(away)
+	f.settle()
+	f.Run(time.Second)
+	f.becomeChild(away)
+	if s := f.status(away); s.Applied != f.forkIndex {
+		t.Fatalf("the fork is at index %d, and the child begins as %+v", f.forkIndex, s)
+	}
+}
+
+// The founders have voted for the parent's leader, which never comes.
+func TestAChildElectsAnotherThanItsFirstCandidate(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.proposeFork()
+	f.Run(time.Second)
+	f.becomeChild(f.others(leader)...)
+	f.write(5)
+	f.start(leader)
+	f.settle()
 }

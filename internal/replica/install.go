@@ -22,7 +22,7 @@ func (r *Replica) startInstall() {
 		}
 		r.stopRaft()
 	}
-	if !r.syncLog() || r.flusher.running {
+	if !r.syncLog() || r.flusher.running || r.forks.unsettled {
 		return
 	}
 	h, joining := r.home, in.offer.To != r.home.member

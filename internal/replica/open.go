@@ -46,14 +46,17 @@ func newRand() *rand.Rand {
 
 // openDisk opens the newest member's folder. One that is damaged is set aside, if peers can replace it.
 func (r *Replica) openDisk() error {
+	if _, err := r.cfg.FS.Stat(r.folder().path(incomingName)); err == nil {
+		r.partial.removeAt = partialTicks
+	}
+	if n := r.cfg.Newborn; n != nil && n.store != nil {
+		return r.openNewborn(n)
+	}
 	homes, damaged, err := r.folder().prepare()
 	if err != nil {
 		return err
 	}
 	r.leftover = damaged
-	if _, err := r.cfg.FS.Stat(r.folder().path(incomingName)); err == nil {
-		r.partial.removeAt = partialTicks
-	}
 	if len(homes) == 0 {
 		return r.openEmpty()
 	}
@@ -96,6 +99,16 @@ func (r *Replica) openEmpty() error {
 	return nil
 }
 
+// openNewborn takes the files that Settle has left open. If it fails, the next Open finds them on the disk.
+func (r *Replica) openNewborn(n *Newborn) error {
+	r.home, r.log, r.store, r.stateDir, r.election.first = n.home, n.log, n.store, n.stateDir, n.election
+	n.files = files{}
+	if err := r.startFromFiles(); err != nil {
+		return errors.Join(err, r.closeFiles())
+	}
+	return nil
+}
+
 func (r *Replica) openHome() (err error) {
 	defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
 	if r.store, r.stateDir, err = r.folder().openState(r.home, r.cfg.Store); err != nil {
@@ -104,6 +117,11 @@ func (r *Replica) openHome() (err error) {
 	if r.log, err = raftlog.Open(r.cfg.FS, r.folder().logDir(r.home), r.cfg.Log); err != nil {
 		return err
 	}
+	return r.startFromFiles()
+}
+
+func (r *Replica) startFromFiles() (err error) {
+	defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
 	if err := r.loadState(); err != nil {
 		return err
 	}

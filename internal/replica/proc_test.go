@@ -36,6 +36,7 @@ type proc struct {
 
 	skewed      bool // applies wrongly, as a bug would
 	holdFlushes bool // no flush finishes
+	holdFork    bool // the making of the next child's folder never begins
 }
 
 type host struct {
@@ -45,6 +46,10 @@ type host struct {
 
 func (h host) Go(work, done func()) {
 	p, held := h.p, false
+	if p.holdFork && p.r.Forking() {
+		p.holdFork = false
+		return
+	}
 	var finish func()
 	finish = func() {
 		if held && p.holdFlushes {

@@ -16,9 +16,13 @@ import (
 // startRaft makes a new Raft node from the log and the applied state. No log write may be running.
 func (r *Replica) startRaft() {
 	r.stopRaft()
+	first := r.election.first
+	if r.doubt != nil {
+		first = firstElection{}
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        r.home.member,
-		Storage:                   storage{r.log, r},
+		Storage:                   storage{r.log, r, first.candidate == r.home.member},
 		Applied:                   r.applied.index,
 		Logger:                    raftLogger{r.logger},
 		HeartbeatTick:             int(heartbeatTicks),
@@ -41,9 +45,12 @@ func (r *Replica) startRaft() {
 	hard := r.log.HardState()
 	r.raft, r.term, r.commit = node, hard.GetTerm(), hard.GetCommit()
 	r.election = election{leaderSeen: r.ticks}
-	// The table's first member stands for election at once. After a fork all do, in turn, since clients are waiting.
 	rank := slices.Index(r.members.List, findMember(r.members, r.home.member))
-	if rank == 0 || rank > 0 && r.forks.newborn {
+	switch {
+	case first.candidate != raft.None:
+		r.joinFirstElection(first, rank)
+	// The table's first member stands for election at once. After a fork all do, in turn, since clients are waiting.
+	case rank == 0 || rank > 0 && r.forks.newborn:
 		r.hurry(rank)
 	}
 }
@@ -102,10 +109,16 @@ func (r *Replica) drain() {
 type storage struct {
 	*raftlog.Log
 	replica *Replica
+	// firstCandidate hides the log's term and vote from Raft, which is about to arrive at them itself.
+	firstCandidate bool
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.HardState(), confState(s.replica.members), nil
+	hard := s.HardState()
+	if s.firstCandidate {
+		hard = &raftpb.HardState{Term: new(hard.GetTerm() - 1), Commit: hard.Commit}
+	}
+	return hard, confState(s.replica.members), nil
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {

@@ -22,7 +22,10 @@ var trio = []uint32{1, 2, 3}
 type realGroup struct {
 	tb    testing.TB
 	cfg   replica.Config
+	began time.Time
 	loops [4]atomic.Pointer[loop] // by node
+	// tune, if set, finishes each replica's Config.
+	tune func(*replica.Config)
 }
 
 // loop is the Host and the Machine of one replica.
@@ -38,24 +41,29 @@ type loop struct {
 	applied map[uint64]func() // by index
 }
 
-var processStart = time.Now()
-
 func newRealGroup(tb testing.TB, cfg replica.Config) *realGroup {
-	g := &realGroup{tb: tb, cfg: cfg}
+	g := &realGroup{tb: tb, cfg: cfg, began: time.Now()}
+	g.found()
+	return g
+}
+
+func (g *realGroup) found() {
 	for _, id := range trio {
-		dir := fmt.Sprint(cfg.Dir, "/", id)
-		if err := replica.Found(cfg.FS, dir, id, trio); err != nil {
-			tb.Fatal(err)
+		dir := fmt.Sprint(g.cfg.Dir, "/", id)
+		if err := replica.Found(g.cfg.FS, dir, id, trio); err != nil {
+			g.tb.Fatal(err)
 		}
 		g.start(id, dir)
 	}
-	return g
 }
 
 func (g *realGroup) start(id uint32, dir string) {
 	l := &loop{g: g, id: id, inbox: make(chan func(), 4096)}
 	cfg := g.cfg
 	cfg.Node, cfg.Dir, cfg.Placement = id, dir, &replica.Placement{Nodes: trio}
+	if g.tune != nil {
+		g.tune(&cfg)
+	}
 	var err error
 	if l.r, err = replica.Open(cfg, l, l); err != nil {
 		g.tb.Fatal(err)
@@ -109,7 +117,7 @@ func (l *loop) await(done func() bool) {
 }
 
 func (l *loop) Wall() time.Time     { return time.Now() }
-func (l *loop) Mono() time.Duration { return time.Since(processStart) }
+func (l *loop) Mono() time.Duration { return time.Since(l.g.began) }
 
 func (l *loop) Go(work, done func()) { l.work.Go(func() { work(); l.inbox <- done }) }
 

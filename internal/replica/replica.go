@@ -130,7 +130,7 @@ func (r *Replica) Tick() {
 	if r.standsAside() {
 		return
 	}
-	if !r.tickRest() {
+	if !r.tickRest() && !r.awaitsVotes() {
 		r.raft.Tick()
 	}
 	r.tickElection()
@@ -159,6 +159,7 @@ func (r *Replica) advance() {
 		r.settleDoubt()
 		r.drain()
 		r.apply()
+		r.startFork()
 		r.startFlush()
 		r.followLeadership()
 		r.serveBarriers()

@@ -59,6 +59,7 @@ func (r *Replica) startWrite() {
 	}, func() {
 		r.counts.Syncs.Add(took)
 		r.log.Done(write)
+		r.allowForVoters(r.writeTicks())
 		w.running = false
 		r.noteSynced(mark)
 		r.release(&w.current)

@@ -36,6 +36,22 @@ type lateSyncs struct {
 	tables atomic.Bool
 	// checkpoint is the folder of one that is being made, or nil. All of it is synced when it is finished.
 	checkpoint atomic.Pointer[string]
+	// clone is set while a Clone's checkpoint is being made, which may be at the same time. Its owner syncs it.
+	clone atomic.Pointer[cloneFolder]
+}
+
+type cloneFolder struct {
+	dir   string
+	syncs *durable.Batch
+}
+
+// ofClone gives the batch that takes the syncs of a folder and of its files, or nil if it has nothing to do with a clone.
+// Pebble also syncs the folder above a checkpoint.
+func (fs guardedFS) ofClone(dir string) *durable.Batch {
+	if c := fs.late.clone.Load(); c != nil && (dir == c.dir || dir == fs.PathDir(c.dir)) {
+		return c.syncs
+	}
+	return nil
 }
 
 func (l *lateSyncs) inCheckpoint(dir string) bool {
@@ -56,6 +72,9 @@ func newGuardedFS(fs vfs.FS, g *guard, leisure *atomic.Bool, late *lateSyncs) gu
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
 // a blob file, and is left inconsistent if it cannot write or switch its manifest.
 func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if syncs := fs.ofClone(fs.PathDir(name)); syncs != nil {
+		return syncs.FS(fs.FS).Create(name, category)
+	}
 	f, err := fs.FS.Create(name, category)
 	bulk := strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
 	inCheckpoint := fs.late.inCheckpoint(fs.PathDir(name))
@@ -109,15 +128,32 @@ func checkBlobFooter(f vfs.File) error {
 }
 
 func (fs guardedFS) OpenDir(name string) (vfs.File, error) {
+	if syncs := fs.ofClone(name); syncs != nil {
+		return syncs.FS(fs.FS).OpenDir(name)
+	}
 	dir, err := fs.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
 	}
-	if fs.late.inCheckpoint(name) {
-		dir = fs.late.File(dir)
-	}
 	// Pebble panics if it cannot sync a directory.
-	return quietFile{dir, fs.guard}, nil
+	if fs.late.inCheckpoint(name) {
+		return quietFile{fs.late.File(dir), fs.guard}, nil
+	}
+	return tablesFolder{quietFile{dir, fs.guard}, fs.late}, nil
+}
+
+// tablesFolder makes the late syncs of a flush when Pebble syncs their folder, just before it locks the manifest.
+// A Clone needs that lock, and would otherwise wait for them too.
+type tablesFolder struct {
+	quietFile
+	late *lateSyncs
+}
+
+func (f tablesFolder) Sync() error {
+	if f.late.tables.Load() {
+		_ = f.hide(f.late.Sync())
+	}
+	return f.quietFile.Sync()
 }
 
 // manifestFile names no file that is not durable.

@@ -3,8 +3,12 @@ package worker_test
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -21,11 +25,11 @@ const (
 type wideSite struct {
 	site
 	ctx  context.Context
-	runs int
+	runs atomic.Int64
 }
 
 func newWideSite(t *testing.T) *wideSite {
-	s := site{Cluster: nodetest.Start(t, nodetest.Options{Partitions: wide, Configure: nodetest.InMemory})}.in(t, "default")
+	s := site{Cluster: nodetest.Start(t, nodetest.Options{Partitions: wide})}.in(t, "default")
 	ctx, cancel := context.WithTimeout(t.Context(), lessThanARound)
 	t.Cleanup(cancel)
 	return &wideSite{site: s, ctx: ctx}
@@ -35,45 +39,69 @@ func (s *wideSite) hire(name string) (stop func()) {
 	return s.serve(keelson.WorkerOptions{}, func(*keelson.Run, string) (string, error) { return name, nil })
 }
 
-// runIn has n runs done in a partition, one after the other, and counts them by worker.
-func (s *wideSite) runIn(partition, n int) map[string]int {
-	by := map[string]int{}
+// runIn has up to n runs done in a partition, one after the other, and counts them by worker. It stops early
+// once all of the awaited workers have had one.
+func (s *wideSite) runIn(partition, n int, awaited ...string) (by map[string]int, err error) {
+	by = map[string]int{}
 	for range n {
-		s.runs++
-		id := s.name(fmt.Sprint("run", s.runs), partition)
-		s.start(id, "")
+		id := s.name(fmt.Sprint("run", s.runs.Add(1)), partition)
+		if _, err := flow.Start(s.ctx, s.client, id, "", keelson.StartOptions{}); err != nil {
+			return nil, err
+		}
 		name, err := flow.Await(s.ctx, s.client, id)
-		check(s.t, err)
+		if err != nil {
+			return nil, err
+		}
 		by[name]++
+		if len(awaited) > 0 && !slices.ContainsFunc(awaited, func(name string) bool { return by[name] == 0 }) {
+			break
+		}
 	}
-	return by
+	return by, nil
+}
+
+// inEach looks at all partitions side by side. A run takes two syncs, so one after the other they would
+// measure the disk, and not how soon workers come.
+func (s *wideSite) inEach(look func(partition int) error) {
+	s.t.Helper()
+	var all errgroup.Group
+	for p := range wide {
+		all.Go(func() error { return look(p) })
+	}
+	check(s.t, all.Wait())
 }
 
 func TestWorkersShareOutPartitionsAndTheLastTakesAll(t *testing.T) {
 	s := newWideSite(t)
 	stops := []func(){s.hire("first")}
-	for p := range wide {
-		s.runIn(p, 1)
-	}
+	s.inEach(func(p int) error { return errorOf(s.runIn(p, 1)) })
 	stops = append(stops, s.hire("second"), s.hire("third"))
-	for p := range wide {
-		for by := s.runIn(p, 6); by["second"] == 0 || by["third"] == 0; {
-			by = s.runIn(p, 6)
+	s.inEach(func(p int) error {
+		for {
+			if by, err := s.runIn(p, 6, "second", "third"); err != nil || by["second"] > 0 && by["third"] > 0 {
+				return err
+			}
 		}
-	}
+	})
 
-	// Waiting claims take turns, so a worker that gets none of twelve runs has left.
+	// Waiting claims take turns, so a worker that gets none of twelve runs has left. It leaves only a quiet
+	// partition, and so these are visited one at a time.
 	s.hire("last")
-	for p := 0; s.runIn(p, 12)["first"] > 0; {
-		p = (p + 1) % wide
+	for p := 0; ; p = (p + 1) % wide {
+		by, err := s.runIn(p, 12, "first")
+		if check(t, err); by["first"] == 0 {
+			break
+		}
 	}
 
 	for _, stop := range stops {
 		stop()
 	}
-	for p := range wide {
-		if by := s.runIn(p, 1); by["last"] != 1 {
-			t.Fatalf("partition %d is served by %v", p, by)
+	s.inEach(func(p int) error {
+		by, err := s.runIn(p, 1)
+		if err == nil && by["last"] != 1 {
+			return fmt.Errorf("partition %d is served by %v", p, by)
 		}
-	}
+		return err
+	})
 }

@@ -129,6 +129,11 @@ func (s *server) deliver(child *replica.Offspring) error {
 		return nil
 	}
 	s.stop(child.Group)
-	defer s.After(0, s.settle)
-	return child.Settle(s.configure(child.Group))
+	born, err := child.Settle(s.configure(child.Group))
+	s.newborns[child.Group] = born
+	s.After(0, func() {
+		s.settle()
+		born.Close() // if it is not wanted after all
+	})
+	return err
 }

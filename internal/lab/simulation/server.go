@@ -27,12 +27,14 @@ type server struct {
 	id     uint32
 	link   *link
 	hosted []*hosted
+	// newborns has what the last fork into each partition left for its first Open.
+	newborns map[uint32]*replica.Newborn
 	// events counts the messages and the finished disk work that its loop has handled.
 	events int
 }
 
 func newServer(c *cluster, id uint32, process *virtual.Process) *server {
-	s := &server{Process: process, c: c, id: id}
+	s := &server{Process: process, c: c, id: id, newborns: map[uint32]*replica.Newborn{}}
 	s.link, c.servers[id] = newLink(c, id, process, c.savedLayout(process.FS), s.setLayout), s
 	s.settle()
 	s.Every(settleEvery, s.settle)
@@ -88,12 +90,15 @@ func (s *server) Stop() {
 	for _, h := range s.hosted {
 		h.close()
 	}
+	for _, born := range s.newborns {
+		born.Close()
+	}
 }
 
 func (s *server) configure(partition uint32) replica.Config {
 	return replica.Config{
 		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: virtual.Host{Process: s.Process, Group: partition},
-		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver,
+		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver, Newborn: s.newborns[partition],
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 		Store: store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
 	}

@@ -87,6 +87,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 
 func (h *Hosted) run(ctx context.Context) {
 	defer close(h.stopped)
+	defer h.cfg.Replica.Newborn.Close()
 	for {
 		err := h.sitOutQuarantine(ctx)
 		if err == nil {

@@ -107,8 +107,9 @@ func (s *Set) deliver(ctx context.Context, child *replica.Offspring) error {
 			return nil
 		}
 		s.stop(child.Group)
-		defer s.start(child.Group)
-		return child.Settle(s.configure(child.Group))
+		born, err := child.Settle(s.configure(child.Group))
+		s.startWith(child.Group, born)
+		return err
 	})
 }
 

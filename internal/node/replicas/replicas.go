@@ -165,8 +165,12 @@ func (s *Set) inTurn(ctx context.Context, do func() error) error {
 }
 
 // start does nothing if the replica runs, or the node is halted. It needs a turn.
-func (s *Set) start(partition uint32) {
+func (s *Set) start(partition uint32) { s.startWith(partition, nil) }
+
+// startWith is start for a replica whose files a fork may have left open.
+func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	if s.running[partition] != nil || s.cfg.Layouts.Halted() != "" {
+		born.Close()
 		return
 	}
 	cfg := hosting.Config{
@@ -176,6 +180,7 @@ func (s *Set) start(partition uint32) {
 			return s.cfg.DialPeer(ctx, node, partition)
 		},
 	}
+	cfg.Replica.Newborn = born
 	if file := s.witnesses[partition]; file != nil {
 		cfg.Progress = file.Progress()
 	}

@@ -143,6 +143,9 @@ var bugs = []bug{
 	{"fork-is-not-resumed", []edit{
 		{"internal/replica/fork.go", "r.beginFork(last)", ""},
 	}},
+	{"flush-passes-a-fork", []edit{
+		{"internal/replica/flush.go", " || r.forks.unsettled", ""},
+	}},
 
 	{"cut-after-the-pause", []edit{
 		{"internal/partition/cut.go", "order.Term != term || order.Index != l.lastIndex || ", ""},
@@ -157,7 +160,8 @@ type pointedTest struct{ pkg, name string }
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
 	"move-turns-back":              {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
-	"fork-is-not-resumed":          {"./internal/replica", "TestACrashAtAnyStepOfAForkLeavesItToBeFinished"},
+	"fork-is-not-resumed":          {"./internal/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
+	"flush-passes-a-fork":          {"./internal/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
 	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
 	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
 	"rousing-cuts-the-lease-short": {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
