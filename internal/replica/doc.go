@@ -23,6 +23,6 @@
 //	who leads           election.go, handover.go, stall.go; rest.go for idle groups
 //	lagging followers   catchup.go from the log; offer.go, fetch.go and install.go from a snapshot
 //	old and bad disks   witness.go, doubt.go, rollcall.go, digest.go, failure.go
-//	changing shape      members.go, move.go, fork.go, raise.go; refound.go after a lost majority
+//	changing shape      members.go, move.go, fork.go with offspring.go, raise.go; refound.go after a lost majority
 //	backups             copies.go
 package replica

@@ -300,7 +300,6 @@ func TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable(t *testing.T) {
 	slow := f.others(leader)[0]
 	f.procs[slow].holdFork = true
 	f.proposeFork()
-	forkTerm := f.status(leader).Term
 	f.write(70) // more than makes a flush due, and less than holds up applying
 	f.settleAmong(f.ids...)
 	f.Run(30 * time.Second)
@@ -310,9 +309,8 @@ func TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable(t *testing.T) {
 	f.Run(time.Second)
 
 	f.becomeChild(slow)
-	// For all that it knows it was founded before, and has voted.
-	if s := f.status(slow); s.Applied != f.forkIndex || s.Term != forkTerm {
-		t.Fatalf("the fork is at index %d of term %d, and the child begins as %+v", f.forkIndex, forkTerm, s)
+	if s := f.status(slow); s.Applied != f.forkIndex {
+		t.Fatalf("the fork is at index %d, and the child begins as %+v", f.forkIndex, s)
 	}
 	f.start(f.ids...)
 	f.write(5)
@@ -333,6 +331,26 @@ func TestASnapshotAtTheForkItselfFoundsAWholeMember(t *testing.T) {
 	f.becomeChild(away)
 	if s := f.status(away); s.Applied != f.forkIndex {
 		t.Fatalf("the fork is at index %d, and the child begins as %+v", f.forkIndex, s)
+	}
+}
+
+// The member's first life may have given that term's vote to another.
+func TestAMemberThatIsFoundedAgainIsBornWithNoVote(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	old, forkTerm := f.others(leader)[0], f.status(leader).Term
+	backup := f.Node(old).CopyDisk()
+	f.proposeFork()
+	f.Run(time.Second)
+	f.kill(f.ids...)
+	f.powerCut(old)
+	f.Node(old).SwapDisk(backup)
+	f.start(f.ids...)
+	f.settle()
+	f.Run(time.Second)
+	f.becomeChild(old, leader)
+	if again, first := f.status(old), f.status(leader); again.Applied != f.forkIndex || again.Term != forkTerm || first.Term != forkTerm+1 {
+		t.Fatalf("after a fork in term %d, the children begin as %+v and %+v", forkTerm, again, first)
 	}
 }
 

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -77,15 +76,14 @@ func TestAChildLeadsAfterFewSyncsInARow(t *testing.T) {
 func forkingRealGroups(t *testing.T, cfg replica.Config, childDir string) (parent, child *realGroup) {
 	repeatable(&cfg)
 	parent, child = &realGroup{tb: t, cfg: cfg, began: time.Now()}, &realGroup{tb: t, began: time.Now()}
-	var starting sync.Mutex
+	var configs [4]replica.Config // the child's, by node
+	child.tune = func(cfg *replica.Config) { *cfg = configs[cfg.Node] }
 	parent.tune = func(parentCfg *replica.Config) {
 		childCfg := *parentCfg
 		childCfg.Group, childCfg.Dir, childCfg.Witness = childGroup, fmt.Sprint(childDir, "/", childCfg.Node), new(memoryWitness)
 		parentCfg.Deliver = func(o *replica.Offspring) (err error) {
 			if childCfg.Newborn, err = o.Settle(childCfg); err == nil {
-				starting.Lock()
-				defer starting.Unlock()
-				child.cfg = childCfg
+				configs[childCfg.Node] = childCfg
 				child.start(childCfg.Node, childCfg.Dir)
 			}
 			return err

@@ -85,13 +85,17 @@ func TestWorkersShareOutPartitionsAndTheLastTakesAll(t *testing.T) {
 	})
 
 	// Waiting claims take turns, so a worker that gets none of twelve runs has left. It leaves only a quiet
-	// partition, and so these are visited one at a time.
+	// partition, so the rounds are paced, and each gives it one run there at most.
 	s.hire("last")
-	for p := 0; ; p = (p + 1) % wide {
-		by, err := s.runIn(p, 12, "first")
-		if check(t, err); by["first"] == 0 {
-			break
-		}
+	var left atomic.Bool
+	for rounds := time.Tick(time.Second / 4); !left.Load(); <-rounds {
+		s.inEach(func(p int) error {
+			by, err := s.runIn(p, 12, "first")
+			if by["first"] == 0 {
+				left.Store(true)
+			}
+			return err
+		})
 	}
 
 	for _, stop := range stops {
