@@ -833,6 +833,11 @@ Relatives:
   every folder above its own in turn. `cluster init` and `cluster recover` now also allow a minute for each node by default. `TestAFoundingWaitsForFewSyncs`, `TestReplicasAreFoundedSideBySide`,
   `TestALayoutThatIsOnTheDiskIsConfirmedWithoutAWrite`.
 
+## Splits and elections on slow disks
+
+- **A split still failed requests when syncs took hundreds of milliseconds**, since the new half waited for 30 in a row. [It now waits for four](splits.md#the-pause-counted-in-syncs). `TestAChildLeadsAfterFewSyncsInARow`.
+- **A group whose syncs took 800 ms never elected a leader.** An election needs two in a row, and Raft gave each up for the next before they had ended. `TestAnElectionOutwaitsSlowDisks`.
+
 ## The SDKs' shape let mistakes pass
 
 **Found by** using the Go SDK as a newcomer would. [client-api.md](client-api.md) has the new design.

@@ -30,7 +30,7 @@ member's folder. Their order does not matter, so `durable.Batch` puts them off a
 | Sync every flush's tables side by side | It may delay the log's own syncs, and we had no quiet machine to measure that on. Only a flush that a split waits for does it. |
 | Let the new half serve before its folder is durable | Its votes and its log must survive a power cut. |
 
-About 30 syncs are left in a row, and 12 of them are the opening of the new replica, mostly inside Pebble.
+That left about 30 syncs in a row, and the same test failed again. [A new design](splits.md#the-pause-counted-in-syncs) leaves four.
 
 Other failures came from the same place: a time-out of the product that covered many syncs. To look for more, we ran the packages that use a real disk against a copy of
 Pebble that sleeps 100 ms in every sync.
@@ -139,6 +139,9 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
 - **`TestWorkersShareOutPartitionsAndTheLastTakesAll`** ran out of its 40 s beside the whole suite, at a time when another test's node took over two seconds to be founded. And in 2 of 20 runs,
   **`TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain`** saw a client come back to the silent node, as it must if the partition stalls and the others answer nothing either. We infer that both waited
   for the shared disk. Neither is about disks, so their nodes now have disks in memory, as do those of `TestItLeavesANodeThatAnswersNothingButOverload`. Their limits and assertions are the same. The first fails in just that way if each sync takes 30 ms.
+  It has since gone back to real disks. A trace showed that each of its runs takes two syncs, one for the start with its claim and one for the end, which is the least that there can be. So it was the test that was wrong:
+  550 runs and more, one after the other, cannot fit into 40 s. It now looks at the 64 partitions side by side, with the same limit and assertions, and passes with 200 ms added to each sync.
+  It still fails if workers do not offer themselves to short-handed partitions, or never leave one.
 - **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It still demands exactly two, of the first of three runs in which no lease is lost.
 
 ## And one more

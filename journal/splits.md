@@ -5,8 +5,8 @@ Everything in flight has to come along: stored replies, leases, timers, watch po
 
 ## The choice
 
-**Fork in place.** At one entry of the parent's log, every replica takes a checkpoint of its store, which is hard links, and makes it the first
-state of the child on the same node. Nothing is copied, so the pause does not depend on the size. The balancer moves the child later, like any
+**Fork in place.** At one entry of the parent's log, every replica clones its store, which is hard links and the rows that are not yet flushed, and makes it the first
+state of the child on the same node. No file is copied, so the pause does not depend on the size. The balancer moves the child later, like any
 other group.
 
 **Stream the rows to a new group**, and then replay what changed meanwhile, was not built. The child could begin on idle nodes. But it needs a
@@ -14,11 +14,11 @@ second kind of catching up, for a filtered log, and the counts that a partition 
 
 ## The steps
 
-1. The controller marks the partition as `splitting`. Its replicas then flush five times a second, since the fork has to wait for a flush.
+1. The controller marks the partition as `splitting`. Its replicas then flush five times a second, since the child must write whatever is unflushed at the fork.
 2. One change of the layout gives the upper slots to the child. **That is the only commit point, and nothing is ever undone.**
 3. Whichever leader of the parent sees that its state holds slots which the layout gives away logs the fork. Until then it goes on serving
    them to any gateway with an older layout. The log judges who owns a slot, so a stale layout can only cost time.
-4. Each replica that applies the fork flushes exactly there, and hands the checkpoint to its node (`Config.Deliver`, `Offspring.Settle`).
+4. Each replica that applies the fork clones its store exactly there, and hands the clone to its node (`Config.Deliver`, `Offspring.Settle`).
 5. The child's first entry tells its views which half they are.
 6. Both halves sweep out the other's rows, 512 looked at in each entry, and more of their own if the entry has done more.
 
@@ -32,8 +32,8 @@ snapshot to a replica that was about to have one for free.
 
 The voters of the parent at the fork, under the same member ids. Four things can go wrong for one of them.
 
-**It crashes in the middle.** The state that is flushed at the fork says so, and no later flush begins before the child's folder is in place. So
-a restart finds itself at the fork, or before it, and does the work again. A folder that has ever held a member is left alone.
+**It crashes in the middle.** No flush begins between the fork and the moment at which the child's folder is durable. So
+a restart finds itself before the fork, and does the work again. So does a replica that gets a snapshot of the fork itself. A folder that has ever held a member is left alone.
 
 **It passes the fork by snapshot**, and so never has that state. If it counted as an empty disk, it could not vote, and one lost disk among the
 others would stop the child for good, though the third has all the data. So it founds a *blank* member: no rows, and a note of where the group
@@ -81,11 +81,61 @@ once, so no outside call is cut short, and neither half's leases depend on the o
 its parent ever had of its slots, so a reader starts from 0 there. What must not happen is that a gateway with an older layout takes that read to
 a follower of the parent that has not reached the fork. That follower now answers MOVED.
 
+## The pause, counted in syncs
+
+A fault test failed beside the rest of the suite, where syncs took hundreds of milliseconds: a request was `unavailable` after 8 s, during a split without faults.
+[An earlier repair](flaky-tests.md#the-disk-is-what-suites-share) had cut the syncs in a row from 74 to about 30, and had left the design alone. We traced those that were left, with every sync taking 400 ms
+on a fake clock. The count runs from when the parent's leader applies the fork until the child has a leader that can serve.
+
+| what the child waited for | before | now |
+|---|---|---|
+| the end of a flush that was already running | 1, and up to 4 | 0 or 1, for the lock on Pebble's manifest |
+| the parent's flush at the fork: its folder, its tables, the manifest and the marker | 4 | none |
+| the checkpoint, and the folder above it | 2 | with the draft |
+| making the child's folder and its scratch folder | 3 | with the draft |
+| the draft of the member's folder | 1 | 1 |
+| its rename, in both folders | 2 | 1 |
+| opening the replica: 3 for folders, 8 in Pebble and 2 in the log | 13 | with the draft |
+| the election: the candidate's vote, and then its voters' | 2, and more if it timed out | with the draft |
+| the term's first entry | 1 | 1 |
+| **as measured by `TestAChildLeadsAfterFewSyncsInARow`** | **30** | **3 or 4** |
+
+The witness is in shared memory and a newborn's disk is proven, so neither costs a sync. Four changes removed the rest.
+
+**The parent does not flush for the fork.** `store.Clone` links the files that there are, and writes the rows that were in memory into the child's store. The parent goes on applying at once,
+where it used to stop until its last flush had ended.
+
+**The child is opened before it is durable.** `durable.Draft` shows a folder in `scratch/` under its final name, and puts off every sync. The log is made, Pebble is opened and the rows are written there.
+Then all the syncs are made side by side, and the folder is renamed. The replica takes over the open files (`Newborn`). It still says nothing to anybody before all of that is durable.
+
+**The first vote is cast with the folder.** A founder's log begins in the next term, with a vote for the parent's leader, and it sends that vote unasked. A member that may have been founded before gets no such vote,
+since its first life may have given it to another. If the candidate does not come, the others stand in turn, after waiting as long as their own folders took.
+
+**Raft's clock stops while an election waits for disks.** With syncs of 400 ms the old child needed seven elections, since two syncs outlast most time-outs. That was true of every election, not only of a child's.
+
+These are real processes under the load of the fault tests, with a delay added to every sync of every file and folder. Each is one run, on a machine that was busy with other tests.
+
+| added to every sync | from `forking` to `leading`, before | after | the slowest request, before | after |
+|---|---|---|---|---|
+| nothing | 0.14 s | 0.17 s | 0.19 s | 0.26 s |
+| 100 ms | 3.1 s | 0.59 s | 3.7 s | 1.0 s |
+| 200 ms | 5.7 s | 0.88 s | 6.6 s | 1.8 s |
+| 400 ms | 14.6 s | 1.8 s | 59 failed at 8 s | 4.3 s, and none failed |
+
+The first row shows no gain, and we have not measured a split at the peak again. A request waits for about six syncs more than the table of syncs shows. Gateways take up the layout before the fork is committed, which took three, and
+the request then needs its own commit. So requests would still fail once every sync takes about 750 ms, by arithmetic.
+
+| option, none of which was built | why not |
+|---|---|
+| Prepare the child's store and log before the fork | It would save one sync, since the rows since then must still become durable. A replica that had not prepared would need a second way. |
+| Let the child serve before its state is durable | Its log would be durable and its state not, so after a power cut it would depend on its parent's replay. That is a third kind of member, for one sync. |
+| Tell gateways of the child only once it leads | The layout would have two commit points. The slots are served nowhere from the fork on, so it would save only the fork's own commit. |
+
 ## What it costs
 
-At 81,000 steps a second on one machine, the slowest booking around each of three splits took 310, 291 and 382 ms, and one second in each had a p99 of 150 to 200 ms
+Before the changes above, at 81,000 steps a second on one machine, the slowest booking around each of three splits took 310, 291 and 382 ms, and one second in each had a p99 of 150 to 200 ms
 ([benchmarks](../docs/benchmarks.md#a-split-at-peak)). We have not measured how that divides between the flush, the opening of the new store and its election, nor split a partition
-of more than a few hundred megabytes. On a slow disk the pause is [a count of syncs](flaky-tests.md#the-disk-is-what-suites-share). A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
+of more than a few hundred megabytes. A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
 
 ## Limits
 
