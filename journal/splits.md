@@ -89,15 +89,14 @@ on a fake clock. The count runs from when the parent's leader applies the fork u
 
 | what the child waited for | before | now |
 |---|---|---|
-| the end of a flush that was already running | 1, and up to 4 | 0 or 1, for the lock on Pebble's manifest |
+| the end of a flush that was already running | 1 | 0 or 1, for the lock on Pebble's manifest |
 | the parent's flush at the fork: its folder, its tables, the manifest and the marker | 4 | none |
 | the checkpoint, and the folder above it | 2 | with the draft |
 | making the child's folder and its scratch folder | 3 | with the draft |
 | the draft of the member's folder | 1 | 1 |
 | its rename, in both folders | 2 | 1 |
-| opening the replica: 3 for folders, 8 in Pebble and 2 in the log | 13 | with the draft |
-| the election: the candidate's vote, and then its voters' | 2, and more if it timed out | with the draft |
-| the term's first entry | 1 | 1 |
+| opening the replica: 3 for folders, 8 in Pebble and 1 in the log | 12 | with the draft |
+| the election and the term's first entry, which need 3 at the least | 5 | 1, for the entry |
 | **as measured by `TestAChildLeadsAfterFewSyncsInARow`** | **30** | **3 or 4** |
 
 The witness is in shared memory and a newborn's disk is proven, so neither costs a sync. Four changes removed the rest.
@@ -124,6 +123,9 @@ These are real processes under the load of the fault tests, with a delay added t
 
 The first row shows no gain, and we have not measured a split at the peak again. A request waits for about six syncs more than the table of syncs shows. Gateways take up the layout before the fork is committed, which took three, and
 the request then needs its own commit. So requests would still fail once every sync takes about 750 ms, by arithmetic.
+
+The fault test passed twice with 200 ms and twice with 400 ms added to every sync from its first split until its last fault, and once with 100 ms from start to end. With 200 ms from start to end it failed at its close, where a queue
+must drain within 90 s and still had 11 jobs. We infer that this is because its consumers give a pop only 100 to 600 ms, which is often less than such a commit takes.
 
 | option, none of which was built | why not |
 |---|---|

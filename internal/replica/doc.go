@@ -10,7 +10,7 @@
 //     is lost, the node comes back as a new member.
 //   - The table lists the members. A placement is an order from outside that says on which nodes they should be.
 //   - The state is what the applied entries have made, in a store. A flush writes it to disk, and a
-//     checkpoint is a copy of it: a snapshot if it is for a peer, a copy if for a backup, a fork if for a new group.
+//     checkpoint is a copy of it: a snapshot if it is for a peer, a copy if for a backup. A fork clones it for a new group.
 //   - A disk is proven if it surely holds all that its member ever acknowledged. Otherwise it is in doubt.
 //
 // # Where to look
