@@ -125,7 +125,7 @@ The first row shows no gain, and we have not measured a split at the peak again.
 the request then needs its own commit. So requests would still fail once every sync takes about 750 ms, by arithmetic.
 
 The fault test passed twice with 200 ms and twice with 400 ms added to every sync from its first split until its last fault, and once with 100 ms from start to end. With 200 ms from start to end it failed at its close, where a queue
-must drain within 90 s and still had 11 jobs. We infer that this is because its consumers give a pop only 100 to 600 ms, which is often less than such a commit takes.
+must drain within 90 s and still had 11 jobs. The old code fails there too, with 10. We infer that this is because its consumers give a pop only 100 to 600 ms, which is often less than such a commit takes.
 
 | option, none of which was built | why not |
 |---|---|
