@@ -99,6 +99,7 @@ In about the order of the work.
 | entry | what was decided |
 |---|---|
 | [The benchmark](benchmark.md) | Everything is drawn from a seed, so that an audit can check every answer. Also, what that cannot see. |
+| [The lab's network](lab-network.md) | The node that accepts a connection delays both directions, and learns from the socket who is at the other end. |
 | [The baseline](baseline.md) | The first version that ran a booking, which could not carry the peak. |
 | [Batching](batching.md) | A busy leader's entries are up to 3 ms apart: 14 to 27% less CPU, for 1.7 ms at the median. |
 | [A budget for each entry](entry-budget.md) | The state counts rows and bytes. What an entry has no budget for goes into a later one, so no request can exhaust a replica. |
