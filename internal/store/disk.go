@@ -42,6 +42,8 @@ type disk struct {
 	leisure   atomic.Bool // flushes and compactions have time to spare
 	wasteful  atomic.Bool // much of the blob files is dead
 	late      lateSyncs
+	// noAnchorRow is true of a table that is known to have no row at its anchor's key, which spares each flush a read.
+	noAnchorRow [ownTable]bool
 
 	repeatable  bool
 	uncompacted int           // the flushes of a repeatable store since it was opened or compacted
@@ -208,7 +210,11 @@ func addRows(b *pebble.Batch, rows []*row) (err error) {
 }
 
 // warm looks up some keys, so that the loop finds their new files open, and their filters and indexes cached.
+// That is no gain in a simulation's virtual time, where it would only open many files that are compacted before anything reads them.
 func (d *disk) warm(parts []*part) error {
+	if d.repeatable {
+		return nil
+	}
 	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return err
@@ -270,10 +276,15 @@ func (d *disk) awaitCleaning() {
 func (d *disk) anchor(b *pebble.Batch, p *part) error {
 	key := []byte{p.table, 0xFF, 0xFF, 0xFF, 0xFF}
 	if bytes.Compare(p.rows[len(p.rows)-1].key(), key) >= 0 {
+		d.noAnchorRow[p.table] = false // This flush may write one.
 		return nil
+	}
+	if d.noAnchorRow[p.table] {
+		return b.Delete(key, nil)
 	}
 	value, closer, err := d.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
+		d.noAnchorRow[p.table] = true
 		return b.Delete(key, nil)
 	} else if err != nil {
 		return err

@@ -185,6 +185,23 @@ func TestGrowingTableDoesNotPileUpFiles(t *testing.T) {
 	}
 }
 
+func TestARowAtTheAnchorIsKeptThoughEarlierFlushesFoundNone(t *testing.T) {
+	s := memory(t)
+	anchor := []byte{1, 0xFF, 0xFF, 0xFF, 0xFF}
+	for _, key := range [][]byte{numbered(0), anchor, numbered(1)} {
+		s.Put(key, []byte("kept"))
+		mustFlush(t, s)
+	}
+	value, closer, err := s.disk.db.Get(anchor) // The store itself might answer from its cache.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closer.Close()
+	if string(value) != "kept" {
+		t.Errorf("the row at the anchor became %q", value)
+	}
+}
+
 func TestGapsAreBounded(t *testing.T) {
 	s, want := memory(t), rows{}
 	for n := range 4 * maxGaps {
