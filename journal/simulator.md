@@ -70,6 +70,11 @@ strikes from 30 to 25 and shortened their gaps, halved the rate at which users t
 | the full runs, without compactions | 245 s | 86 s |
 | the full runs, with compactions | 77 s | 20 s |
 
+**What a seed costs now.** A profile is flat but for one thing: a flush writes a file for each table, and Pebble spends the same on making and opening a tiny file as on a large one. So the seeds that flush every 8 KiB
+take 20 s or more, and the others about 5. Two reads opened every new file: the warming of its caches, which is no gain in virtual time, and the look for a row at each table's anchor, whose answer the store now remembers.
+Without them, seeds 1 to 12 took 86 s of CPU in place of 100 s, side by side on a busy machine. One file for all tables saved 30% on seeds 1 to 8, but then the simulator would no longer test the files that a node writes, so it is not done.
+`GOGC` of 150, or no collection below 1 GiB, was no faster than the 400 that seeds have.
+
 ## The checks can fail
 
 `make mutants` plants each of these, and demands a seed that fails with it and passes without. This is one run; the seeds move as the code does.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/viewpb"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // The stages of a remote step at which something else can happen to its run.
