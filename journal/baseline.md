@@ -50,3 +50,12 @@ A quarter of the rate, with a passing audit:
 The rate falls as the backlog grows, which is the mark of work that is wasted and not just queued. The bookings that
 were left had reserved nothing: they were those of the busiest trucks, losing one swap after another.
 [busy-keys.md](busy-keys.md) is about that.
+
+# The second baseline
+
+second baseline: 5441727e9e4df5948e74b124fe8ebe76b397840e
+
+That is the first commit with the honest benchmark: workers are plain, a file can add network and disk delays and has three zones, a gap
+is counted for each client, and the audit is stricter ([benchmark.md](benchmark.md), [lab-network.md](lab-network.md)). It comes after the
+fixes for every known wrong answer, and before any work on the booking's speed. All ratios from here on are against it, run
+alternately on the same machine.
