@@ -63,6 +63,9 @@ type Options struct {
 	// $KEELSON_NAMESPACE, or else "default". In one whose name has braces, such as "{billing}", all
 	// names share one route.
 	Namespace string
+	// Zone is where this process runs, by the name that the nodes there have for it. The Client and its
+	// workers then prefer what is near. The default is $KEELSON_ZONE.
+	Zone string
 	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN, unless Certs is set.
 	Token string
 	// CA is the path of a secured cluster's ca.crt, and turns TLS on. The default is $KEELSON_CA.
@@ -101,7 +104,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 	} else if err != nil {
 		return nil, publicError(err)
 	}
-	d, err := driver.Connect(ctx, driver.Options{Addrs: addrs, Client: reach})
+	d, err := driver.Connect(ctx, driver.Options{Addrs: addrs, Client: reach, Zone: cmp.Or(opts.Zone, os.Getenv("KEELSON_ZONE"))})
 	if err != nil {
 		return nil, publicError(err)
 	}

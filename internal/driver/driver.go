@@ -35,6 +35,8 @@ type Options struct {
 	Addrs []string
 	// Client has the TLS settings and the token.
 	Client trust.Client
+	// Zone is where this process runs, or "" if that is not known.
+	Zone string
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
 	// Shared is for a Driver that works for many clients, each of which says for itself what its stale reads must reflect.
@@ -141,6 +143,9 @@ func (d *Driver) FollowLayout() (*api.Layout, <-chan struct{}) {
 	routes := d.routes.Load()
 	return routes.layout, routes.replaced
 }
+
+// Zone is where this process runs, or "" if that is not known.
+func (d *Driver) Zone() string { return d.opts.Zone }
 
 // Addr is the address of the node that the Driver is connected to, or last was.
 func (d *Driver) Addr() string { return d.link.Load().addr }
