@@ -10,6 +10,7 @@ func (c *Command) Check() *Error {
 	k.require(len(c.GetId().GetSession()) == SessionBytes && int64(c.Id.Number) > 0 && c.Id.DoneBelow <= c.Id.Number,
 		"the request id needs a session of 16 bytes, and a number from 1 to 2^63-1 that is not below done_below")
 	k.optionalName("idempotency key", c.IdempotencyKey)
+	k.optionalName("zone", c.Zone)
 	k.atMost("bytes of the request's digest", len(c.RequestDigest), MaxDigestBytes)
 	if c.Trace != nil {
 		k.trace(c.Trace)

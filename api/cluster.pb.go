@@ -589,8 +589,10 @@ type Settings struct {
 	SplitAfterMs      int64 `protobuf:"varint,7,opt,name=split_after_ms,json=splitAfterMs,proto3" json:"split_after_ms,omitempty"`
 	SplitCommandsPerS int64 `protobuf:"varint,8,opt,name=split_commands_per_s,json=splitCommandsPerS,proto3" json:"split_commands_per_s,omitempty"`
 	SplitBytes        int64 `protobuf:"varint,9,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Partitions are led in these zones whenever a healthy node there can lead them. With none, leaders are spread over all zones.
+	LeaderZones   []string `protobuf:"bytes,10,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -684,6 +686,13 @@ func (x *Settings) GetSplitBytes() int64 {
 		return x.SplitBytes
 	}
 	return 0
+}
+
+func (x *Settings) GetLeaderZones() []string {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1420,7 +1429,9 @@ type Init struct {
 	// 0 means 1.
 	Partitions uint32 `protobuf:"varint,2,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// 0 means 3, or 1 if there are fewer than three nodes.
-	Replicas      uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// See Settings.leader_zones.
+	LeaderZones   []string `protobuf:"bytes,4,rep,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1487,13 @@ func (x *Init) GetReplicas() uint32 {
 	return 0
 }
 
+func (x *Init) GetLeaderZones() []string {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
+}
+
 // Configure changes the settings that are set.
 type Configure struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -1488,8 +1506,10 @@ type Configure struct {
 	SplitAfterMs           *int64                 `protobuf:"varint,7,opt,name=split_after_ms,json=splitAfterMs,proto3,oneof" json:"split_after_ms,omitempty"`
 	SplitCommandsPerS      *int64                 `protobuf:"varint,8,opt,name=split_commands_per_s,json=splitCommandsPerS,proto3,oneof" json:"split_commands_per_s,omitempty"`
 	SplitBytes             *int64                 `protobuf:"varint,9,opt,name=split_bytes,json=splitBytes,proto3,oneof" json:"split_bytes,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// An empty list ends the preference.
+	LeaderZones   *Zones `protobuf:"bytes,10,opt,name=leader_zones,json=leaderZones,proto3" json:"leader_zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -1585,6 +1605,57 @@ func (x *Configure) GetSplitBytes() int64 {
 	return 0
 }
 
+func (x *Configure) GetLeaderZones() *Zones {
+	if x != nil {
+		return x.LeaderZones
+	}
+	return nil
+}
+
+type Zones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Zones) Reset() {
+	*x = Zones{}
+	mi := &file_api_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Zones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Zones) ProtoMessage() {}
+
+func (x *Zones) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Zones.ProtoReflect.Descriptor instead.
+func (*Zones) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Zones) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // SetDuty drains a node, removes it, or takes either back.
 type SetDuty struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1598,7 +1669,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1681,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1694,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1657,7 +1728,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1740,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1753,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1705,7 +1776,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1788,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1801,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1764,7 +1835,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1847,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1860,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -1810,7 +1881,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1893,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1906,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -1864,7 +1935,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1947,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1960,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -1907,7 +1978,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1990,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2003,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -1997,7 +2068,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\arefused\x18( \x03(\v2\x15.keelson.v1.EntryItemR\arefused\x12\x1e\n" +
 	"\n" +
 	"reopenings\x18) \x01(\rR\n" +
-	"reopenings\"\x92\x03\n" +
+	"reopenings\"\xb5\x03\n" +
 	"\bSettings\x12&\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03R\rwatchWindowMs\x128\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03R\x16idempotencyRetentionMs\x12(\n" +
@@ -2008,7 +2079,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03R\fsplitAfterMs\x12/\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03R\x11splitCommandsPerS\x12\x1f\n" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
-	"splitBytes\"\xac\x06\n" +
+	"splitBytes\x12!\n" +
+	"\fleader_zones\x18\n" +
+	" \x03(\tR\vleaderZones\"\xac\x06\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2081,13 +2154,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x125\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x15.keelson.v1.OperationR\n" +
-	"operations\"X\n" +
+	"operations\"{\n" +
 	"\x04Init\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x01(\rR\n" +
 	"partitions\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"\x84\x05\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\x12!\n" +
+	"\fleader_zones\x18\x04 \x03(\tR\vleaderZones\"\xba\x05\n" +
 	"\tConfigure\x12+\n" +
 	"\x0fwatch_window_ms\x18\x01 \x01(\x03H\x00R\rwatchWindowMs\x88\x01\x01\x12=\n" +
 	"\x18idempotency_retention_ms\x18\x02 \x01(\x03H\x01R\x16idempotencyRetentionMs\x88\x01\x01\x12-\n" +
@@ -2098,7 +2172,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0esplit_after_ms\x18\a \x01(\x03H\x06R\fsplitAfterMs\x88\x01\x01\x124\n" +
 	"\x14split_commands_per_s\x18\b \x01(\x03H\aR\x11splitCommandsPerS\x88\x01\x01\x12$\n" +
 	"\vsplit_bytes\x18\t \x01(\x03H\bR\n" +
-	"splitBytes\x88\x01\x01B\x12\n" +
+	"splitBytes\x88\x01\x01\x124\n" +
+	"\fleader_zones\x18\n" +
+	" \x01(\v2\x11.keelson.v1.ZonesR\vleaderZonesB\x12\n" +
 	"\x10_watch_window_msB\x1b\n" +
 	"\x19_idempotency_retention_msB\x13\n" +
 	"\x11_run_retention_msB\x16\n" +
@@ -2107,7 +2183,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x11_balance_after_msB\x11\n" +
 	"\x0f_split_after_msB\x17\n" +
 	"\x15_split_commands_per_sB\x0e\n" +
-	"\f_split_bytes\"Y\n" +
+	"\f_split_bytes\"\x1d\n" +
+	"\x05Zones\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"Y\n" +
 	"\aSetDuty\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12$\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x14\n" +
@@ -2163,7 +2241,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -2181,35 +2259,36 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Operations)(nil),    // 13: keelson.v1.Operations
 	(*Init)(nil),          // 14: keelson.v1.Init
 	(*Configure)(nil),     // 15: keelson.v1.Configure
-	(*SetDuty)(nil),       // 16: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 17: keelson.v1.SetReplicas
-	(*Split)(nil),         // 18: keelson.v1.Split
-	(*Upgrade)(nil),       // 19: keelson.v1.Upgrade
-	(*HandOver)(nil),      // 20: keelson.v1.HandOver
-	(*Vouch)(nil),         // 21: keelson.v1.Vouch
-	(*Empty)(nil),         // 22: keelson.v1.Empty
-	(*Token)(nil),         // 23: keelson.v1.Token
-	(*EntryItem)(nil),     // 24: keelson.v1.EntryItem
-	(*Holding)(nil),       // 25: keelson.v1.Holding
-	(*Quarantine)(nil),    // 26: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 27: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 28: keelson.v1.Recover
-	(*Refuse)(nil),        // 29: keelson.v1.Refuse
-	(*Reopen)(nil),        // 30: keelson.v1.Reopen
-	(*Recovery)(nil),      // 31: keelson.v1.Recovery
+	(*Zones)(nil),         // 16: keelson.v1.Zones
+	(*SetDuty)(nil),       // 17: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 18: keelson.v1.SetReplicas
+	(*Split)(nil),         // 19: keelson.v1.Split
+	(*Upgrade)(nil),       // 20: keelson.v1.Upgrade
+	(*HandOver)(nil),      // 21: keelson.v1.HandOver
+	(*Vouch)(nil),         // 22: keelson.v1.Vouch
+	(*Empty)(nil),         // 23: keelson.v1.Empty
+	(*Token)(nil),         // 24: keelson.v1.Token
+	(*EntryItem)(nil),     // 25: keelson.v1.EntryItem
+	(*Holding)(nil),       // 26: keelson.v1.Holding
+	(*Quarantine)(nil),    // 27: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 28: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 29: keelson.v1.Recover
+	(*Refuse)(nil),        // 30: keelson.v1.Refuse
+	(*Reopen)(nil),        // 31: keelson.v1.Reopen
+	(*Recovery)(nil),      // 32: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	23, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	24, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
 	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	24, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	25, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
 	7,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	25, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	26, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	27, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	26, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	27, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	28, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
 	8,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
 	3,  // 12: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
 	6,  // 13: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
@@ -2218,42 +2297,43 @@ var file_api_cluster_proto_depIdxs = []int32{
 	9,  // 16: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
 	12, // 17: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
 	12, // 18: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	0,  // 19: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	14, // 20: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	22, // 21: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	22, // 22: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	22, // 23: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	15, // 24: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	21, // 25: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	20, // 26: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	16, // 27: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	17, // 28: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	18, // 29: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	22, // 30: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	19, // 31: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	28, // 32: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	29, // 33: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	30, // 34: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 35: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	11, // 36: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	9,  // 37: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 38: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 39: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	22, // 40: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	22, // 41: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 42: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 43: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 44: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	13, // 45: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 46: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	31, // 47: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	26, // 48: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 49: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	35, // [35:50] is the sub-list for method output_type
-	20, // [20:35] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 19: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
+	0,  // 20: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	14, // 21: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	23, // 22: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	23, // 23: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	23, // 24: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	15, // 25: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	22, // 26: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	21, // 27: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	17, // 28: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	18, // 29: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	19, // 30: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	23, // 31: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	20, // 32: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	29, // 33: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	30, // 34: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	31, // 35: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 36: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	11, // 37: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	9,  // 38: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 39: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 40: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	23, // 41: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	23, // 42: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 43: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 44: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 45: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	13, // 46: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 47: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	32, // 48: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	27, // 49: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 50: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	36, // [36:51] is the sub-list for method output_type
+	21, // [21:36] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2265,14 +2345,14 @@ func file_api_cluster_proto_init() {
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
 	file_api_cluster_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -156,6 +156,9 @@ type Command struct {
 	// takes none, and neither will any other. If one has taken some already, they are given back as by
 	// Release.unseen, except for those whose leases have been extended.
 	Abandoned bool `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// For a Pop or a Claim that waits: the zone that its sender is in. Of those that wait for the same work, the leader
+	// serves the ones from other zones than its own last.
+	Zone string `protobuf:"bytes,12,opt,name=zone,proto3" json:"zone,omitempty"`
 	// For a client that sends equal requests as different bytes, as encryption does. A repeat under the idempotency
 	// key is then recognised by this, in place of its conditions and effects.
 	RequestDigest []byte `protobuf:"bytes,80,opt,name=request_digest,json=requestDigest,proto3" json:"request_digest,omitempty"`
@@ -268,6 +271,13 @@ func (x *Command) GetAbandoned() bool {
 		return x.Abandoned
 	}
 	return false
+}
+
+func (x *Command) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 func (x *Command) GetRequestDigest() []byte {
@@ -2465,7 +2475,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xba\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xce\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2480,7 +2490,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\tends_turn\x18\t \x01(\x04R\bendsTurn\x12'\n" +
 	"\x05trace\x18\n" +
 	" \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x1c\n" +
-	"\tabandoned\x18\v \x01(\bR\tabandoned\x12%\n" +
+	"\tabandoned\x18\v \x01(\bR\tabandoned\x12\x12\n" +
+	"\x04zone\x18\f \x01(\tR\x04zone\x12%\n" +
 	"\x0erequest_digest\x18P \x01(\fR\rrequestDigest\"\x80\x01\n" +
 	"\tRequestId\x12\x18\n" +
 	"\asession\x18\x01 \x01(\fR\asession\x12\x16\n" +

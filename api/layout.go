@@ -33,6 +33,27 @@ func (l *Layout) Addr(node uint32) string {
 	return ""
 }
 
+// Zone is empty if the node names none, or is not in the layout.
+func (l *Layout) Zone(node uint32) string {
+	for _, n := range l.GetNodes() {
+		if n.Id == node {
+			return n.Zone
+		}
+	}
+	return ""
+}
+
+// Zones are those that the nodes name, in order.
+func (l *Layout) Zones() (zones []string) {
+	for _, n := range l.GetNodes() {
+		if n.Zone != "" {
+			zones = append(zones, n.Zone)
+		}
+	}
+	slices.Sort(zones)
+	return slices.Compact(zones)
+}
+
 // NodeAt is the node with this address, or nil.
 func (l *Layout) NodeAt(addr string) *Node {
 	for _, n := range l.GetNodes() {

@@ -266,10 +266,12 @@ func (x *RenewResult) GetShortHanded() bool {
 
 // Claim takes ready runs, and turns jobs into runs. Alone in a command, it can wait for work.
 type Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Sources       []*Claim_Source        `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lease   uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Sources []*Claim_Source        `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Limit   uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The worker is short of room for outside calls. Until a claim under this lease says otherwise, it is not preferred for its zone.
+	Busy          bool `protobuf:"varint,20,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *Claim) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Claim) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 type ClaimResult struct {
@@ -1927,11 +1936,12 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
-	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xbd\x01\n" +
+	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xd1\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x1aT\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04busy\x18\x14 \x01(\bR\x04busy\x1aT\n" +
 	"\x06Source\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +

@@ -31,6 +31,7 @@ func (g *globals) clusterInit() *cobra.Command {
 		})
 	cmd.Flags().StringSliceVar(&init.Addrs, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&init.Partitions, "partitions", 1, "partitions")
+	cmd.Flags().StringSliceVar(&init.LeaderZones, "leader-zones", nil, "the zones in which partitions should be led (default: all alike)")
 	cmd.Flags().Uint32Var(&init.Replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default 3, given three nodes)")
 	return cmd
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,12 +39,16 @@ func settingsOf(c *api.Configure) []setting {
 
 func (g *globals) clusterConfigure() *cobra.Command {
 	var change api.Configure
+	var zones api.Zones
 	settings := settingsOf(&change)
 	cmd := g.bareVerb("configure", cobra.NoArgs, "Change settings, and show them all",
-		"  keelson cluster configure --watch-window 1h --run-retention 168h\n  keelson cluster configure --balance-after 0",
+		"  keelson cluster configure --watch-window 1h --run-retention 168h\n  keelson cluster configure --balance-after 0\n  keelson cluster configure --leader-zones a",
 		func(s *session, _ []string) error {
 			for _, setting := range settings {
 				*setting.change = given(s, setting.name, setting.readFlag(s.cmd.Flags()))
+			}
+			if s.cmd.Flags().Changed("leader-zones") {
+				change.LeaderZones = &zones
 			}
 			now, err := administer(s, apiconnect.ClusterClient.Configure, &change)
 			if err != nil {
@@ -52,11 +58,13 @@ func (g *globals) clusterConfigure() *cobra.Command {
 			for _, setting := range settings {
 				fields = append(fields, field{setting.name, setting.show(now)})
 			}
+			fields = append(fields, field{"leader-zones", cmp.Or(strings.Join(now.LeaderZones, ","), "all alike")})
 			return s.printFields(now, fields...)
 		})
 	for _, setting := range settings {
 		setting.addFlag(cmd.Flags())
 	}
+	cmd.Flags().StringSliceVar(&zones.Names, "leader-zones", nil, `the zones in which partitions should be led; "" makes all alike`)
 	return cmd
 }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
 )
 
 // statusRows bounds each table of the status. Of a longer one, only the rows that need attention are shown.
@@ -35,12 +37,35 @@ func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
 	if at := status.Layout.BackedUpMs; at != 0 {
 		fmt.Fprintln(s.out, "last backup:", stamp(at))
 	}
+	if leaders := leadersByZone(status); leaders != "" {
+		fmt.Fprintln(s.out, "leaders by zone:", leaders)
+	}
 	for _, list := range []listing{nodeListing(status), replicaListing(status), operationListing(status)} {
 		if err := list.print(s, all); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// leadersByZone counts the leaders of data partitions, as in "a 3 (preferred), b 1, c 0". It is empty for a cluster without zones.
+func leadersByZone(status *api.ClusterStatus) string {
+	leads := map[string]int{}
+	for _, n := range status.Nodes {
+		for _, r := range n.Replicas {
+			if r.Leads() && r.Partition != directory.ID {
+				leads[n.Node.Zone]++
+			}
+		}
+	}
+	preferred := status.Layout.Settings.GetLeaderZones()
+	zones := slices.Concat(status.Layout.Zones(), preferred) // A preferred zone may have lost all of its nodes.
+	slices.Sort(zones)
+	var counts []string
+	for _, zone := range slices.Compact(zones) {
+		counts = append(counts, fmt.Sprint(zone, " ", leads[zone], choose(slices.Contains(preferred, zone), " (preferred)", "")))
+	}
+	return strings.Join(counts, ", ")
 }
 
 // listing is one table of the status.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -202,6 +203,38 @@ func TestFoundersAreSpreadOverTheirZones(t *testing.T) {
 			t.Errorf("partition %d is in the zones %v", p.Id, zones)
 		}
 	}
+}
+
+func TestLeadersAreFoundedInThePreferredZoneAndFollowAChange(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
+		cfg.Zone = []string{"a", "b", "c"}[i]
+	}})
+	operator, init := admin(cluster.Addrs[0]), &api.Init{Addrs: cluster.Addrs, Partitions: 3, LeaderZones: []string{"x"}}
+	if _, err := operator.Init(t.Context(), init); err == nil || !strings.Contains(err.Error(), `zone "x"`) {
+		t.Fatalf("founding with an unknown zone: %v", err)
+	}
+	init.LeaderZones = []string{"b"}
+	layout, err := operator.Init(t.Context(), init)
+	check(t, err)
+	for _, p := range layout.DataPartitions() {
+		if zone := layout.Zone(p.Nodes[0]); zone != "b" {
+			t.Errorf("partition %d is first led in zone %s", p.Id, zone)
+		}
+	}
+	awaitAllLedBy := func(i int) {
+		cluster.Await("the leads to arrive", func() bool {
+			status, err := admin(cluster.Addrs[i]).LocalStatus(t.Context(), &api.Empty{})
+			return err == nil && len(status.Replicas) == 4 &&
+				!slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Partition != 0 && !r.Leads() })
+		})
+	}
+	_, err = operator.Configure(t.Context(), &api.Configure{LeaderZones: &api.Zones{Names: []string{"c"}}, BalanceAfterMs: new(int64(500))})
+	check(t, err)
+	awaitAllLedBy(2)
+	cluster.Stop(2)
+	cluster.Restart(2)
+	awaitAllLedBy(2)
 }
 
 // The directory's one replica is restored from before a move. Counting on from its old layout, it would in

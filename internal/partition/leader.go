@@ -48,6 +48,8 @@ type leader struct {
 	newPolls []*Request
 	// withdrawn names the requests that were withdrawn since the last admitPolls, and were not found parked.
 	withdrawn map[callerTag]bool
+	// nearWorkers are those that claim from the leader's own zone.
+	nearWorkers map[leaseOnTopic]*nearWorker
 
 	// riders are the reads that the next entry will confirm, and receipts the relay batches that are
 	// applied and not yet answered.
@@ -68,6 +70,7 @@ func newLeader(p *Partition) *leader {
 		unseen:      map[state.Topic]int{},
 		served:      map[uint64]bool{},
 		withdrawn:   map[callerTag]bool{},
+		nearWorkers: map[leaseOnTopic]*nearWorker{},
 		remoteSteps: newParkingLot(),
 		courier:     newCourier(p),
 		turns:       newTurns(p),

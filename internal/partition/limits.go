@@ -90,6 +90,14 @@ const (
 	// the partition must keep all later replies to the same session.
 	remoteStepPatience = 250 * time.Millisecond
 
+	// A near worker may always take leastClaimPatience to follow an answer with a new claim. The leader remembers up to
+	// maxUnfollowed such answers for each of maxNearWorkers, for forgetUnfollowed, which is longer than the lease of a
+	// worker that has frozen. See nearby.go.
+	leastClaimPatience = 2 * time.Millisecond
+	maxUnfollowed      = 16
+	maxNearWorkers     = 4096
+	forgetUnfollowed   = 5 * time.Second
+
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second
 	// Past these, readers are answered without a turn.

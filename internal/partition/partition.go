@@ -28,6 +28,9 @@ type Partition struct {
 	host   Host
 	layout *api.Layout
 	views  *view.Machine
+	// node has this replica, and is in zone.
+	node uint32
+	zone string
 
 	supervisor supervisor
 
@@ -51,6 +54,7 @@ type Partition struct {
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
 	p := &Partition{
 		id: cfg.Group, host: host, layout: layout, waitingLimit: math.MaxInt,
+		node: cfg.Node, zone: layout.Zone(cfg.Node),
 		reads: reads{parked: newSharedLot(), browsing: newParkingLot()},
 		out:   answers{partition: cfg.Group},
 	}
@@ -66,7 +70,7 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 
 // SetLayout takes a newer layout.
 func (p *Partition) SetLayout(layout *api.Layout) {
-	p.layout = layout
+	p.layout, p.zone = layout, layout.Zone(p.node)
 	p.Raise(layout.Format)
 	p.expectSplit()
 	if place := layout.Partition(p.id); place != nil {

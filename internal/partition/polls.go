@@ -22,6 +22,7 @@ func (l *leader) submitPoll(r *Request) {
 	r.deadline = l.host.Mono() + waitOf(r.command.WaitMs)
 	r.topic, r.limit = view.PollTopic(r.command)
 	r.sourceHash, r.bodyHash = sourceHash(r.command.Effects[0]), xxhash.Sum64(r.body)
+	l.locate(r)
 	l.newPolls = append(l.newPolls, r)
 }
 
@@ -95,6 +96,7 @@ func (l *leader) favorNewest(commands []*Request, woken []state.Topic) {
 					return false
 				}
 				sources[r.sourceHash]--
+				r.far = false // or sortPolls would put it back
 				return true
 			})
 		}
@@ -130,7 +132,13 @@ func (l *leader) takePolls(b *batch, fed []state.Topic) {
 		coming[topic]++
 	}
 	topics := append(l.promising, fed...)
+	slices.Sort(topics)
+	topics = slices.Compact(topics)
 	for _, topic := range topics {
+		// A line that is too long to judge at once keeps its order, or its last polls might never be reached.
+		if _, long := l.unseen[topic]; !long {
+			l.sortPolls(topic)
+		}
 		delete(l.unseen, topic) // Its whole line must be looked at anew.
 	}
 	for topic := range l.unseen {
@@ -220,6 +228,9 @@ func (l *leader) answerPoll(r *Request, reply []byte, index uint64) {
 		return
 	}
 	l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, reply), Index: index})
+	if r.worker != nil {
+		r.worker.noteAnswer(l.host.Mono())
+	}
 	l.markPromising(r.topic) // It may have left work for the next in line.
 	if l.polls.has(r.topic) {
 		l.served[r.bodyHash] = true

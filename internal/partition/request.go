@@ -63,6 +63,9 @@ type Request struct {
 	sourceHash, bodyHash uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
 	withdrawn bool
+	// far is set for a poll from another zone than the leader's, and worker for a claim from the same.
+	far    bool
+	worker *nearWorker
 }
 
 // Command is nil unless the request is a command that has passed its checks. It must not be changed.

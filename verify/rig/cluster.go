@@ -78,6 +78,9 @@ func (c *Cluster) Start(shape Shape) (err error) {
 	return nil
 }
 
+// zoneOf deals three zones to the nodes, and likewise to the workers.
+func zoneOf(i int) string { return []string{"a", "b", "c"}[i%3] }
+
 func (c *Cluster) layOut(shape Shape, host string) (err error) {
 	for i := range shape.Nodes {
 		name, listen := fmt.Sprint("node", i+1), fmt.Sprint(host, ":", 7421+i)
@@ -88,7 +91,7 @@ func (c *Cluster) layOut(shape Shape, host string) (err error) {
 			}
 		}
 		n.log, n.output = c.Log, n.disk+".log"
-		n.words = []string{c.Program, "node", "--dir", n.disk, "--witness-dir", n.witness, "--listen", listen, "--advertise", n.addr}
+		n.words = []string{c.Program, "node", "--dir", n.disk, "--witness-dir", n.witness, "--listen", listen, "--advertise", n.addr, "--zone", zoneOf(i)}
 		if shape.Secure {
 			n.words = append(n.words, "--certs", filepath.Join(c.certs, host))
 		}

@@ -79,7 +79,7 @@ func (c *Cluster) StartWorkers(args ...string) (workers Workers, err error) {
 		return nil, err
 	}
 	for i := range record.NewestVersion + 1 {
-		w := &worker{process: process{env: c.Env(), log: c.Log, output: filepath.Join(c.Dir, fmt.Sprintf("worker%d.log", i+1))}}
+		w := &worker{process: process{env: append(c.Env(), "KEELSON_ZONE="+zoneOf(i)), log: c.Log, output: filepath.Join(c.Dir, fmt.Sprintf("worker%d.log", i+1))}}
 		w.words = slices.Concat([]string{self}, args, []string{""})
 		w.setVersion(i)
 		workers = append(workers, w)

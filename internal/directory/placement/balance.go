@@ -29,7 +29,7 @@ func (r *round) balanceReplicas() {
 		heaviestFirst := slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(b.load, a.load) })
 		for _, from := range heaviestFirst {
 			to, why := r.betterPlace(g, from)
-			if to == nil || !r.lasted(finding{"misplaced", g.Id, from.Id}, r.layout.Settings.BalanceAfterMs) {
+			if to == nil || !r.lasted(finding{"misplaced", g.Id, from.Id}, r.waitFor(why)) {
 				continue
 			}
 			if g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g) {
@@ -45,37 +45,13 @@ func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
 	if to == nil || !from.wanted() || !from.answers() {
 		return nil, ""
 	}
-	switch there, here := g.inZone(to.Zone, from), g.inZone(from.Zone, from); {
+	switch there, here := g.crowd(to.Zone, from), g.crowd(from.Zone, from); {
+	case there < here && there == zoneWanted:
+		return to, forPreference
 	case there < here:
 		return to, "its zone has too many"
 	case there == here && pays(g.weight, from.load, from.replicas, to.load):
 		return to, fmt.Sprintf("it weighs %.1f, and the nodes carry %.1f and %.1f", g.weight, from.load, to.load)
 	}
 	return nil, ""
-}
-
-// balanceLeaders hands leads to followers that lead less. Such a node has had all of its replicas
-// well for the whole wait. No node takes part in two hand-overs at once.
-func (r *round) balanceLeaders() {
-	engaged := map[*node]bool{}
-	for _, g := range r.groups {
-		if g.obstacle() != "" {
-			continue
-		}
-		from := g.leader
-		for _, to := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(a.led, b.led) }) {
-			if to.ailing || !to.wanted() || !pays(g.leadWeight, from.led, from.leads, to.led) {
-				continue
-			}
-			f := finding{"better leader", g.Id, to.Id}
-			if !r.lasted(f, r.layout.Settings.BalanceAfterMs) || engaged[from] || engaged[to] {
-				continue
-			}
-			delete(r.held, f) // An attempt holds up writes, so one that fails is not repeated at once.
-			engaged[from], engaged[to] = true, true
-			r.HandOvers = append(r.HandOvers, HandOver{g.Id, from.Id, to.Id})
-			r.Notes = append(r.Notes, fmt.Sprintf("the lead of %v goes from node %d to node %d: it weighs %.1f, and they lead %.1f and %.1f",
-				g, from.Id, to.Id, g.leadWeight, from.led, to.led))
-		}
-	}
 }

@@ -100,7 +100,7 @@ func (r *round) freeTarget(g *group, from *node) *node {
 		return nil
 	}
 	for _, fit := range []func(*node) bool{(*node).ready, (*node).hasRoom} {
-		if to := r.target(g, from, fit); to != nil && g.inZone(to.Zone, from) == g.inZone(ideal.Zone, from) {
+		if to := r.target(g, from, fit); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
 			return to
 		}
 	}
@@ -136,7 +136,7 @@ func (r *round) shrink(g *group, want int) {
 	for len(g.members) > want {
 		worst := slices.MaxFunc(g.members, func(a, b *node) int {
 			return cmp.Or(
-				compareBools(!a.wanted(), !b.wanted()), cmp.Compare(g.inZone(a.Zone, a), g.inZone(b.Zone, b)),
+				compareBools(!a.wanted(), !b.wanted()), cmp.Compare(g.crowd(a.Zone, a), g.crowd(b.Zone, b)),
 				cmp.Compare(a.load, b.load), compareBools(a != g.leader, b != g.leader))
 		})
 		g.drop(worst)

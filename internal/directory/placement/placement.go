@@ -7,6 +7,7 @@
 //
 //	survey.go      the layout joined to the statuses, on which all the rest works
 //	moves.go       moves that the layout calls for; balance.go, those that even out the load
+//	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
 //	operations.go  what is under way, in words

@@ -37,6 +37,7 @@ func TestAnyHistory(t *testing.T) {
 			func() {
 				_ = placement.Split(w.layout, w.statuses, &api.Split{Partition: rapid.SampledFrom(w.layout.Partitions).Draw(t, "split").Id})
 			},
+			func() { _ = placement.PreferZones(w.layout, rapid.SliceOfN(zone, 0, 2).Draw(t, "preferred")) },
 			func() { w.rate = hotSlot(rapid.Uint32Range(0, api.Slots-1).Draw(t, "hot"), 9000, 10_000) },
 		}
 		for range rapid.IntRange(1, 60).Draw(t, "events") {

@@ -29,8 +29,11 @@ func Spread(layout *api.Layout) {
 		for range layout.Replicas {
 			g.add(s.target(g, nil, anyNode))
 		}
-		slices.SortStableFunc(g.members, func(a, b *node) int { return a.leads - b.leads })
+		slices.SortStableFunc(g.members, func(a, b *node) int {
+			return cmp.Or(compareBools(g.prefers(b.Zone), g.prefers(a.Zone)), a.leads-b.leads, s.leadsIn[a.Zone]-s.leadsIn[b.Zone])
+		})
 		g.members[0].leads++
+		s.countLead(g, g.members[0], 1)
 		for _, n := range g.members {
 			g.Nodes = append(g.Nodes, n.Id)
 		}

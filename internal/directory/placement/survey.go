@@ -26,6 +26,8 @@ type survey struct {
 	zones []string
 	// moves counts those under way.
 	moves int
+	// leadsIn counts the data partitions that are led in each zone.
+	leadsIn map[string]int
 }
 
 type node struct {
@@ -36,7 +38,7 @@ type node struct {
 	replicas, leads int
 	// moves counts those in which it sends or receives a replica.
 	moves int
-	// ailing is set if a replica that it has had for some time is not well.
+	// ailing is set if a replica that it has had for some time is not well. Neither balance nor a preferred zone gives such a node anything.
 	ailing bool
 }
 
@@ -48,10 +50,12 @@ type group struct {
 	leader             *node
 	report             *api.ReplicaStatus
 	weight, leadWeight float64
+	// leaderZones are those in which it should be led. The directory has none.
+	leaderZones []string
 }
 
 func newSurvey(layout *api.Layout, statuses Statuses) *survey {
-	s := &survey{layout: layout, nodes: make(map[uint32]*node, len(layout.Nodes))}
+	s := &survey{layout: layout, nodes: make(map[uint32]*node, len(layout.Nodes)), leadsIn: map[string]int{}}
 	for _, n := range layout.Nodes {
 		s.nodes[n.Id] = &node{Node: n, status: statuses[n.Id]}
 	}
@@ -83,6 +87,8 @@ func (s *survey) newGroup(p *api.Partition) *group {
 	g.weight = g.leadWeight + float64(figures.GetBytes())/bytesPerWeight
 	if p.Slot == api.DirectorySlot {
 		g.weight, g.leadWeight = directoryWeight, directoryWeight
+	} else {
+		g.leaderZones = s.layout.Settings.GetLeaderZones()
 	}
 	for _, id := range p.Nodes {
 		n := s.nodes[id]
@@ -92,6 +98,7 @@ func (s *survey) newGroup(p *api.Partition) *group {
 	if g.leader != nil {
 		g.leader.led += g.leadWeight
 		g.leader.leads++
+		s.countLead(g, g.leader, 1)
 	}
 	s.countMove(g, 1)
 	return g
@@ -124,18 +131,18 @@ func (s *survey) sortOpen() {
 }
 
 // target is where a further replica of g should go, once from has left it: of the fit nodes in the zones
-// where g has the fewest replicas, the lightest. It may be nil, and so may from.
+// with the least crowd, the lightest. It may be nil, and so may from.
 func (s *survey) target(g *group, from *node, fit func(*node) bool) (best *node) {
 	fewest := len(g.members) // in any zone, so that the search can end at a node that has as few
 	for _, zone := range s.zones {
-		fewest = min(fewest, g.inZone(zone, from))
-		if fewest == 0 {
+		fewest = min(fewest, g.crowd(zone, from))
+		if fewest == 0 && len(g.leaderZones) == 0 {
 			break
 		}
 	}
 	least := len(g.members) + 1
 	for _, n := range s.open {
-		if crowd := g.inZone(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && fit(n) {
+		if crowd := g.crowd(n.Zone, from); crowd < least && !slices.Contains(g.members, n) && fit(n) {
 			best, least = n, crowd
 			if crowd == fewest {
 				break

@@ -53,6 +53,19 @@ func SetReplicas(layout *api.Layout, replicas uint32) *api.Error {
 	return nil
 }
 
+// PreferZones names the zones in which partitions should be led. With none, all zones are alike.
+func PreferZones(layout *api.Layout, zones []string) *api.Error {
+	known := layout.Zones()
+	for _, zone := range zones {
+		if !slices.Contains(known, zone) {
+			return api.Errorf(api.Code_CODE_INVALID, "leaders cannot be in zone %.50q, since the nodes are in the zones %q: "+
+				"name one of those, or start a node with that --zone", zone, known)
+		}
+	}
+	layout.Settings.LeaderZones = slices.Compact(slices.Sorted(slices.Values(zones)))
+	return nil
+}
+
 // Split has a partition split. Statuses need only be those of its nodes, and serve to find its middle.
 func Split(layout *api.Layout, statuses Statuses, wish *api.Split) *api.Error {
 	switch g := newSurvey(layout, statuses).group(wish.Partition); {

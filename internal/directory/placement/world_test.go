@@ -70,15 +70,20 @@ func newWorld(t tester, partitions, replicas int, zones ...string) *world {
 	for i, n := range layout.Nodes {
 		n.Zone = zones[i]
 	}
-	placement.Spread(layout)
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), layout: layout, groups: map[uint32]*group{}, down: map[uint32]bool{}, unheard: map[uint32]bool{},
 		rate: nothing, size: nothing, freshness: 1, statuses: placement.Statuses{}, lastNode: uint32(len(zones)),
 	}
-	for _, p := range layout.Partitions {
+	w.found()
+	return w
+}
+
+// found places the groups as in a new cluster.
+func (w *world) found() {
+	placement.Spread(w.layout)
+	for _, p := range w.layout.Partitions {
 		w.groups[p.Id] = &group{voters: slices.Clone(p.Nodes), leader: p.Nodes[0], slot: p.Slot, slotEnd: p.SlotEnd}
 	}
-	return w
 }
 
 // inZones names the zones of count nodes. With no zones, they have none.

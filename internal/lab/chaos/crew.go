@@ -58,6 +58,7 @@ func (c *crew) start(seed uint64) (err error) {
 	for i := range 3 {
 		name := fmt.Sprint("worker", i+1)
 		env := append(os.Environ(), c.credentials.Environment()...)
+		env = append(env, "KEELSON_ZONE="+[]string{"a", "b", ""}[i]) // so a leader in a zone meets workers that are near, far and neither
 		c.workers = append(c.workers, &worker{Process: &process.Process{Name: name, Env: env, Log: filepath.Join(c.dir, name+".log")}})
 		err = errors.Join(err, c.spawn(c.workers[i]))
 	}

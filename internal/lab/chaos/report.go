@@ -27,7 +27,8 @@ var happenings = map[string]*regexp.Regexp{
 	"a move began for more replicas":      regexp.MustCompile(`moves .*too few replicas`),
 	"a move began for fewer replicas":     regexp.MustCompile(`moves .*it has too many replicas`),
 	"a move ended":                        regexp.MustCompile(`has arrived`),
-	"a lead was moved for balance":        regexp.MustCompile(`the lead of .* goes`),
+	"a lead was moved for balance":        regexp.MustCompile(`the lead of .* goes.*(it weighs|their zones)`),
+	"a lead went to a preferred zone":     regexp.MustCompile(`the lead of .* goes.*preferred`),
 	"a node was removed":                  regexp.MustCompile(`node \d+ is removed`),
 	"a snapshot was installed":            regexp.MustCompile(`installed a snapshot`),
 }

@@ -82,6 +82,9 @@ type cluster struct {
 	verbose bool
 }
 
+// zoneOf puts nodes and clients in two zones or in none, so that leaders meet polls that are near, far and neither.
+func zoneOf(id uint32) string { return []string{"a", "b", "a", "b", ""}[id%5] }
+
 func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	c := &cluster{
 		World: w, shape: s, log: log, trace: fnv.New64a(), counts: map[string]int{},
@@ -99,6 +102,9 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	var err *api.Error
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
+	for _, n := range c.layout.Nodes {
+		n.Zone = zoneOf(n.Id)
+	}
 	c.layouts = []*api.Layout{c.layout}
 	for _, id := range c.serverIDs() {
 		c.require(saveLayout(c.Node(id).Disk(), c.layout) == nil, protocol, "save node %d's layout", id)

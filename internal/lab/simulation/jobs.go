@@ -67,6 +67,7 @@ func (t *task) popJobs(p *api.Partition) {
 	pop := &api.Pop{Queue: jobQueue, Limit: 1 + c.Rand.Uint32N(4), LeaseMs: length.Milliseconds()}
 	cmd := command(&api.Effect{Kind: &api.Effect_Pop{Pop: pop}})
 	cmd.Slot, cmd.WaitMs = p.Slot, pick(c, []uint32{0, 100, 1000})
+	cmd.Zone = zoneOf(t.id)
 	reply := t.try(cmd, t.someCopies())
 	if reply == nil {
 		return

@@ -94,7 +94,7 @@ func (n *nemesis) join() {
 		return
 	}
 	id := pick(n.cluster, outside)
-	n.publish(func(l *api.Layout) { l.Nodes = append(l.Nodes, &api.Node{Id: id}) }, "node %d joins", id)
+	n.publish(func(l *api.Layout) { l.Nodes = append(l.Nodes, &api.Node{Id: id, Zone: zoneOf(id)}) }, "node %d joins", id)
 	err := saveLayout(n.Node(id).Disk(), n.layout)
 	n.require(err == nil, protocol, "join: %v", err)
 	n.counts["joins"]++

@@ -89,7 +89,8 @@ func (t *task) claim(l *lease) {
 	for !l.ended && !l.split {
 		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}}}
 		cmd := command(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
-		cmd.Slot, cmd.WaitMs = l.slot, 1000
+		cmd.Slot, cmd.WaitMs, cmd.Zone = l.slot, 1000, zoneOf(t.id)
+		claim.Busy = claim.Limit == 1
 		asked := t.c.Now()
 		reply := t.do(cmd, leaseLost)
 		if reply.Error != nil {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"keelson.dev/keelson/api"
@@ -58,6 +59,9 @@ func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*
 		setIfGiven(&settings.SplitAfterMs, change.SplitAfterMs)
 		setIfGiven(&settings.SplitCommandsPerS, change.SplitCommandsPerS)
 		setIfGiven(&settings.SplitBytes, change.SplitBytes)
+		if zones := change.LeaderZones; zones != nil {
+			return cmp.Or(placement.PreferZones(layout, zones.Names), settings.Check())
+		}
 		return settings.Check()
 	})
 	return layout.GetSettings(), err

@@ -38,6 +38,12 @@ func (n *Node) Init(ctx context.Context, init *api.Init) (*api.Layout, error) {
 	if _, err := n.reserveAndSpread(ctx, layout); err != nil {
 		return nil, err
 	}
+	if len(init.LeaderZones) > 0 { // Only the reservations have told which zones there are.
+		if refusal := placement.PreferZones(layout, init.LeaderZones); refusal != nil {
+			return nil, refusal
+		}
+		placement.Spread(layout)
+	}
 	return layout, n.found(ctx, layout)
 }
 

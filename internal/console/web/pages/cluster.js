@@ -16,14 +16,14 @@ export function cluster(page) {
   const draw = async () => {
     const at = performance.now(); // The nodes that answer do so at once, however long a silent one holds the rest up.
     const { layout = {}, nodes = [], operations } = await page.call("Cluster/Status", {});
-    const replicas = nodes.flatMap(({ node, replicas = [] }) => replicas.map((replica) => ({ ...replica, node: node.id })));
+    const replicas = nodes.flatMap(({ node, replicas = [] }) => replicas.map((replica) => ({ ...replica, node: node.id, zone: node.zone })));
     const byPartition = Map.groupBy(replicas, (replica) => num(replica.partition));
     const partitions = (layout.partitions ?? []).map((partition) => survey(partition, byPartition.get(num(partition.id)) ?? []));
     const now = { at, work: new Map(replicas.map((r) => [`${r.node}/${r.partition}`, r.led ?? {}])) };
     if (before) samples.add(between(before, now));
     [before, nodeCount] = [now, nodes.length];
     return [
-      summary(nodes, partitions, operations),
+      summary(nodes, partitions, operations, layout.settings?.leaderZones),
       h("div.pair",
         plot("Each second", samples, [["commands", "commands"], ["steps", "steps"]], count),
         plot("Time to commit", samples, [["p50", "p50"], ["p99", "p99"]], duration)),
@@ -70,12 +70,13 @@ function quantile(share, bounds, counts) {
   }
 }
 
-function summary(nodes, partitions, operations = []) {
+function summary(nodes, partitions, operations = [], leaderZones = []) {
   const share = (label, all, good) => [label, `${count(all.filter(good).length)} of ${count(all.length)}`, !all.every(good) && "bad"];
   return tiles([
     share("Nodes answering", nodes, (n) => !n.error),
     share("Partitions with a leader", partitions, (p) => p.leader),
     share("Partitions with every replica", partitions, (p) => p.whole),
+    ...(leaderZones.length > 0 ? [share(`Led in zone ${leaderZones.join(" or ")}, as preferred`, partitions.filter((p) => p.id), (p) => leaderZones.includes(p.leader?.zone))] : []),
     ["Operations under way", count(operations.length)],
     ["Data on disk", size(partitions.reduce((sum, p) => sum + p.bytes, 0))],
   ]);
@@ -97,7 +98,7 @@ function follower(member, leader) {
 const partitionColumns = [
   ["Partition", (p) => p.id ?? "directory"],
   ["Slots", (p) => (p.id ? `${num(p.slot)}–${p.slotEnd - 1}` : "–")],
-  ["Leader", (p) => (p.leader ? badge("good", `node ${p.leader.node}`) : badge("bad", "none"))],
+  ["Leader", (p) => (p.leader ? badge("good", `node ${p.leader.node}${p.leader.zone ? `, zone ${p.leader.zone}` : ""}`) : badge("bad", "none"))],
   ["Followers, and their lag in log entries", (p) => p.members.filter((m) => m !== p.leader).map((m) => [follower(m, p.leader), " "]), "wide"],
   ["Commands/s", (p) => count(p.leader?.commandsPerS), "number"],
   ["On disk", (p) => (p.bytes ? size(p.bytes) : "–"), "number"],

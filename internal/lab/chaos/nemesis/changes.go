@@ -38,6 +38,7 @@ var changes = []card{
 	{"remove", noNode, func(s *strike) error { return s.setDuty(api.Duty_DUTY_HOST, api.Duty_DUTY_REMOVE) }},
 	{"change the number of replicas", noNode, (*strike).resize},
 	{"set the balancer's pace", noNode, (*strike).setPace},
+	{"prefer some zones for leaders", noNode, (*strike).preferZones},
 }
 
 // wish asks one node after another, until the directory has answered. It may have refused.
@@ -79,6 +80,13 @@ func (s *strike) setPace() error {
 	pace := pick(s.Rand, []time.Duration{500 * time.Millisecond, 2 * time.Second, time.Minute})
 	s.detail = pace.String()
 	return s.configure(&api.Configure{BalanceAfterMs: new(pace.Milliseconds()), ReplaceAfterMs: new(replaceAfter.Milliseconds())})
+}
+
+// preferZones names any of the cluster's zones, or none.
+func (s *strike) preferZones() error {
+	zones := slices.DeleteFunc(s.layout().Zones(), func(string) bool { return s.IntN(2) == 0 })
+	s.detail = fmt.Sprint(zones)
+	return s.configure(&api.Configure{LeaderZones: &api.Zones{Names: zones}})
 }
 
 // split divides the partition of some slot, so that wide ones come first, at that slot or at its own middle.

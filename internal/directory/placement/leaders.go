@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// forPreference is the reason for a move or a hand-over that serves Settings.LeaderZones.
+const forPreference = "leaders are preferred in that zone"
+
+// balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
+// replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
+// No node takes part in two hand-overs at once.
+func (r *round) balanceLeaders() {
+	engaged := map[*node]bool{}
+	for _, g := range r.groups {
+		if g.obstacle() != "" {
+			continue
+		}
+		from := g.leader
+		for _, to := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(a.led, b.led) }) {
+			why := r.betterLeader(g, to)
+			f := finding{"better leader", g.Id, to.Id}
+			if why == "" || !r.lasted(f, r.waitFor(why)) || engaged[from] || engaged[to] {
+				continue
+			}
+			delete(r.held, f) // An attempt holds up writes, so one that fails is not repeated at once.
+			engaged[from], engaged[to] = true, true
+			r.countLead(g, from, -1)
+			r.countLead(g, to, 1)
+			r.HandOvers = append(r.HandOvers, HandOver{g.Id, from.Id, to.Id})
+			r.Notes = append(r.Notes, fmt.Sprintf("the lead of %v goes from node %d to node %d: %s", g, from.Id, to.Id, why))
+		}
+	}
+}
+
+// betterLeader is why a node should lead g in place of its leader, or empty if it should not.
+//
+// Health counts for most, then the operator's preference, then the load of the nodes, and last the number of leads in
+// each zone. No reason is followed at the cost of an earlier one, so hand-overs come to an end. Zones go by numbers
+// and not by load, because the aim is to limit what the loss of one interrupts, and a hot spot must not move leads.
+func (s *survey) betterLeader(g *group, to *node) (why string) {
+	from := g.leader
+	switch here, there := g.prefers(from.Zone), g.prefers(to.Zone); {
+	case to.ailing || !to.wanted() || here && !there:
+		return ""
+	case there && !here:
+		return forPreference
+	case pays(g.leadWeight, from.led, from.leads, to.led):
+		return fmt.Sprintf("it weighs %.1f, and they lead %.1f and %.1f", g.leadWeight, from.led, to.led)
+	}
+	here, there := s.leadsIn[from.Zone], s.leadsIn[to.Zone]
+	// A lead goes straight from the fullest zone to the emptiest, or it might have to be handed over twice.
+	detour := slices.ContainsFunc(g.members, func(n *node) bool { return n.Zone != "" && (s.leadsIn[n.Zone] > here || s.leadsIn[n.Zone] < there) })
+	if g.Slot == api.DirectorySlot || to.Zone == "" || here < there+2 || detour || to.led+g.leadWeight > from.led {
+		return ""
+	}
+	return fmt.Sprintf("their zones lead %d and %d partitions", here, there)
+}
+
+// waitFor is how long a reason must have held before it is followed. The operator's preference is a wish and
+// not a matter of balance, so it is followed even while the balancer is switched off.
+func (r *round) waitFor(why string) (ms int64) {
+	if ms = r.layout.Settings.BalanceAfterMs; ms == 0 && why == forPreference {
+		return api.DefaultSettings().BalanceAfterMs
+	}
+	return ms
+}
+
+// countLead adds the lead of g to those of a node's zone, or takes it away. The directory serves no client, and is not counted.
+func (s *survey) countLead(g *group, leader *node, n int) {
+	if g.Slot != api.DirectorySlot && leader.Zone != "" {
+		s.leadsIn[leader.Zone] += n
+	}
+}
+
+func (g *group) prefers(zone string) bool { return slices.Contains(g.leaderZones, zone) }
+
+// zoneWanted is the crowd of a zone that is better for a replica than even an empty one.
+const zoneWanted = -1
+
+// crowd tells how bad a zone is for a replica of g, once that on one node has left. It is the number of replicas there,
+// except that a group needs one replica in a preferred zone in order to be led there.
+func (g *group) crowd(zone string, apartFrom *node) int {
+	if g.prefers(zone) && !slices.ContainsFunc(g.members, func(n *node) bool { return n != apartFrom && g.prefers(n.Zone) }) {
+		return zoneWanted
+	}
+	return g.inZone(zone, apartFrom)
+}
